@@ -1,0 +1,84 @@
+//! What a modeller implements: a state, an event and a forward handler.
+//!
+//! A run is a pure function of its scenario. Each logical process (LP) takes its events in order of
+//! time and then of the event's own [`Ord`], so equal events are interchangeable. Handlers may run more
+//! than once, and on states that a sequential run never reaches, so they must touch nothing but their
+//! [`Context`]. A panic or [`Context::fail`] stops the run only if its event commits.
+
+mod context;
+pub mod hash;
+mod outline;
+mod scenario;
+
+use std::ops::Range;
+
+pub use bytemuck::{Pod, Zeroable};
+pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
+pub use outline::{Column, ColumnKind, Outline, Table, Total, TotalFormat};
+pub use scenario::*;
+
+/// Virtual time, in ticks of the model's choosing.
+pub type Time = u64;
+/// The number of a logical process, from 0.
+pub type LpId = u32;
+/// The number of a tile: a run of consecutive LPs that is measured, moved and saved together.
+pub type TileId = u32;
+
+/// A simulation model. Set the types that you do not need to `()`.
+pub trait Model: Sized + Send + Sync + 'static {
+    /// The scenario's `model` key.
+    const NAME: &'static str;
+
+    /// The part of an LP that is copied before every event. It starts zeroed. Keep it small.
+    type State: Pod + Send;
+    /// An event's content. The order breaks ties in time, and must tell apart any two that differ.
+    type Event: Pod + Ord + Send;
+    /// An element of an LP's array, which is copied only when written. Cells start zeroed.
+    type Cell: Pod + Send;
+    /// An element of an LP's queues, which are never copied.
+    type Item: Pod + Send;
+    /// What never changes about a tile. It is built again wherever the tile goes, and never saved.
+    type Terrain: Default + Send;
+
+    /// Whether the scenario is for this model.
+    fn accepts(scenario: &Scenario) -> bool {
+        scenario.model == Self::NAME
+    }
+
+    /// Checks the scenario. Every process calls this, so leave heavy work to [`Model::terrain`].
+    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError>;
+
+    /// The run's size, span and output.
+    fn outline(&self) -> Outline;
+
+    /// Builds the constants of the tile that holds these LPs.
+    fn terrain(&self, _lps: Range<LpId>) -> Self::Terrain {
+        Self::Terrain::default()
+    }
+
+    /// The heap memory behind a terrain, which counts against a worker's budget.
+    fn terrain_bytes(_terrain: &Self::Terrain) -> usize {
+        0
+    }
+
+    /// How many cells an LP has.
+    fn cells(&self, _terrain: &Self::Terrain, _lp: LpId) -> usize {
+        0
+    }
+
+    /// Where the tile that holds these LPs lies, in any units that are equal on both axes. Without
+    /// positions, tiles with close numbers are taken to be neighbours.
+    fn position(&self, _lps: Range<LpId>) -> Option<[f32; 2]> {
+        None
+    }
+
+    /// Sets up an LP. It may send only to itself, though with no delay if it likes, and may emit no rows.
+    fn start(&self, lp: &mut Context<Self>);
+
+    /// Takes one event.
+    fn handle(&self, lp: &mut Context<Self>, event: &Self::Event);
+
+    /// Emits an LP's closing rows and adds to the totals, at the end of the run. `unhandled` holds its
+    /// events that were due at or after the end, in order. It may not send.
+    fn close(&self, _lp: &mut Context<Self>, _unhandled: &[(Time, Self::Event)]) {}
+}

@@ -1,0 +1,126 @@
+//! What the engine knows of a model without knowing its types.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LpId, TileId, Time};
+
+/// A run's size, span and output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    pub lps: u32,
+    /// A tile holds `2^tile_bits` consecutive LPs, so number neighbours close together.
+    pub tile_bits: u32,
+    pub start: Time,
+    /// Events run for `start <= time < end`. At most `Time::MAX / 2`.
+    pub end: Time,
+    /// The least delay between two LPs. Only lock-step pacing uses it, and results never depend on it.
+    pub lookahead: Time,
+    /// A typical delay between two LPs: where the search for the best pace begins.
+    pub typical_delay: Time,
+    /// Whether ticks are milliseconds since midnight, and are shown as a time of day.
+    pub time_of_day: bool,
+    /// The tables to write. [`crate::Context::emit`] takes a position in this list.
+    pub tables: Vec<Table>,
+    /// The sums for the summary. [`crate::Context::add_to_total`] takes a position in this list.
+    pub totals: Vec<Total>,
+}
+
+impl Outline {
+    /// An outline with tiles of at most 64 LPs and no output.
+    pub fn new(lps: u32, span: Range<Time>, typical_delay: Time) -> Self {
+        Self {
+            lps,
+            tile_bits: (lps / 256).max(1).ilog2().min(6),
+            start: span.start,
+            end: span.end,
+            lookahead: 1,
+            typical_delay,
+            time_of_day: false,
+            tables: Vec::new(),
+            totals: Vec::new(),
+        }
+    }
+
+    pub fn tiles(&self) -> u32 {
+        self.lps.div_ceil(1 << self.tile_bits)
+    }
+
+    pub fn tile_of(&self, lp: LpId) -> TileId {
+        lp >> self.tile_bits
+    }
+
+    pub fn lps_of(&self, tile: TileId) -> Range<LpId> {
+        let first = tile << self.tile_bits;
+        first..first.saturating_add(1 << self.tile_bits).min(self.lps)
+    }
+}
+
+/// An output table. Its rows begin with `time` and `lp`, which are not among the `columns`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub name: String,
+    pub columns: Vec<Column>,
+}
+
+impl Table {
+    pub fn new(name: &str, columns: &[(&str, ColumnKind)]) -> Self {
+        let columns = columns.iter().map(|&(name, kind)| Column { name: name.into(), kind }).collect();
+        Self { name: name.into(), columns }
+    }
+
+    /// The words in a row, `time` and `lp` included.
+    pub fn width(&self) -> usize {
+        2 + self.columns.len()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub kind: ColumnKind,
+}
+
+/// How to read a value, which a model always emits as 64 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnKind {
+    Bool,
+    U32,
+    U64,
+    /// Emitted `as u64`.
+    I64,
+    /// Emitted with `to_bits`.
+    F64,
+}
+
+impl ColumnKind {
+    /// The largest word that a column of this kind can hold.
+    pub fn largest(self) -> u64 {
+        match self {
+            Self::Bool => 1,
+            Self::U32 => u32::MAX.into(),
+            Self::U64 | Self::I64 | Self::F64 => u64::MAX,
+        }
+    }
+}
+
+/// A wrapping sum over all LPs, shown under `model` in the summary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Total {
+    pub name: String,
+    pub format: TotalFormat,
+}
+
+impl Total {
+    pub fn new(name: &str, format: TotalFormat) -> Self {
+        Self { name: name.into(), format }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TotalFormat {
+    Count,
+    /// Sixteen hexadecimal digits.
+    Hex,
+}
