@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WantsClientCert, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, cipher_suite};
+use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -65,11 +65,12 @@ fn client_builder(authority: &str) -> Result<ConfigBuilder<ClientConfig, WantsCl
         .with_custom_certificate_verifier(Arc::new(AnyNode(verifier))))
 }
 
-/// The ciphers of every connection. AES-128 comes first because it is the fastest.
+/// The ciphers of every connection. The fastest come first; rustls would lead with P-384.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with cargo alone")]
 pub fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(provider)
 }
 
