@@ -1,0 +1,152 @@
+//! The sequential engine, which defines what a scenario's output is.
+//!
+//! It takes one event at a time in order of (time, LP, content) and never undoes one. It shares no
+//! scheduling code with the kernel, so that the two are unlikely to share a mistake.
+
+mod calendar;
+
+use std::collections::VecDeque;
+
+use tidewarp_model::hash::event_fingerprint;
+use tidewarp_model::{Context, Effects, Journal, LpId, Memory, Model, Outline, Phase, Time, Zeroable};
+
+use crate::calendar::{Calendar, Event};
+
+/// The model reported an impossible state, or panicked.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("the model failed at time {time} in LP {lp}: {reason}")]
+pub struct Fault {
+    pub time: Time,
+    pub lp: LpId,
+    pub reason: String,
+}
+
+/// What a run has come to, apart from its rows.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    pub events: u64,
+    /// The wrapping sum of the fingerprints of the events handled.
+    pub event_digest: u64,
+    /// In the outline's order. Empty until the end.
+    pub totals: Vec<u64>,
+}
+
+/// Runs a model to its end, and keeps each table's rows in memory as words.
+pub fn run<M: Model>(model: &M) -> Result<(Outcome, Vec<Vec<u64>>), Fault> {
+    let mut oracle = Oracle::new(model)?;
+    while oracle.advance(u64::MAX)? {}
+    Ok((oracle.outcome, oracle.effects.rows))
+}
+
+/// A run in progress, for callers that take its rows away as it goes.
+pub struct Oracle<'a, M: Model> {
+    model: &'a M,
+    outline: Outline,
+    terrains: Vec<M::Terrain>,
+    lps: Vec<Lp<M>>,
+    cells: Vec<M::Cell>,
+    calendar: Calendar<M::Event>,
+    journal: Journal<M>,
+    effects: Effects<M>,
+    now: Time,
+    is_closed: bool,
+    outcome: Outcome,
+}
+
+struct Lp<M: Model> {
+    state: M::State,
+    cells: std::ops::Range<usize>,
+    queues: Vec<VecDeque<M::Item>>,
+}
+
+impl<'a, M: Model> Oracle<'a, M> {
+    /// Builds and starts every LP.
+    pub fn new(model: &'a M) -> Result<Self, Fault> {
+        let outline = model.outline();
+        let terrains: Vec<_> = (0..outline.tiles()).map(|tile| model.terrain(outline.lps_of(tile))).collect();
+        let mut cells = Vec::new();
+        let new_lp = |id| {
+            let first = cells.len();
+            let count = model.cells(&terrains[outline.tile_of(id) as usize], id);
+            cells.resize(first + count, Zeroable::zeroed());
+            Lp { state: Zeroable::zeroed(), cells: first..cells.len(), queues: Vec::new() }
+        };
+        let mut oracle = Self {
+            model,
+            lps: (0..outline.lps).map(new_lp).collect(),
+            terrains,
+            cells,
+            calendar: Calendar::new(outline.typical_delay),
+            journal: Journal::default(),
+            effects: Effects::new(&outline),
+            now: outline.start,
+            is_closed: false,
+            outcome: Outcome::default(),
+            outline,
+        };
+        for id in 0..oracle.outline.lps {
+            oracle.call(id, Phase::Start, |lp| model.start(lp))?;
+        }
+        Ok(oracle)
+    }
+
+    /// Handles at most this many events, and closes the LPs once none is left. Says whether more remains.
+    pub fn advance(&mut self, events: u64) -> Result<bool, Fault> {
+        let model = self.model;
+        for _ in 0..events {
+            let Some(Event { time, lp, content, sent }) = self.calendar.pop_before(self.outline.end) else {
+                return self.close().map(|()| false);
+            };
+            self.now = time;
+            self.call(lp, Phase::Event, |lp| model.handle(lp, &content))?;
+            self.outcome.events += 1;
+            let fingerprint = event_fingerprint(time, sent, lp, &content);
+            self.outcome.event_digest = self.outcome.event_digest.wrapping_add(fingerprint);
+        }
+        Ok(true)
+    }
+
+    /// For each table, the rows not yet taken away: whole rows of words, in (time, LP, emission) order.
+    pub fn rows(&mut self) -> &mut [Vec<u64>] {
+        &mut self.effects.rows
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn outcome(&self) -> &Outcome {
+        &self.outcome
+    }
+
+    fn close(&mut self) -> Result<(), Fault> {
+        if std::mem::replace(&mut self.is_closed, true) {
+            return Ok(());
+        }
+        let mut unhandled = vec![Vec::new(); self.lps.len()];
+        for event in self.calendar.drain() {
+            unhandled[event.lp as usize].push((event.time, event.content));
+        }
+        let model = self.model;
+        self.now = self.outline.end;
+        for (id, mut events) in (0..).zip(unhandled) {
+            events.sort_unstable();
+            self.call(id, Phase::Close, |lp| model.close(lp, &events))?;
+        }
+        self.outcome.totals.clone_from(&self.effects.totals);
+        Ok(())
+    }
+
+    #[inline]
+    fn call(&mut self, id: LpId, phase: Phase, method: impl FnOnce(&mut Context<M>)) -> Result<(), Fault> {
+        let Lp { state, cells, queues } = &mut self.lps[id as usize];
+        let terrain = &self.terrains[self.outline.tile_of(id) as usize];
+        let memory = Memory { id, terrain, state, cells: &mut self.cells[cells.clone()], queues };
+        memory.run(phase, self.now, &mut self.journal, &mut self.effects, method);
+        self.journal.clear();
+        for sent in self.effects.sent.drain(..) {
+            self.calendar.push(Event { time: sent.time, lp: sent.to, content: sent.event, sent: self.now });
+        }
+        self.effects.fault.take().map_or(Ok(()), |reason| Err(Fault { time: self.now, lp: id, reason }))
+    }
+}

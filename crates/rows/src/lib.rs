@@ -1,0 +1,53 @@
+//! Output rows on their way from a worker to a Parquet file. Nothing here does any I/O.
+//!
+//! A row is a run of 64-bit words: `time`, `lp`, then its table's columns. A worker sorts and packs its
+//! rows with [`encode_blocks`]. Any machine can then [`assemble`] one range of keys, from all workers'
+//! blocks, into a finished [`Part`], so the merge into order is spread over the cluster.
+
+mod block;
+mod digest;
+mod order;
+mod packing;
+mod part;
+mod read;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_model::{LpId, Time};
+
+pub use block::{Block, MOST_ROWS_IN_A_BLOCK, encode_blocks};
+pub use digest::{RowDigest, run_digest};
+pub use part::{Part, assemble, encode_part, schema};
+pub use read::{batch_words, read_batches, read_words};
+
+/// What a table is ordered by. Rows with equal keys stay in their order of emission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub time: Time,
+    pub lp: LpId,
+}
+
+impl Key {
+    pub const MIN: Self = Self { time: 0, lp: 0 };
+    /// Past every row.
+    pub const MAX: Self = Self { time: Time::MAX, lp: LpId::MAX };
+
+    fn of_words(time: u64, lp: u64) -> Self {
+        Self { time, lp: lp as LpId }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum RowsError {
+    #[error("a block of rows is damaged")]
+    DamagedBlock,
+    #[error("the columns are not those of table `{0}`")]
+    WrongColumns(String),
+    #[error("not readable as Parquet: {0}")]
+    Parquet(String),
+}
+
+impl RowsError {
+    fn parquet(error: impl std::fmt::Display) -> Self {
+        Self::Parquet(error.to_string())
+    }
+}

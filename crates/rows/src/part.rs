@@ -1,0 +1,111 @@
+//! Merges blocks into one finished Parquet file.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, UInt32Array, UInt64Array};
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use serde::{Deserialize, Serialize};
+use tidewarp_model::{ColumnKind, Table};
+
+use crate::digest::absorb;
+use crate::order::stable_order;
+use crate::{Block, Key, RowDigest, RowsError};
+
+/// Consecutive rows of a table. The same rows always give the same bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub parquet: Bytes,
+    pub digest: RowDigest,
+}
+
+/// Merges the rows that lie in `keys`. Each source is blocks in order, and rows with equal keys keep the
+/// order of their sources.
+pub fn assemble(table: &Table, sources: &[Vec<Block>], keys: Range<Key>) -> Result<Part, RowsError> {
+    let mut columns = vec![Vec::new(); table.width()];
+    for block in sources.iter().flatten().filter(|block| block.overlaps(&keys)) {
+        block.decode(&keys, &mut columns)?;
+    }
+    let order = stable_order(columns[0].iter().zip(&columns[1]).map(|(&time, &lp)| Key::of_words(time, lp)));
+    write(table, order.len(), |column, values| {
+        let column = std::mem::take(&mut columns[column]);
+        values.extend(order.iter().map(|&position| column[position as usize]));
+    })
+}
+
+/// Makes a part of whole rows that are already in order. With none, it is a file with only a schema.
+pub fn encode_part(table: &Table, rows: &[u64]) -> Result<Part, RowsError> {
+    let rows = rows.chunks_exact(table.width());
+    write(table, rows.len(), |column, values| values.extend(rows.clone().map(|row| row[column])))
+}
+
+/// A table's columns as Arrow has them. `time` is signed, since that is what analysts subtract.
+pub fn schema(table: &Table) -> SchemaRef {
+    let field = |(name, kind)| {
+        let data_type = match kind {
+            ColumnKind::Bool => DataType::Boolean,
+            ColumnKind::U32 => DataType::UInt32,
+            ColumnKind::U64 => DataType::UInt64,
+            ColumnKind::I64 => DataType::Int64,
+            ColumnKind::F64 => DataType::Float64,
+        };
+        Field::new(name, data_type, false)
+    };
+    Arc::new(Schema::new(all_columns(table).map(field).collect::<Vec<_>>()))
+}
+
+fn all_columns(table: &Table) -> impl Iterator<Item = (&str, ColumnKind)> {
+    let own = table.columns.iter().map(|column| (column.name.as_str(), column.kind));
+    [("time", ColumnKind::I64), ("lp", ColumnKind::U32)].into_iter().chain(own)
+}
+
+fn write(table: &Table, rows: usize, mut fill: impl FnMut(usize, &mut Vec<u64>)) -> Result<Part, RowsError> {
+    let (mut hashes, mut values, mut arrays) = (vec![0; rows], Vec::with_capacity(rows), Vec::new());
+    for (column, (_, kind)) in all_columns(table).enumerate() {
+        values.clear();
+        fill(column, &mut values);
+        hashes.iter_mut().zip(&values).for_each(|(hash, &value)| *hash = absorb(*hash, value));
+        arrays.push(array(kind, &values));
+    }
+    let batch = RecordBatch::try_new(schema(table), arrays).map_err(RowsError::parquet)?;
+    let options = ArrowWriterOptions::new().with_properties(properties(table)).with_skip_arrow_metadata(true);
+    let mut writer =
+        ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options).map_err(RowsError::parquet)?;
+    writer.write(&batch).map_err(RowsError::parquet)?;
+    let parquet = writer.into_inner().map_err(RowsError::parquet)?.into();
+    Ok(Part { parquet, digest: RowDigest::of_hashes(hashes.into_iter()) })
+}
+
+fn array(kind: ColumnKind, values: &[u64]) -> ArrayRef {
+    let words = values.iter().copied();
+    match kind {
+        ColumnKind::Bool => Arc::new(BooleanArray::new(words.map(|word| word != 0).collect(), None)),
+        ColumnKind::U32 => Arc::new(UInt32Array::from_iter_values(words.map(|word| word as u32))),
+        ColumnKind::U64 => Arc::new(UInt64Array::from_iter_values(words)),
+        ColumnKind::I64 => Arc::new(Int64Array::from_iter_values(words.map(|word| word as i64))),
+        ColumnKind::F64 => Arc::new(Float64Array::from_iter_values(words.map(f64::from_bits))),
+    }
+}
+
+fn properties(table: &Table) -> WriterProperties {
+    let mut builder = WriterProperties::builder()
+        .set_created_by("tidewarp".into())
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_dictionary_enabled(false)
+        .set_write_batch_size(16_384)
+        .set_data_page_row_count_limit(65_536)
+        // Statistics cost time for every value, and readers skip only by time.
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_column_statistics_enabled("time".into(), EnabledStatistics::Chunk);
+    for (name, kind) in all_columns(table) {
+        if !matches!(kind, ColumnKind::Bool | ColumnKind::F64) {
+            builder = builder.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
+        }
+    }
+    builder.build()
+}

@@ -1,0 +1,81 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tidewarp_model::{ColumnKind, Table};
+use tidewarp_rows::{Key, RowDigest, assemble, encode_blocks, encode_part, read_words};
+
+const WIDTH: usize = 7;
+type Row = [u64; WIDTH];
+
+fn table() -> Table {
+    use ColumnKind::{Bool, F64, I64, U32, U64};
+    Table::new("all", &[("a", Bool), ("b", U32), ("c", U64), ("d", I64), ("e", F64)])
+}
+
+/// Times that are all tied, close together, or too far apart to sort in 64 bits.
+fn rows(most: usize) -> impl Strategy<Value = Vec<Row>> {
+    (prop_oneof![Just(1_u64), Just(50), Just(u64::MAX / 2)], 0..64).prop_flat_map(move |(span, shift)| {
+        let row = (0..span, 0..9_u64, any::<u64>()).prop_map(move |(time, lp, word)| {
+            [time, lp * 400_000_000, word & 1, word >> 32, word >> shift, !word, word]
+        });
+        vec(row, 0..most)
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn parts_hold_the_stably_sorted_rows_wherever_they_are_cut(mut rows in rows(4000), at: prop::sample::Index) {
+        let source = |source| {
+            let own: Vec<Row> = rows.iter().copied().filter(|row| row[1] % 3 == source).collect();
+            encode_blocks(WIDTH, own.as_flattened())
+        };
+        let sources: Vec<_> = (0..3).map(source).collect();
+        rows.sort_by_key(|row| (row[0], row[1]));
+        let cut = rows.get(at.index(rows.len() + 1)).map_or(Key::MAX, |row| Key { time: row[0], lp: row[1] as u32 });
+        let [early, late] = [Key::MIN..cut, cut..Key::MAX].map(|keys| assemble(&table(), &sources, keys).unwrap());
+
+        let words = [&early, &late].map(|part| read_words(&table(), part.parquet.clone()).unwrap());
+        prop_assert_eq!(words.concat(), rows.as_flattened());
+        prop_assert_eq!(early.digest.then(late.digest), RowDigest::of_rows(WIDTH, rows.as_flattened()));
+        prop_assert_eq!(early, encode_part(&table(), &words[0]).unwrap());
+    }
+
+    #[test]
+    fn the_digest_notices_a_swap_and_a_flipped_bit(mut rows in rows(40), word in 0..WIDTH, bit in 0..64) {
+        rows.push([u64::MAX; WIDTH]);
+        rows.push([0; WIDTH]);
+        let digest = |rows: &[Row]| RowDigest::of_rows(WIDTH, rows.as_flattened());
+        let (original, last) = (digest(&rows), rows.len() - 1);
+        let mut swapped = rows.clone();
+        swapped.swap(last - 1, last);
+        rows[0][word] ^= 1_u64 << bit;
+        prop_assert!(digest(&swapped) != original && digest(&rows) != original);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn damaged_blocks_never_panic(rows in rows(9), damage in vec(any::<(usize, u8)>(), 0..4), count in prop::option::of(any::<u32>())) {
+        let mut blocks = encode_blocks(WIDTH, rows.as_flattened());
+        for block in &mut blocks {
+            block.bytes = damaged(&block.bytes, &damage);
+            block.rows = count.map_or(block.rows, |count| count >> (count % 32));
+        }
+        let _ = assemble(&table(), &[blocks], Key { time: 7, lp: 0 }..Key::MAX);
+    }
+
+    #[test]
+    fn damaged_parts_never_panic(rows in rows(9), damage in vec(any::<(usize, u8)>(), 1..4)) {
+        let part = encode_part(&table(), rows.as_flattened()).unwrap();
+        let _ = read_words(&table(), damaged(&part.parquet, &damage));
+    }
+}
+
+fn damaged(bytes: &[u8], damage: &[(usize, u8)]) -> bytes::Bytes {
+    let mut copy = bytes.to_vec();
+    damage.iter().for_each(|&(at, byte)| copy[at % bytes.len()] = byte);
+    copy.into()
+}
