@@ -1,0 +1,137 @@
+//! Roads and trips, as the queue model and the maps see them.
+
+use std::ops::Range;
+
+use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
+
+use crate::{Incident, Settings};
+
+/// The most links that may enter an intersection, and the most that may leave it.
+pub const MAX_DEGREE: usize = 4096;
+
+/// What a vehicle carries to find its way. Only its network knows what the words mean.
+pub type Route = [u32; 2];
+
+/// A directed graph of roads, and the trips on it. Intersections are LPs, numbered from 0, and those that
+/// are close together should have close numbers. Every method must be a pure function of the scenario.
+pub trait Network: Sized + Send + Sync + 'static {
+    /// What the network keeps with each tile, to answer for the intersections in it.
+    type Guide: Default + Send;
+
+    /// Whether a scenario with `model = "traffic"` describes a network of this kind.
+    fn accepts(scenario: &Scenario) -> bool;
+
+    /// Reads the keys that [`Settings`] does not, `incident` among them. Every process calls this.
+    fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError>;
+
+    fn intersections(&self) -> u32;
+
+    /// Where an intersection lies, with y to the north, in units that are equal on both axes.
+    fn location(&self, intersection: LpId) -> [f64; 2];
+
+    /// Where a tile lies, for placing it beside its neighbours.
+    fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        let mean =
+            |axis: usize| lps.clone().map(|lp| self.location(lp)[axis]).sum::<f64>() / lps.len() as f64;
+        Some([mean(0) as f32, mean(1) as f32])
+    }
+
+    /// No link's `free_flow_ms` or `wave_ms` is under this. At least 1.
+    fn least_delay_ms(&self) -> Time;
+
+    /// Every link with one end or both among these intersections, once each, in any order.
+    fn links(&self, lps: Range<LpId>) -> Vec<Link>;
+
+    /// The incidents that change this link's capacity.
+    fn incidents(&self, link: &Link) -> Vec<Incident>;
+
+    fn guide(&self, _lps: Range<LpId>) -> Self::Guide {
+        Self::Guide::default()
+    }
+
+    /// The heap memory behind a guide.
+    fn guide_bytes(_guide: &Self::Guide) -> usize {
+        0
+    }
+
+    /// The trips that start at an intersection, by `index` from 0 and in order of time; then `None`.
+    fn departure(&self, guide: &Self::Guide, origin: LpId, index: u32) -> Option<Departure>;
+
+    /// The [`Link::exit`] by which a vehicle leaves this intersection, or `None` if its trip ends here. It is
+    /// asked once at each intersection on the way, the origin included, and may advance the route.
+    fn next_exit(&self, guide: &Self::Guide, at: LpId, route: &mut Route) -> Option<u16>;
+
+    /// Where a route ends, however far it has been advanced.
+    fn destination(&self, route: Route) -> LpId;
+
+    /// Every link of the network once, without holding them all at a time.
+    fn all_links(&self) -> impl Iterator<Item = Link> {
+        const AT_A_TIME: u32 = 4096;
+        (0..self.intersections()).step_by(AT_A_TIME as usize).flat_map(|first| {
+            let lps = first..self.intersections().min(first.saturating_add(AT_A_TIME));
+            self.links(lps.clone()).into_iter().filter(move |link| lps.contains(&link.to))
+        })
+    }
+}
+
+/// One direction of a road between two intersections. Loops and parallel links are allowed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Link {
+    /// The `link` of the output tables.
+    pub id: u32,
+    pub from: LpId,
+    pub to: LpId,
+    /// Its place among the links that leave `from`: under [`MAX_DEGREE`]. Gaps only waste memory.
+    pub exit: u16,
+    /// Its place among the links that enter `to`, likewise.
+    pub approach: u16,
+    pub class: RoadClass,
+    pub length_m: f32,
+    /// The time to drive it when empty. At least 1.
+    pub free_flow_ms: u32,
+    /// The time for a freed place to reach the upstream end; see [`Link::wave_ms_for`]. At least 1.
+    pub wave_ms: u32,
+    /// The least time between two vehicles that leave it, over all lanes: one over its capacity.
+    pub headway_ms: u32,
+    /// The vehicles that it holds; see [`Link::storage_for`]. The model raises this where it is too few
+    /// to carry the link's capacity.
+    pub storage: u32,
+    pub signal: Option<Signal>,
+}
+
+impl Link {
+    /// The usual backward wave, of 18 km/h.
+    pub fn wave_ms_for(length_m: f32) -> u32 {
+        ((length_m * 200.0) as u32).max(1)
+    }
+
+    /// The usual jam density, of a vehicle to 7.5 m of lane.
+    pub fn storage_for(length_m: f32, lanes: f32) -> u32 {
+        (length_m * lanes / 7.5) as u32
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RoadClass {
+    Local,
+    Arterial,
+    Freeway,
+}
+
+/// A fixed-time light at a link's downstream end. It turns green `offset_s` after midnight, and again in
+/// every cycle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Signal {
+    pub cycle_s: u8,
+    pub offset_s: u8,
+    pub green_s: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Departure {
+    /// One before the run's start departs at the start. One at or after its end never does, and has no row.
+    pub time: Time,
+    /// The `trip` of the output tables, which no other trip may share.
+    pub trip: u32,
+    pub route: Route,
+}

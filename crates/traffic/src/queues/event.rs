@@ -1,0 +1,116 @@
+//! What intersections tell each other and themselves, packed into 32 bytes.
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::LpId;
+
+use crate::Route;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C, packed(2))]
+pub struct Vehicle {
+    /// The links that it has left, and their length.
+    pub links: u16,
+    pub distance_dm: u32,
+    pub trip: u32,
+    pub origin: LpId,
+    pub departed: Stamp,
+    pub delay_ms: u32,
+    pub route: Route,
+}
+
+/// A vehicle that stands at the end of a link, or at its origin.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Waiting {
+    pub since: Stamp,
+    pub vehicle: Vehicle,
+    /// The exit that it wants, or [`TRIP_ENDS`].
+    pub exit: u16,
+}
+
+pub const TRIP_ENDS: u16 = u16::MAX;
+
+/// A time cut to 32 bits, which is enough to measure the 49 days after it, however late the run is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Stamp(u32);
+
+impl Stamp {
+    /// The top bit is flipped so that a zeroed stamp, seen from the first day, is long ago.
+    #[inline]
+    pub fn of(time: u64) -> Self {
+        Self(time as u32 ^ 1 << 31)
+    }
+
+    #[inline]
+    pub fn age_at(self, time: u64) -> u32 {
+        Self::of(time).0.wrapping_sub(self.0)
+    }
+}
+
+/// An event, unpacked. Those at the same time are taken in this order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Message {
+    /// A bin of `link_stats` has ended.
+    BinEnds,
+    /// Places freed on an exit have come back up it.
+    Credit { exit: u16, places: u16 },
+    /// A vehicle whose leaving was booked ahead leaves now, and has yet to be counted.
+    Left { approach: u16, trip: u32, travel_ms: u32 },
+    /// The light, the headway or the closure that held up a queue's first vehicle is over.
+    Wake { queue: u16 },
+    /// The first vehicle of an approach may have been stuck for too long.
+    Alarm { approach: u16 },
+    /// A vehicle reaches the end of a link, which was `crowded` if more than half its places were taken.
+    Arrive { approach: u16, crowded: bool, vehicle: Vehicle },
+    /// This intersection's departure number `index` is due.
+    Depart { index: u32, trip: u32, route: Route },
+}
+
+/// A [`Message`] as the engine stores it. Messages without a vehicle borrow its fields for their numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct Event {
+    /// The kind of message, above the number of the link or queue that it concerns.
+    label: u16,
+    vehicle: Vehicle,
+}
+
+const PLACE_BITS: u32 = (2 * crate::MAX_DEGREE).ilog2();
+
+impl Message {
+    #[inline(always)]
+    pub fn pack(self) -> Event {
+        let blank = Vehicle::zeroed();
+        let (kind, place, vehicle) = match self {
+            Self::BinEnds => (0, 0, blank),
+            Self::Credit { exit, places } => (1, exit, Vehicle { links: places, ..blank }),
+            Self::Left { approach, trip, travel_ms } => {
+                (2, approach, Vehicle { trip, delay_ms: travel_ms, ..blank })
+            }
+            Self::Wake { queue } => (3, queue, blank),
+            Self::Alarm { approach } => (4, approach, blank),
+            Self::Arrive { approach, crowded, vehicle } => (5 + u16::from(crowded), approach, vehicle),
+            Self::Depart { index, trip, route } => {
+                (7, 0, Vehicle { distance_dm: index, trip, route, ..blank })
+            }
+        };
+        Event { label: kind << PLACE_BITS | place, vehicle }
+    }
+}
+
+impl Event {
+    #[inline(always)]
+    pub fn unpack(&self) -> Message {
+        let (place, vehicle) = (self.label % (1 << PLACE_BITS), self.vehicle);
+        match self.label >> PLACE_BITS {
+            0 => Message::BinEnds,
+            1 => Message::Credit { exit: place, places: vehicle.links },
+            2 => Message::Left { approach: place, trip: vehicle.trip, travel_ms: vehicle.delay_ms },
+            3 => Message::Wake { queue: place },
+            4 => Message::Alarm { approach: place },
+            kind @ (5 | 6) => Message::Arrive { approach: place, crowded: kind == 6, vehicle },
+            _ => Message::Depart { index: vehicle.distance_dm, trip: vehicle.trip, route: vehicle.route },
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Vehicles crossing an intersection, first in and first out on each approach.
+//!
+//! While the next link is less than half full, nothing that happens later can hold a vehicle up, so its time
+//! of leaving is known when it arrives. It is then booked out at once, and costs no further event. Otherwise
+//! it joins the approach's queue, whose first vehicle always either has a wake-up coming or is in line for a
+//! place on the next link.
+
+use tidewarp_model::Time;
+
+use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
+use super::intersection::Intersection;
+use super::memory::{BOOKING_HORIZON_MS, Head, Outflow};
+use crate::Network;
+use crate::incident::next_opening;
+
+impl<N: Network> Intersection<'_, '_, N> {
+    #[inline(always)]
+    pub fn arrive(&mut self, approach: u16, crowded: bool, mut vehicle: Vehicle) {
+        let exit = self.choose_exit(&mut vehicle);
+        let waiting = Waiting { since: Stamp::of(self.now()), vehicle, exit };
+        if self.outflow(approach).owed != Outflow::QUEUED {
+            let ready = self.ready_time(approach, exit);
+            if self.may_book(approach, exit, ready) {
+                return self.leave(approach, waiting, ready, crowded);
+            }
+        }
+        self.join_queue(approach, waiting);
+    }
+
+    #[inline(always)]
+    pub fn choose_exit(&self, vehicle: &mut Vehicle) -> u16 {
+        let mut route = vehicle.route;
+        let exit = self.model.network.next_exit(&self.lp.terrain.guide, self.lp.id(), &mut route);
+        vehicle.route = route;
+        exit.unwrap_or(TRIP_ENDS)
+    }
+
+    /// When an approach's first vehicle could leave, were there room on its exit. One whose trip ends here
+    /// parks: it cannot overtake, but it needs neither capacity nor a green light.
+    #[inline(always)]
+    fn ready_time(&self, approach: u16, exit: u16) -> Time {
+        let (road, now) = (self.approach(approach), self.now());
+        let (incidents, last_exit) =
+            (self.incidents(road.incidents), self.outflow(approach).last_exit_from(now));
+        if exit == TRIP_ENDS {
+            next_opening(incidents, now + last_exit.max(0) as Time)
+        } else {
+            road.next_crossing(incidents, now, last_exit)
+        }
+    }
+
+    /// Whether it can be settled now that an approach's first vehicle leaves at `ready`.
+    #[inline(always)]
+    fn may_book(&self, approach: u16, exit: u16, ready: Time) -> bool {
+        let now = self.now();
+        if exit == TRIP_ENDS {
+            return ready == now;
+        }
+        let next = self.exit(exit);
+        if next_opening(self.incidents(next.incidents), ready) != ready {
+            return false;
+        }
+        if ready == now {
+            return self.has_room(exit);
+        }
+        // Booked vehicles must leave in one unbroken platoon, so that their number follows from the clock.
+        let (outflow, wait) = (self.outflow(approach), ready - now);
+        let last_exit = outflow.last_exit_from(now);
+        let in_platoon =
+            last_exit <= 0 || last_exit + i64::from(self.approach(approach).headway_ms) == wait as i64;
+        in_platoon
+            && (last_exit <= 0 || outflow.booked < u8::MAX)
+            && wait <= BOOKING_HORIZON_MS
+            && ready < self.model.settings.end
+            && self.space(exit).taken < next.storage / 2
+    }
+
+    /// Takes a vehicle off an approach at `time`, which may lie ahead, and sends it on its way.
+    #[inline(always)]
+    fn leave(&mut self, approach: u16, waiting: Waiting, time: Time, crowded: bool) {
+        let Waiting { since, mut vehicle, exit } = waiting;
+        let (road, now) = (self.approach(approach), self.now());
+        let waited_ms = since.age_at(time);
+        let travel_ms = road.free_flow_ms.saturating_add(waited_ms);
+        let counts_now = self.announce_leaving(approach, vehicle.trip, travel_ms, time);
+
+        let outflow = self.outflow_mut(approach);
+        if counts_now {
+            outflow.count(travel_ms);
+        }
+        if exit != TRIP_ENDS {
+            outflow.booked = if time == now { 0 } else { outflow.standing(now, road.headway_ms) + 1 };
+            outflow.note_queue(outflow.booked.into());
+            outflow.set_last_exit(time);
+        }
+        if outflow.owed == Outflow::QUEUED {
+            self.return_places(approach, 1, time);
+        } else if crowded || outflow.owed + 1 >= road.batch {
+            let places = std::mem::take(&mut outflow.owed) + 1;
+            self.return_places(approach, places, time);
+        } else {
+            outflow.owed += 1;
+        }
+
+        vehicle.links = vehicle.links.saturating_add(1);
+        vehicle.distance_dm = vehicle.distance_dm.saturating_add(road.length_dm);
+        vehicle.delay_ms = vehicle.delay_ms.saturating_add(waited_ms);
+        self.send_on(vehicle, exit, time);
+    }
+
+    /// Puts a vehicle on an exit at `time`, or ends its trip.
+    #[inline(always)]
+    pub fn send_on(&mut self, vehicle: Vehicle, exit: u16, time: Time) {
+        if exit == TRIP_ENDS {
+            return self.finish_trip(vehicle);
+        }
+        let road = self.exit(exit);
+        let space = self.space_mut(exit);
+        space.taken = space.taken.wrapping_add(1);
+        let arrival =
+            Message::Arrive { approach: road.approach, crowded: space.taken > road.storage / 2, vehicle };
+        self.lp.send(road.to, time - self.now() + Time::from(road.free_flow_ms), arrival.pack());
+    }
+
+    /// Sends a credit for places, the last of which is freed at `time`. A batch arrives when its first place
+    /// would have in a stream at capacity, so that batching does not starve such a stream.
+    #[inline(always)]
+    fn return_places(&mut self, approach: u16, places: u8, time: Time) {
+        let road = self.approach(approach);
+        let head_start = road.headway_ms.saturating_mul(u32::from(places) - 1);
+        let wave_ms = road.wave_ms.saturating_sub(head_start).max(road.wave_ms.min(road.free_flow_ms));
+        let credit = Message::Credit { exit: road.exit, places: places.into() };
+        self.lp.send(road.from, time - self.now() + Time::from(wave_ms), credit.pack());
+    }
+
+    #[inline(never)]
+    fn join_queue(&mut self, approach: u16, waiting: Waiting) {
+        self.lp.push_back(approach.into(), waiting);
+        let (now, length) = (self.now(), self.queue_length(approach));
+        let outflow = self.outflow_mut(approach);
+        outflow.note_queue(length);
+        let owed = std::mem::replace(&mut outflow.owed, Outflow::QUEUED);
+        let last_freed = now + outflow.last_exit_from(now).max(0) as Time;
+        if owed != Outflow::QUEUED {
+            if owed > 0 {
+                self.return_places(approach, owed, last_freed);
+            }
+            self.advance(approach);
+        }
+    }
+
+    /// The vehicles that stand at the end of an approach, booked or not.
+    pub fn queue_length(&self, approach: u16) -> usize {
+        let booked = self.outflow(approach).standing(self.now(), self.approach(approach).headway_ms);
+        usize::from(booked) + self.lp.queue(approach.into()).len()
+    }
+
+    #[inline(never)]
+    pub fn wake(&mut self, queue: u16) {
+        match queue.checked_sub(self.origin_queue(0)) {
+            Some(exit) => self.advance_origin(exit),
+            None => self.advance(queue),
+        }
+    }
+
+    /// Lets vehicles out of an approach's queue until one has to wait.
+    pub fn advance(&mut self, approach: u16) {
+        while let Some(&waiting) = self.lp.front(approach.into()) {
+            let ready = self.ready_time(approach, waiting.exit);
+            if !self.may_book(approach, waiting.exit, ready) {
+                if waiting.exit == TRIP_ENDS {
+                    return self.remind_at(ready, Message::Wake { queue: approach });
+                }
+                if !self.wait_or_force(approach, waiting.exit, ready) {
+                    return;
+                }
+            }
+            self.clear_refusal(approach);
+            self.lp.pop_front(approach.into());
+            self.leave(approach, waiting, ready, true);
+        }
+        self.outflow_mut(approach).owed = 0;
+    }
+
+    /// Arranges what will next move a first vehicle that cannot be booked. Says whether it has instead been
+    /// stuck for so long that it must be forced into the full link now.
+    fn wait_or_force(&mut self, approach: u16, exit: u16, ready: Time) -> bool {
+        let (now, wake) = (self.now(), Message::Wake { queue: approach });
+        let opening = next_opening(self.incidents(self.exit(exit).incidents), ready);
+        let head = self.head(approach);
+        let stuck =
+            head.status != Head::NOT_REFUSED && head.refused_at.age_at(now) >= self.model.settings.stuck_ms;
+        if opening != ready {
+            // Waiting at a closed link is not being stuck.
+            self.clear_refusal(approach);
+            self.remind_at(opening, wake);
+        } else if stuck && ready == now {
+            self.head_mut(approach).forced = head.forced.wrapping_add(1);
+            return true;
+        } else if stuck || self.has_room(exit) || ready - now > BOOKING_HORIZON_MS {
+            self.remind_at(ready, wake);
+        } else {
+            self.get_in_line(approach, exit);
+        }
+        false
+    }
+
+    fn clear_refusal(&mut self, approach: u16) {
+        if self.head(approach).status != Head::NOT_REFUSED {
+            self.head_mut(approach).status = Head::NOT_REFUSED;
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Sharing out the places on a full link, and breaking gridlock.
+//!
+//! This is self-clocked fair queueing. A vehicle that is refused takes a turn one headway of its own link
+//! after the turn served last, and the earliest turn gets the next place. Approaches that all have queues
+//! therefore get places in proportion to their capacities.
+
+use super::event::{Message, Stamp};
+use super::intersection::Intersection;
+use super::memory::Head;
+use crate::Network;
+
+/// Trips that start at an intersection merge like a road of 900 vehicles an hour, or of a quarter of the
+/// capacity of its best approach if that is more.
+const ORIGIN_HEADWAY_MS: u32 = 4000;
+const ORIGIN_HEADWAYS: u32 = 4;
+
+impl<N: Network> Intersection<'_, '_, N> {
+    #[inline(always)]
+    pub fn take_credit(&mut self, exit: u16, places: u16) {
+        let space = self.space_mut(exit);
+        space.taken = space.taken.wrapping_sub(places.into());
+        if space.contested != 0 {
+            self.serve_line(exit);
+        }
+    }
+
+    /// Each round takes one queue out of the line, and it can only come back once there is no room.
+    #[inline(never)]
+    fn serve_line(&mut self, exit: u16) {
+        while self.has_room(exit) {
+            let Some((turn, queue)) = self.next_in_line(exit) else {
+                self.space_mut(exit).contested = 0;
+                return;
+            };
+            let is_origin = queue == self.origin_queue(exit);
+            let space = self.space_mut(exit);
+            space.served = turn;
+            if is_origin {
+                space.origin_in_line = 0;
+                self.advance_origin(exit);
+            } else {
+                self.stand_down(queue);
+            }
+        }
+    }
+
+    fn next_in_line(&self, exit: u16) -> Option<(u32, u16)> {
+        let space = self.space(exit);
+        let through = (0..self.approaches.len() as u16).filter_map(|approach| {
+            let head = self.head(approach);
+            (head.status == Head::IN_LINE && head.exit == exit).then_some((head.turn, approach))
+        });
+        let starting = (space.origin_in_line != 0).then_some((space.origin_turn, self.origin_queue(exit)));
+        through.chain(starting).min_by_key(|(turn, _)| turn.wrapping_sub(space.served))
+    }
+
+    /// Takes an approach's first vehicle out of the line, to go if it can.
+    fn stand_down(&mut self, approach: u16) {
+        self.head_mut(approach).status = Head::STOOD_DOWN;
+        self.advance(approach);
+    }
+
+    pub fn get_in_line(&mut self, approach: u16, exit: u16) {
+        let (now, turn) = (self.now(), self.take_turn(exit, self.approach(approach).headway_ms));
+        let head = self.head_mut(approach);
+        if head.status == Head::NOT_REFUSED {
+            head.refused_at = Stamp::of(now);
+        }
+        (head.status, head.exit, head.turn) = (Head::IN_LINE, exit, turn);
+        if head.alarm_set == 0 {
+            self.set_alarm(approach);
+        }
+    }
+
+    pub fn get_origin_in_line(&mut self, exit: u16) {
+        let headways = self.approaches.iter().map(|road| road.headway_ms).filter(|&headway| headway > 0);
+        let headway_ms =
+            headways.map(|ms| ms.saturating_mul(ORIGIN_HEADWAYS)).fold(ORIGIN_HEADWAY_MS, u32::min);
+        let turn = self.take_turn(exit, headway_ms);
+        let space = self.space_mut(exit);
+        (space.origin_in_line, space.origin_turn) = (1, turn);
+    }
+
+    fn take_turn(&mut self, exit: u16, headway_ms: u32) -> u32 {
+        if self.space(exit).contested == 0 {
+            self.space_mut(exit).contested = 1;
+        }
+        self.space(exit).served.wrapping_add(headway_ms)
+    }
+
+    fn set_alarm(&mut self, approach: u16) {
+        let now = self.now();
+        let head = self.head_mut(approach);
+        head.alarm_set = 1;
+        let waited_ms = head.refused_at.age_at(now);
+        let left_ms = self.model.settings.stuck_ms - waited_ms;
+        self.remind_at(now + u64::from(left_ms), Message::Alarm { approach });
+    }
+
+    /// One alarm at a time serves all of an approach's vehicles, so it is mostly set for an earlier one.
+    #[inline(never)]
+    pub fn check_stuck(&mut self, approach: u16) {
+        let head = self.head_mut(approach);
+        head.alarm_set = 0;
+        let Head { status: Head::IN_LINE, refused_at, .. } = *head else { return };
+        if refused_at.age_at(self.now()) < self.model.settings.stuck_ms {
+            self.set_alarm(approach);
+        } else {
+            self.stand_down(approach);
+        }
+    }
+}

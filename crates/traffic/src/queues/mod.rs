@@ -1,0 +1,104 @@
+//! The queue model. A link's queue is kept by the intersection at its downstream end, and its free places by
+//! the one upstream. Vehicles travel down at free-flow speed, and credits for freed places come back up at
+//! the speed of the backward wave.
+
+mod event;
+mod flow;
+mod intersection;
+mod memory;
+mod merge;
+mod origin;
+mod tables;
+mod terrain;
+
+use std::ops::Range;
+
+use tidewarp_model::{Context, LpId, Model, Outline, Scenario, ScenarioError, Time};
+
+use crate::{Network, Settings};
+use event::{Event, Message, Waiting};
+use intersection::Intersection;
+use terrain::Terrain;
+
+/// About the time to drive a city block.
+const TYPICAL_DELAY_MS: Time = 15_000;
+
+/// Traffic on a network, with an LP for each intersection.
+pub struct Traffic<N> {
+    pub network: N,
+    pub settings: Settings,
+}
+
+impl<N: Network> Model for Traffic<N> {
+    const NAME: &'static str = "traffic";
+
+    type State = memory::Totals;
+    type Event = Event;
+    type Cell = memory::Cell;
+    type Item = Waiting;
+    type Terrain = Terrain<N::Guide>;
+
+    fn accepts(scenario: &Scenario) -> bool {
+        scenario.model == Self::NAME && N::accepts(scenario)
+    }
+
+    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        scenario.read(|root| {
+            let settings = Settings::read(root)?;
+            Ok(Self { network: N::read(root, &settings)?, settings })
+        })
+    }
+
+    fn outline(&self) -> Outline {
+        Outline {
+            lookahead: self.network.least_delay_ms(),
+            time_of_day: true,
+            tables: tables::tables(&self.settings),
+            totals: tables::totals(),
+            ..Outline::new(
+                self.network.intersections(),
+                self.settings.start..self.settings.end,
+                TYPICAL_DELAY_MS,
+            )
+        }
+    }
+
+    fn terrain(&self, lps: Range<LpId>) -> Self::Terrain {
+        Terrain::new(&self.network, &self.settings, lps)
+    }
+
+    fn terrain_bytes(terrain: &Self::Terrain) -> usize {
+        terrain.bytes() + N::guide_bytes(&terrain.guide)
+    }
+
+    fn cells(&self, terrain: &Self::Terrain, lp: LpId) -> usize {
+        let (approaches, exits) = terrain.links_at(lp);
+        2 * approaches.len() + exits.len()
+    }
+
+    fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        self.network.tile_position(lps)
+    }
+
+    fn start(&self, lp: &mut Context<Self>) {
+        Intersection::new(self, lp).schedule_first_departure();
+    }
+
+    #[inline]
+    fn handle(&self, lp: &mut Context<Self>, event: &Event) {
+        let mut here = Intersection::new(self, lp);
+        match event.unpack() {
+            Message::Arrive { approach, crowded, vehicle } => here.arrive(approach, crowded, vehicle),
+            Message::Credit { exit, places } => here.take_credit(exit, places),
+            Message::Depart { index, trip, route } => here.depart(index, trip, route),
+            Message::Wake { queue } => here.wake(queue),
+            Message::Alarm { approach } => here.check_stuck(approach),
+            Message::Left { approach, trip, travel_ms } => here.count_now(approach, trip, travel_ms),
+            Message::BinEnds => here.end_bin(),
+        }
+    }
+
+    fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, Event)]) {
+        Intersection::new(self, lp).close(unhandled);
+    }
+}

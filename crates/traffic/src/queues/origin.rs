@@ -1,0 +1,76 @@
+//! Trips entering the network. They wait off the road until their first link has room, and are never forced.
+
+use bytemuck::Zeroable;
+
+use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
+use super::intersection::Intersection;
+use crate::incident::next_opening;
+use crate::{Departure, Network, Route};
+
+impl<N: Network> Intersection<'_, '_, N> {
+    pub fn schedule_first_departure(&mut self) {
+        if let Some(departure) = self.departure(0) {
+            self.schedule_departure(0, departure);
+        }
+    }
+
+    fn departure(&self, index: u32) -> Option<Departure> {
+        let departure = self.model.network.departure(&self.lp.terrain.guide, self.lp.id(), index);
+        departure.filter(|departure| departure.time < self.model.settings.end)
+    }
+
+    fn schedule_departure(&mut self, index: u32, Departure { time, trip, route }: Departure) {
+        self.remind_at(time.max(self.now()), Message::Depart { index, trip, route });
+    }
+
+    /// Starts this trip and any others that are due, and sets the timer for the next.
+    #[inline(never)]
+    pub fn depart(&mut self, mut index: u32, trip: u32, route: Route) {
+        self.start_trip(trip, route);
+        loop {
+            index += 1;
+            match self.departure(index) {
+                Some(next) if next.time <= self.now() => self.start_trip(next.trip, next.route),
+                Some(next) => return self.schedule_departure(index, next),
+                None => return,
+            }
+        }
+    }
+
+    fn start_trip(&mut self, trip: u32, route: Route) {
+        let since = Stamp::of(self.now());
+        let mut vehicle = Vehicle { trip, origin: self.lp.id(), departed: since, route, ..Vehicle::zeroed() };
+        let exit = self.choose_exit(&mut vehicle);
+        if exit == TRIP_ENDS {
+            return self.finish_trip(vehicle);
+        }
+        let queue = self.origin_queue(exit).into();
+        let is_first = self.lp.front(queue).is_none();
+        if is_first && self.has_room(exit) && self.opening(exit) == self.now() {
+            return self.send_on(vehicle, exit, self.now());
+        }
+        self.lp.push_back(queue, Waiting { since, vehicle, exit });
+        if is_first {
+            self.advance_origin(exit);
+        }
+    }
+
+    fn opening(&self, exit: u16) -> u64 {
+        next_opening(self.incidents(self.exit(exit).incidents), self.now())
+    }
+
+    pub fn advance_origin(&mut self, exit: u16) {
+        let (queue, now) = (self.origin_queue(exit), self.now());
+        if self.opening(exit) > now {
+            return self.remind_at(self.opening(exit), Message::Wake { queue });
+        }
+        while let Some(&Waiting { since, mut vehicle, .. }) = self.lp.front(queue.into()) {
+            if !self.has_room(exit) {
+                return self.get_origin_in_line(exit);
+            }
+            self.lp.pop_front(queue.into());
+            vehicle.delay_ms = since.age_at(now);
+            self.send_on(vehicle, exit, now);
+        }
+    }
+}

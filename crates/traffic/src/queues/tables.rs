@@ -1,0 +1,134 @@
+//! The rows and totals of a run.
+
+use tidewarp_model::ColumnKind::{Bool, U32, U64};
+use tidewarp_model::{Table, Time, Total, TotalFormat};
+
+use super::event::{Event, Message, Vehicle, Waiting};
+use super::intersection::Intersection;
+use crate::{Network, Settings};
+
+pub fn tables(settings: &Settings) -> Vec<Table> {
+    let trips = [
+        ("trip", U32),
+        ("origin", U32),
+        ("destination", U32),
+        ("depart", U64),
+        ("links", U32),
+        ("distance_m", U32),
+        ("delay_ms", U32),
+        ("finished", Bool),
+    ];
+    let link_stats = [("link", U32), ("volume", U32), ("mean_travel_ms", U32), ("max_queue", U32)];
+    let mut tables = [
+        (settings.trips_table, Table::new("trips", &trips)),
+        (settings.link_stats_table, Table::new("link_stats", &link_stats)),
+        (settings.events_table, Table::new("events", &[("link", U32), ("trip", U32)])),
+    ];
+    tables.sort_by_key(|(position, _)| *position);
+    tables.into_iter().filter_map(|(position, table)| position.and(Some(table))).collect()
+}
+
+pub fn totals() -> Vec<Total> {
+    ["traversals", "trips_finished", "forced_releases"]
+        .map(|name| Total::new(name, TotalFormat::Count))
+        .into()
+}
+
+impl<N: Network> Intersection<'_, '_, N> {
+    /// Sees to the counting of a vehicle that leaves an approach at `time`, but for its link's tally. Says
+    /// whether the caller is to add it to that. If not, it is all put off until `time`, because it belongs to
+    /// a later bin or needs a row then. So the choice of output has no effect on the traffic.
+    #[inline(always)]
+    pub fn announce_leaving(&mut self, approach: u16, trip: u32, travel_ms: u32, time: Time) -> bool {
+        if self.now() >= self.lp.state.bin_end {
+            self.begin_bin();
+        }
+        let events_table = self.model.settings.events_table;
+        if time >= self.lp.state.bin_end || (events_table.is_some() && time > self.now()) {
+            self.remind_at(time, Message::Left { approach, trip, travel_ms });
+            return false;
+        }
+        if let Some(table) = events_table {
+            self.lp.emit(table, &[self.approach(approach).id.into(), trip.into()]);
+        }
+        self.lp.state.traversals = self.lp.state.traversals.wrapping_add(1);
+        true
+    }
+
+    #[inline(never)]
+    pub fn count_now(&mut self, approach: u16, trip: u32, travel_ms: u32) {
+        if self.announce_leaving(approach, trip, travel_ms, self.now()) {
+            self.outflow_mut(approach).count(travel_ms);
+        }
+    }
+
+    /// Only the first vehicle of a bin sets its timer, so an idle intersection has no events.
+    #[inline(never)]
+    fn begin_bin(&mut self) {
+        let Settings { start, end, bin_ms, link_stats_table, .. } = self.model.settings;
+        let next = self.now() + bin_ms - (self.now() - start) % bin_ms;
+        self.lp.state.bin_end = if link_stats_table.is_some() { next.min(end) } else { end };
+        if self.lp.state.bin_end < end {
+            self.remind_at(next, Message::BinEnds);
+        }
+    }
+
+    #[inline(never)]
+    pub fn end_bin(&mut self) {
+        let Some(table) = self.model.settings.link_stats_table else { return };
+        for (approach, road) in (0..).zip(self.approaches) {
+            let outflow = self.outflow(approach);
+            let Some(mean_ms) = outflow.total_travel_ms().checked_div(outflow.volume()) else { continue };
+            self.lp.emit(table, &[road.id.into(), outflow.volume(), mean_ms, outflow.max_queue.into()]);
+            let queue = self.queue_length(approach);
+            let outflow = self.outflow_mut(approach);
+            outflow.begin_bin();
+            outflow.note_queue(queue);
+        }
+    }
+
+    #[inline(never)]
+    pub fn finish_trip(&mut self, vehicle: Vehicle) {
+        self.lp.state.trips_finished = self.lp.state.trips_finished.wrapping_add(1);
+        self.emit_trip(vehicle, true);
+    }
+
+    fn emit_trip(&mut self, vehicle: Vehicle, finished: bool) {
+        let Some(table) = self.model.settings.trips_table else { return };
+        let Vehicle { links, distance_dm, trip, origin, departed, delay_ms, route } = vehicle;
+        let row = [
+            trip.into(),
+            origin.into(),
+            self.model.network.destination(route).into(),
+            self.now().saturating_sub(departed.age_at(self.now()).into()),
+            links.into(),
+            (u64::from(distance_dm) + 5) / 10,
+            delay_ms.into(),
+            finished.into(),
+        ];
+        self.lp.emit(table, &row);
+    }
+
+    /// Every vehicle under way is either in one of this intersection's queues or driving towards one.
+    pub fn close(&mut self, unhandled: &[(Time, Event)]) {
+        self.end_bin();
+        for queue in 0..self.approaches.len() + self.exits.len() {
+            let queued: Vec<Waiting> = self.lp.queue(queue).copied().collect();
+            for Waiting { since, mut vehicle, .. } in queued {
+                vehicle.delay_ms = vehicle.delay_ms.saturating_add(since.age_at(self.now()));
+                self.emit_trip(vehicle, false);
+            }
+        }
+        for (_, event) in unhandled {
+            if let Message::Arrive { vehicle, .. } = event.unpack() {
+                self.emit_trip(vehicle, false);
+            }
+        }
+        let forced =
+            (0..self.approaches.len() as u16).map(|approach| u64::from(self.head(approach).forced)).sum();
+        let amounts = [self.lp.state.traversals.into(), self.lp.state.trips_finished.into(), forced];
+        for (total, amount) in amounts.into_iter().enumerate() {
+            self.lp.add_to_total(total, amount);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The scenario keys that mean the same on every network.
+
+use tidewarp_model::{ScenarioError, Setting, Time, format_clock};
+
+const DAY_MS: Time = 24 * 3_600_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    pub seed: u64,
+    pub start: Time,
+    pub end: Time,
+    /// The period of `link_stats`.
+    pub(crate) bin_ms: Time,
+    /// Where each table is among those written, if it is written at all.
+    pub(crate) trips_table: Option<usize>,
+    pub(crate) link_stats_table: Option<usize>,
+    pub(crate) events_table: Option<usize>,
+    /// How long a full link may hold up a vehicle before that is forced into it.
+    pub(crate) stuck_ms: u32,
+    /// Whether a link that is less than half full returns its places several at a time.
+    pub(crate) batch_credits: bool,
+}
+
+impl Settings {
+    pub fn read(root: &Setting) -> Result<Self, ScenarioError> {
+        let seed = root.get("seed").integer(0..=u64::MAX)?;
+        let (start, end) = (root.get("start").clock()?, root.get("end").clock()?);
+        if end <= start {
+            return Err(root
+                .get("end")
+                .error(format!("expected a time after start, {}", format_clock(start))));
+        }
+
+        let (output, queues) = (root.get("output"), root.get("queues"));
+        let mut tables = [None; 3];
+        for (position, name) in output.get("tables").or("[trips, link_stats]").list()?.iter().enumerate() {
+            let table = name.choice(&[("trips", 0), ("link_stats", 1), ("events", 2)])?;
+            if tables[table].replace(position).is_some() {
+                return Err(name.error("named twice; expected each table once at most"));
+            }
+        }
+        let [trips_table, link_stats_table, events_table] = tables;
+        Ok(Self {
+            seed,
+            start,
+            end,
+            bin_ms: output.get("bin").or("15m").duration(1000..=1000 * DAY_MS)?,
+            trips_table,
+            link_stats_table,
+            events_table,
+            stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
+            batch_credits: queues.get("batch_credits").or(true).flag()?,
+        })
+    }
+}
