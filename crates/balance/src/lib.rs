@@ -1,9 +1,31 @@
-//! Where tiles start, and which to move.
+//! Where tiles start, and which to move. This is policy alone: no I/O, no clock, and the same answer
+//! to the same reports.
+//!
+//! [`place`] deals the tiles out, and [`inherit`] mends the result when workers come or go. During a run
+//! a [`Balancer`] estimates each tile's *demand* and each machine's *capacity* apart from each other, and
+//! a [`Planner`] lowers the largest demand / capacity. `docs/balancing.md` gives the reasons.
 
+mod balancer;
+mod capacity;
+mod columns;
+mod crew;
+mod demand;
+mod lattice;
+mod layout;
 mod load;
+mod memory;
+mod placement;
+mod problem;
+mod recut;
 mod settings;
+mod shift;
+mod torus;
+mod transfer;
+mod upheaval;
 
+pub use balancer::Balancer;
 pub use load::{HostSample, TileLoad, WorkerLoad};
+pub use placement::{inherit, place};
 use serde::{Deserialize, Serialize};
 pub use settings::{Metric, Placement, Planner};
 use tidewarp_model::TileId;
@@ -38,40 +60,4 @@ pub struct NoRoom {
     pub memory_budget: u64,
     pub workers: u32,
     pub total_bytes: u64,
-}
-
-/// The owner of each tile at the start of a run.
-pub fn place(map: &Map, workers_per_machine: &[u32], _placement: Placement) -> Vec<WorkerId> {
-    let workers = u64::from(workers_per_machine.iter().sum::<u32>());
-    (0..u64::from(map.tiles)).map(|tile| (tile * workers / u64::from(map.tiles)) as WorkerId).collect()
-}
-
-/// The owner of each tile after workers have left or joined. `previous` has `None` for orphans.
-pub fn inherit(
-    map: &Map,
-    workers_per_machine: &[u32],
-    placement: Placement,
-    _previous: &[Option<WorkerId>],
-) -> Vec<WorkerId> {
-    place(map, workers_per_machine, placement)
-}
-
-/// Turns load reports into moves.
-pub struct Balancer;
-
-impl Balancer {
-    pub fn new(
-        _map: Map,
-        _workers_per_machine: &[u32],
-        _metric: Metric,
-        _planner: Planner,
-        _memory_budget: u64,
-    ) -> Self {
-        Self
-    }
-
-    /// Takes a report from every worker, and gives the moves worth making.
-    pub fn plan(&mut self, _owners: &[WorkerId], _loads: &[WorkerLoad]) -> Result<Vec<Move>, NoRoom> {
-        Ok(Vec::new())
-    }
 }

@@ -37,6 +37,8 @@ pub struct HostSample {
     pub wall_ns: u64,
     /// Time on a core.
     pub cpu_ns: u64,
+    /// The part of `cpu_ns` spent in the operating system, which is mostly the cost of packets.
+    pub system_ns: u64,
     /// Time spent ready to run, waiting for a core.
     pub run_queue_ns: u64,
     /// Idle time, summed over the machine's cores.

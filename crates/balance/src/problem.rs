@@ -1,0 +1,54 @@
+//! What a planner is given, and the measure by which both judge a layout.
+
+use crate::capacity::Capacity;
+use crate::layout::Layout;
+
+/// One round's estimates. Costs are for one period between reports, on a core of average speed.
+pub struct Problem<'a> {
+    pub demand: &'a [f64],
+    pub capacity: &'a Capacity,
+    /// The cost of a neighbour on another machine, to each of the two.
+    pub frame_cost: f64,
+    /// The cost of moving a tile, at each end.
+    pub move_cost: f64,
+    /// How far above the ideal time a worker may be before it counts as overloaded.
+    pub tolerance: f64,
+    /// The most tiles that one worker may send and receive.
+    pub move_limit: usize,
+    pub bytes: &'a [u64],
+    /// No worker is given a tile that would take it past this.
+    pub byte_limit: u64,
+}
+
+/// The work that a layout gives each worker and machine.
+pub struct Burden {
+    pub workers: Vec<f64>,
+    pub machines: Vec<f64>,
+}
+
+impl Burden {
+    pub fn new(problem: &Problem, layout: &Layout) -> Self {
+        let mut workers = layout.totals(problem.demand);
+        for (worker, burden) in workers.iter_mut().enumerate() {
+            *burden += layout.frames(worker) * problem.frame_cost;
+        }
+        let machines = layout.crew.machines.iter().map(|own| workers[own.clone()].iter().sum()).collect();
+        Self { workers, machines }
+    }
+
+    /// The time that a period would take if the work were shared out perfectly.
+    pub fn ideal_time(&self, capacity: &Capacity) -> f64 {
+        self.machines.iter().sum::<f64>() / capacity.machines.iter().sum::<f64>()
+    }
+
+    pub fn is_tolerable(&self, problem: &Problem) -> bool {
+        self.time(problem.capacity) <= self.ideal_time(problem.capacity) * (1.0 + problem.tolerance)
+    }
+
+    /// The time that a period will take: that of the slowest worker or machine.
+    pub fn time(&self, capacity: &Capacity) -> f64 {
+        let workers = self.workers.iter().zip(&capacity.workers);
+        let machines = self.machines.iter().zip(&capacity.machines);
+        workers.chain(machines).map(|(burden, capacity)| burden / capacity).fold(0.0, f64::max)
+    }
+}
