@@ -45,10 +45,10 @@ pub fn inherit(
     }
     let mut layout = Layout::new(map, workers_per_machine);
     layout.adopt(&flood(&layout.lattice, previous));
-    employ_newcomers(&mut layout, previous);
     // The heaviest tiles are passed on first, and those should be the orphans.
     let weights: Vec<f64> = previous.iter().map(|owner| if owner.is_some() { 1.0 } else { 1.001 }).collect();
     even_out(&mut layout, &weights);
+    employ_newcomers(&mut layout);
     layout.owners
 }
 
@@ -67,16 +67,15 @@ fn flood(lattice: &Lattice, previous: &[Option<WorkerId>]) -> Vec<WorkerId> {
     owners.into_iter().map(Option::unwrap_or_default).collect()
 }
 
-/// Gives each worker that has nothing half of the fullest worker's tiles, orphans first. A little from
+/// Gives each worker that still has nothing half of the fullest worker's tiles. A little from
 /// everyone would be more even, but would make everyone its neighbour.
-fn employ_newcomers(layout: &mut Layout, previous: &[Option<WorkerId>]) {
+fn employ_newcomers(layout: &mut Layout) {
     let mut holdings = layout.holdings();
     for newcomer in 0..holdings.len() {
         if !holdings[newcomer].is_empty() {
             continue;
         }
         let fullest = holdings.iter_mut().max_by_key(|tiles| tiles.len()).expect("there is a worker");
-        fullest.sort_by_key(|&tile| previous[tile].is_none());
         holdings[newcomer] = fullest.split_off(fullest.len().div_ceil(2));
         holdings[newcomer].iter().for_each(|&tile| layout.give(tile, newcomer));
     }
