@@ -18,6 +18,9 @@ pub struct Phold {
     mean_delay: Time,
     end: Time,
     work: Duration,
+    /// The first so many LPs do `heavy_work` instead, which gives a balancer something to do.
+    heavy_lps: u32,
+    heavy_work: Duration,
     writes_events: bool,
 }
 
@@ -35,6 +38,7 @@ impl Model for Phold {
             let (phold, tables) = (root.get("phold"), root.get("output").get("tables").list()?);
             tables.iter().try_for_each(|table| table.choice(&[("events", ())]))?;
             let lookahead = phold.get("lookahead").or(100_000).integer(1..=Time::MAX / 4)?;
+            let work = |key| phold.get(key).or(0).integer(0..=1_000_000_000).map(Duration::from_nanos);
             Ok(Self {
                 seed: root.get("seed").integer(0..=u64::MAX)?,
                 lps: phold.get("lps").integer(1..=1 << 30)?,
@@ -44,7 +48,9 @@ impl Model for Phold {
                 lookahead,
                 mean_delay: phold.get("mean_delay").or(1_000_000).integer(lookahead..=Time::MAX / 4)?,
                 end: phold.get("end").integer(0..=Time::MAX / 2)?,
-                work: Duration::from_nanos(phold.get("work_ns").or(0).integer(0..=1_000_000_000)?),
+                work: work("work_ns")?,
+                heavy_lps: phold.get("heavy_lps").or(0).integer(0..=1 << 30)?,
+                heavy_work: work("heavy_work_ns")?,
                 writes_events: !tables.is_empty(),
             })
         })
@@ -86,9 +92,10 @@ impl Model for Phold {
         if self.writes_events {
             lp.emit(0, &[*lp.state]);
         }
-        if !self.work.is_zero() {
+        let work = if lp.id() < self.heavy_lps { self.heavy_work } else { self.work };
+        if !work.is_zero() {
             let began = Instant::now();
-            while began.elapsed() < self.work {}
+            while began.elapsed() < work {}
         }
     }
 
