@@ -24,6 +24,8 @@ pub struct Fault {
 /// What a run has come to, apart from its rows.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Outcome {
+    /// Everything before this time is done. It is `end + 1` once the LPs have closed.
+    pub gvt: Time,
     pub events: u64,
     /// The wrapping sum of the fingerprints of the events handled.
     pub event_digest: u64,
@@ -38,7 +40,18 @@ pub fn run<M: Model>(model: &M) -> Result<(Outcome, Vec<Vec<u64>>), Fault> {
     Ok((oracle.outcome, oracle.effects.rows))
 }
 
-/// A run in progress, for callers that take its rows away as it goes.
+/// A sequential run of any model, for callers that take its rows away as it goes.
+pub trait Sequential {
+    /// Handles this many events and the rest of the last one's tick, or closes the LPs if none is left.
+    /// Says whether to call again.
+    fn advance(&mut self, events: u64) -> Result<bool, Fault>;
+
+    /// For each table, the rows not yet taken away: whole rows of words, in (time, LP, emission) order.
+    fn rows(&mut self) -> &mut [Vec<u64>];
+
+    fn outcome(&self) -> &Outcome;
+}
+
 pub struct Oracle<'a, M: Model> {
     model: &'a M,
     outline: Outline,
@@ -49,7 +62,6 @@ pub struct Oracle<'a, M: Model> {
     journal: Journal<M>,
     effects: Effects<M>,
     now: Time,
-    is_closed: bool,
     outcome: Outcome,
 }
 
@@ -80,8 +92,7 @@ impl<'a, M: Model> Oracle<'a, M> {
             journal: Journal::default(),
             effects: Effects::new(&outline),
             now: outline.start,
-            is_closed: false,
-            outcome: Outcome::default(),
+            outcome: Outcome { gvt: outline.start, ..Outcome::default() },
             outline,
         };
         for id in 0..oracle.outline.lps {
@@ -90,39 +101,7 @@ impl<'a, M: Model> Oracle<'a, M> {
         Ok(oracle)
     }
 
-    /// Handles at most this many events, and closes the LPs once none is left. Says whether more remains.
-    pub fn advance(&mut self, events: u64) -> Result<bool, Fault> {
-        let model = self.model;
-        for _ in 0..events {
-            let Some(Event { time, lp, content, sent }) = self.calendar.pop_before(self.outline.end) else {
-                return self.close().map(|()| false);
-            };
-            self.now = time;
-            self.call(lp, Phase::Event, |lp| model.handle(lp, &content))?;
-            self.outcome.events += 1;
-            let fingerprint = event_fingerprint(time, sent, lp, &content);
-            self.outcome.event_digest = self.outcome.event_digest.wrapping_add(fingerprint);
-        }
-        Ok(true)
-    }
-
-    /// For each table, the rows not yet taken away: whole rows of words, in (time, LP, emission) order.
-    pub fn rows(&mut self) -> &mut [Vec<u64>] {
-        &mut self.effects.rows
-    }
-
-    pub fn now(&self) -> Time {
-        self.now
-    }
-
-    pub fn outcome(&self) -> &Outcome {
-        &self.outcome
-    }
-
     fn close(&mut self) -> Result<(), Fault> {
-        if std::mem::replace(&mut self.is_closed, true) {
-            return Ok(());
-        }
         let mut unhandled = vec![Vec::new(); self.lps.len()];
         for event in self.calendar.drain() {
             unhandled[event.lp as usize].push((event.time, event.content));
@@ -148,5 +127,35 @@ impl<'a, M: Model> Oracle<'a, M> {
             self.calendar.push(Event { time: sent.time, lp: sent.to, content: sent.event, sent: self.now });
         }
         self.effects.fault.take().map_or(Ok(()), |reason| Err(Fault { time: self.now, lp: id, reason }))
+    }
+}
+
+impl<M: Model> Sequential for Oracle<'_, M> {
+    fn advance(&mut self, events: u64) -> Result<bool, Fault> {
+        let (model, enough) = (self.model, self.outcome.events.saturating_add(events));
+        let mut horizon = self.outline.end;
+        while let Some(Event { time, lp, content, sent }) = self.calendar.pop_before(horizon) {
+            self.now = time;
+            self.call(lp, Phase::Event, |lp| model.handle(lp, &content))?;
+            let fingerprint = event_fingerprint(time, sent, lp, &content);
+            self.outcome.event_digest = self.outcome.event_digest.wrapping_add(fingerprint);
+            self.outcome.events += 1;
+            if self.outcome.events >= enough {
+                horizon = time + 1;
+            }
+        }
+        if horizon == self.outline.end {
+            self.close()?;
+        }
+        self.outcome.gvt = self.now + 1;
+        Ok(horizon < self.outline.end)
+    }
+
+    fn rows(&mut self) -> &mut [Vec<u64>] {
+        &mut self.effects.rows
+    }
+
+    fn outcome(&self) -> &Outcome {
+        &self.outcome
     }
 }

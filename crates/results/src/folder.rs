@@ -1,0 +1,200 @@
+//! Where things lie in a results folder, and how they come to be there all at once or not at all.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::ops::Deref;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tempfile::TempPath;
+use tidewarp_model::Table;
+
+use crate::Error;
+
+const DRAFT_PREFIX: &str = ".draft-";
+
+/// Either of these shows that a folder holds a run.
+const RUN_FILES: [&str; 2] = [Folder::REQUEST, Folder::SUMMARY];
+
+pub fn part_name(index: usize) -> String {
+    format!("part-{index:06}.parquet")
+}
+
+/// A results folder to read. A run may be writing to it meanwhile.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// What was asked for, so that it can be resumed and verified.
+    pub const REQUEST: &str = "run.json";
+    pub const SUMMARY: &str = "summary.json";
+
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// A file's contents, if it exists.
+    pub fn read(&self, name: impl AsRef<Path>) -> Result<Option<Vec<u8>>, Error> {
+        let path = self.0.join(name);
+        unless_absent(fs::read(&path)).map_err(Error::at(&path))
+    }
+
+    pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        let value = self.read(name)?.map(|bytes| serde_json::from_slice(&bytes));
+        value.transpose().map_err(Error::at(&self.0.join(name)))
+    }
+
+    pub fn read_part(&self, table: &str, index: usize) -> Result<Option<Vec<u8>>, Error> {
+        self.read(Path::new(table).join(part_name(index)))
+    }
+
+    /// A table's Parquet files, in name order.
+    pub fn parts(&self, table: &str) -> Result<Vec<PathBuf>, Error> {
+        let folder = self.0.join(table);
+        let mut paths = list(&folder).map_err(Error::at(&folder))?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+/// A results folder that no other command can write to while this lives.
+#[derive(Debug)]
+pub struct Writer {
+    folder: Folder,
+    _lock: File,
+}
+
+impl Writer {
+    /// Takes a folder for a new run. It may hold other files, such as the scenario.
+    pub fn create(path: &Path, tables: &[Table]) -> Result<Self, Error> {
+        // A manifest from elsewhere must not be able to name a place outside the folder.
+        let is_plain =
+            |name: &str| name.chars().all(|letter| letter.is_alphanumeric() || "_-".contains(letter));
+        if let Some(table) = tables.iter().find(|table| table.name.is_empty() || !is_plain(&table.name)) {
+            return Err(Error::TableName(table.name.clone()));
+        }
+        fs::create_dir_all(path).map_err(Error::at(path))?;
+        let writer = Self::reopen(path)?;
+        if RUN_FILES.iter().any(|name| path.join(name).exists())
+            || tables.iter().any(|table| writer.parts(&table.name).is_ok_and(|parts| !parts.is_empty()))
+        {
+            return Err(Error::Occupied(path.into()));
+        }
+        tables
+            .iter()
+            .try_for_each(|table| fs::create_dir_all(path.join(&table.name)))
+            .map_err(Error::at(path))?;
+        Ok(writer)
+    }
+
+    /// Takes a folder as it is, and clears away what a killed command left half written.
+    pub fn reopen(path: &Path) -> Result<Self, Error> {
+        let lock = File::open(path).map_err(Error::at(path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::InUse(path.into()),
+            TryLockError::Error(cause) => Error::at(path)(cause),
+        })?;
+        for file in list(path).map_err(Error::at(path))? {
+            if file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(DRAFT_PREFIX)) {
+                fs::remove_file(&file).map_err(Error::at(&file))?;
+            }
+        }
+        Ok(Self { folder: Folder::at(path), _lock: lock })
+    }
+
+    /// Writes and syncs a file that nobody sees yet. Many threads may do so at once.
+    pub fn draft(&self, bytes: &[u8]) -> Result<Draft, Error> {
+        self.draft_with_mode(bytes, 0o666)
+    }
+
+    pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
+        self.publish(self.draft(bytes)?, name)
+    }
+
+    pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
+        self.write(name, &self.json(name, value)?)
+    }
+
+    /// Writes a file that only its owner can read, at any moment.
+    pub fn write_private_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
+        self.publish(self.draft_with_mode(&self.json(name, value)?, 0o600)?, name)
+    }
+
+    /// Makes a draft appear as a part. Publish a table's parts in order, so that readers see no gap.
+    pub fn publish_part(&self, draft: Draft, table: &str, index: usize) -> Result<(), Error> {
+        self.publish(draft, Path::new(table).join(part_name(index)))
+    }
+
+    /// Gives each table that has no part an empty one, so that readers find its columns. Only for a
+    /// finished run, since parts never change.
+    pub fn finish_tables(&self, tables: &[Table]) -> Result<(), Error> {
+        for table in tables {
+            if self.parts(&table.name)?.is_empty() {
+                let part = tidewarp_rows::encode_part(table, &[]).expect("no rows always fit their table");
+                self.publish_part(self.draft(&part.parquet)?, &table.name, 0)?;
+            }
+            // The summary, which comes next, must not outlast the names of the parts in a power cut.
+            let folder = self.path().join(&table.name);
+            File::open(&folder).and_then(|folder| folder.sync_all()).map_err(Error::at(&folder))?;
+        }
+        Ok(())
+    }
+
+    pub fn remove(&self, name: &str) -> Result<(), Error> {
+        let path = self.path().join(name);
+        unless_absent(fs::remove_file(&path)).map(drop).map_err(Error::at(&path))
+    }
+
+    fn json(&self, name: &str, value: &impl Serialize) -> Result<Vec<u8>, Error> {
+        let text = serde_json::to_string_pretty(value).map_err(Error::at(&self.path().join(name)))?;
+        Ok((text + "\n").into_bytes())
+    }
+
+    fn draft_with_mode(&self, bytes: &[u8], mode: u32) -> Result<Draft, Error> {
+        let write = || -> io::Result<Draft> {
+            let mut file = tempfile::Builder::new()
+                .prefix(DRAFT_PREFIX)
+                .permissions(Permissions::from_mode(mode))
+                .tempfile_in(self.path())?;
+            file.write_all(bytes)?;
+            file.as_file().sync_data()?;
+            Ok(Draft(file.into_temp_path()))
+        };
+        write().map_err(Error::at(self.path()))
+    }
+
+    fn publish(&self, draft: Draft, name: impl AsRef<Path>) -> Result<(), Error> {
+        let path = self.path().join(name);
+        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(Error::at(&path))?;
+        draft.0.persist(&path).map_err(Error::at(&path))
+    }
+}
+
+impl Deref for Writer {
+    type Target = Folder;
+
+    fn deref(&self) -> &Folder {
+        &self.folder
+    }
+}
+
+/// A finished file under a hidden name. Dropping it deletes the file.
+pub struct Draft(TempPath);
+
+fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    unless_absent(fs::read_dir(folder))?.into_iter().flatten().map(|entry| Ok(entry?.path())).collect()
+}
+
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,34 @@
+//! The folder that a run leaves its results in, and their check against a sequential run.
+
+mod folder;
+mod summary;
+mod timeline;
+mod verify;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use folder::{Draft, Folder, Writer, part_name};
+pub use summary::{State, Summary, hex, named_totals};
+pub use timeline::{TIMELINE_COLUMNS, TimelineRow};
+pub use verify::{Difference, Verifier};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} is in use by another tidewarp command", .0.display())]
+    InUse(PathBuf),
+    #[error(
+        "{0} already holds a run, which is never overwritten; choose another folder, or `tidewarp resume {0}`"
+    )]
+    Occupied(PathBuf),
+    #[error("`{0}` cannot name a table: use letters, digits, `_` and `-`")]
+    TableName(String),
+    #[error("{}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+}
+
+impl Error {
+    fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
+        move |cause| Self::File { path: path.into(), cause: cause.into() }
+    }
+}

@@ -1,0 +1,100 @@
+//! `timeline.parquet`: each worker's work, clock and memory as the run went on.
+
+use std::error::Error as AnyError;
+use std::io;
+use std::sync::Arc;
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
+use arrow_array::{ArrayRef, Int64Array, RecordBatch};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+
+use crate::{Error, Folder, Writer};
+
+const FILE: &str = "timeline.parquet";
+
+type Fallible<T> = Result<T, Box<dyn AnyError + Send + Sync>>;
+
+macro_rules! timeline_row {
+    ($($(#[$comment:meta])* $name:ident,)*) => {
+        /// One worker at one moment. Amounts of work are since its previous row.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct TimelineRow {
+            $($(#[$comment])* pub $name: u64,)*
+        }
+
+        pub const TIMELINE_COLUMNS: &[&str] = &[$(stringify!($name)),*];
+
+        impl TimelineRow {
+            fn fields(&mut self) -> [&mut u64; TIMELINE_COLUMNS.len()] {
+                [$(&mut self.$name),*]
+            }
+        }
+    };
+}
+
+timeline_row! {
+    /// Since the run was submitted.
+    wall_ms,
+    epoch,
+    gvt,
+    worker,
+    machine,
+    lps,
+    events_committed,
+    events_undone,
+    committed_ns,
+    /// The virtual time that the worker had reached.
+    clock,
+    /// What counts against its budget.
+    memory_bytes,
+    rss_bytes,
+}
+
+impl Folder {
+    /// Empty if there is no timeline yet.
+    pub fn timeline(&self) -> Result<Vec<TimelineRow>, Error> {
+        let rows = self.read(FILE)?.map_or(Ok(Vec::new()), decode);
+        rows.map_err(io::Error::other).map_err(Error::at(&self.path().join(FILE)))
+    }
+}
+
+impl Writer {
+    pub fn write_timeline(&self, rows: &[TimelineRow]) -> Result<(), Error> {
+        self.write(FILE, &encode(rows).map_err(io::Error::other).map_err(Error::at(&self.path().join(FILE)))?)
+    }
+}
+
+fn encode(rows: &[TimelineRow]) -> Fallible<Vec<u8>> {
+    let column = |index: usize| -> ArrayRef {
+        let values =
+            rows.iter().copied().map(|mut row| i64::try_from(*row.fields()[index]).unwrap_or(i64::MAX));
+        Arc::new(Int64Array::from_iter_values(values))
+    };
+    let batch = RecordBatch::try_from_iter(TIMELINE_COLUMNS.iter().zip((0..).map(column)))?;
+    let properties = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_compression(Compression::ZSTD(ZstdLevel::default()));
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?;
+    writer.write(&batch)?;
+    Ok(writer.into_inner()?)
+}
+
+fn decode(bytes: Vec<u8>) -> Fallible<Vec<TimelineRow>> {
+    let mut rows = Vec::new();
+    for batch in tidewarp_rows::read_batches(bytes.into())? {
+        let (batch, before) = (batch?, rows.len());
+        rows.resize(before + batch.num_rows(), TimelineRow::default());
+        for (index, name) in TIMELINE_COLUMNS.iter().enumerate() {
+            let column = batch.column_by_name(name).and_then(|column| column.as_primitive_opt::<Int64Type>());
+            let values = column.ok_or_else(|| format!("no integer column `{name}`"))?.values();
+            rows[before..]
+                .iter_mut()
+                .zip(values)
+                .for_each(|(row, &value)| *row.fields()[index] = value as u64);
+        }
+    }
+    Ok(rows)
+}

@@ -1,0 +1,41 @@
+//! The command line. Each subcommand has a file of its own.
+
+mod resume;
+mod run;
+mod verify;
+
+use clap::{Parser, Subcommand};
+
+use crate::Models;
+
+/// Runs a discrete-event simulation on many processes and machines, with the results of a sequential run.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Exit codes: 0 done; 2 bad input, nothing started; 3 stopped and said why; \
+                  4 verify found a difference; 1 anything else."
+)]
+pub struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs a scenario to its end, on this machine or on a cluster
+    Run(run::Options),
+    /// Carries on a stopped or killed run from its last saved GVT
+    Resume(resume::Options),
+    /// Checks saved output against a sequential run, and names the first row that differs
+    Verify(verify::Options),
+}
+
+impl CommandLine {
+    pub fn carry_out(self, models: Models) -> anyhow::Result<()> {
+        match self.command {
+            Command::Run(options) => run::run(options, &models),
+            Command::Resume(options) => resume::resume(options, &models),
+            Command::Verify(options) => verify::verify(options, &models),
+        }
+    }
+}

@@ -1,0 +1,36 @@
+use std::path::PathBuf;
+
+use indicatif::HumanCount;
+use tidewarp_results::{Folder, Verifier};
+
+use crate::Models;
+use crate::exit::Exit;
+use crate::progress::{Progress, Sample};
+use crate::request::Request;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A results folder, of a run that has finished, has stopped or still goes on
+    dir: PathBuf,
+}
+
+pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
+    let folder = Folder::at(options.dir);
+    let model = models.build(&Request::load(&folder)?.scenario)?;
+    let outline = model.outline();
+    let mut verifier = Verifier::new(&folder, &outline)?;
+    let mut oracle = model.start_sequential()?;
+    let mut progress = Progress::new(&outline);
+    while verifier.step(&mut *oracle).map_err(Exit::Different.mark())? {
+        let outcome = oracle.outcome();
+        progress.show(Sample { gvt: outcome.gvt, committed: outcome.events, efficiency: 1.0 });
+    }
+    drop(progress);
+    let rows = HumanCount(verifier.rows());
+    if verifier.is_finished_run() {
+        println!("All {rows} rows, both digests and the model's totals equal those of a sequential run.");
+    } else {
+        println!("The run is not finished. Its {rows} saved rows equal the first rows of a sequential run.");
+    }
+    Ok(())
+}

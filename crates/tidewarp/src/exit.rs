@@ -1,0 +1,50 @@
+//! Exit codes. An error exits with 1 unless it is marked with another.
+
+use std::error::Error;
+use std::fmt;
+use std::process::ExitCode;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// Nothing was started.
+    BadInput = 2,
+    /// The run stopped and said why.
+    Stopped = 3,
+    /// `verify` found a difference.
+    Different = 4,
+}
+
+impl Exit {
+    /// Marks an error with this code, as in `.map_err(Exit::BadInput.mark())`.
+    pub fn mark<E: Into<anyhow::Error>>(self) -> impl Fn(E) -> anyhow::Error {
+        move |error| self.because(format!("{:#}", error.into()))
+    }
+
+    pub fn because(self, message: impl Into<String>) -> anyhow::Error {
+        Marked(self, message.into()).into()
+    }
+}
+
+#[derive(Debug)]
+struct Marked(Exit, String);
+
+impl fmt::Display for Marked {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.1)
+    }
+}
+
+impl Error for Marked {}
+
+/// Prints the error, if there is one.
+pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    let exit = error.downcast_ref().map(|Marked(exit, _)| *exit);
+    let heading = match exit {
+        Some(Exit::Stopped) => "stopped",
+        Some(Exit::Different) => "different",
+        Some(Exit::BadInput) | None => "error",
+    };
+    crate::progress::note(format_args!("{heading}: {error:#}"));
+    exit.map_or(ExitCode::FAILURE, |exit| ExitCode::from(exit as u8))
+}

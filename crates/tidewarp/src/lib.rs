@@ -1,0 +1,33 @@
+//! Tidewarp runs a discrete-event simulation on many processes and machines, and gives exactly the
+//! results of a sequential run.
+//!
+//! Implement [`Model`], and [`main`] gives your program the whole command line, cluster and all:
+//!
+//! ```no_run
+//! # use tidewarp_phold::Phold as MyModel;
+//! fn main() -> std::process::ExitCode {
+//!     tidewarp::main::<MyModel>()
+//! }
+//! ```
+
+mod commands;
+mod exit;
+mod interrupt;
+mod models;
+mod progress;
+mod request;
+mod sequential;
+mod wrap_up;
+
+use std::process::ExitCode;
+
+pub use models::Models;
+pub use tidewarp_model::{
+    ColumnKind, Context, LpId, Model, Outline, Pod, Scenario, ScenarioError, Setting, Table, Time, Total,
+    TotalFormat, Zeroable, hash,
+};
+
+/// The whole command line, for one model. For several, see [`Models`].
+pub fn main<M: Model>() -> ExitCode {
+    Models::default().with::<M>().main()
+}

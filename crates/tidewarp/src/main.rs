@@ -1,0 +1,5 @@
+use std::process::ExitCode;
+
+fn main() -> ExitCode {
+    tidewarp::Models::default().with::<tidewarp_phold::Phold>().main()
+}

@@ -1,0 +1,66 @@
+//! The models that a program knows, behind one interface that hides their types.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tidewarp_model::{Model, Outline, Scenario, ScenarioError};
+use tidewarp_oracle::{Fault, Oracle, Sequential};
+
+use crate::commands::CommandLine;
+use crate::exit::{self, Exit};
+
+/// A program's models. A scenario goes to the first that accepts it.
+#[derive(Default)]
+pub struct Models {
+    known: Vec<Known>,
+}
+
+struct Known {
+    name: &'static str,
+    accepts: fn(&Scenario) -> bool,
+    build: fn(&Scenario) -> Result<Box<dyn AnyModel>, ScenarioError>,
+}
+
+impl Models {
+    #[must_use]
+    pub fn with<M: Model>(mut self) -> Self {
+        let build = |scenario: &Scenario| Ok(Box::new(M::from_scenario(scenario)?) as Box<dyn AnyModel>);
+        self.known.push(Known { name: M::NAME, accepts: M::accepts, build });
+        self
+    }
+
+    /// Carries out the program's command line.
+    pub fn main(self) -> ExitCode {
+        exit::conclude(CommandLine::parse().carry_out(self))
+    }
+
+    /// Checks a scenario, and builds its model.
+    pub(crate) fn build(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
+        let model = match self.known.iter().find(|known| (known.accepts)(scenario)) {
+            Some(known) => (known.build)(scenario),
+            None => scenario.root().and_then(|root| Err(self.unknown_model(&root.get("model")))),
+        };
+        model.map_err(Exit::BadInput.mark())
+    }
+
+    fn unknown_model(&self, setting: &tidewarp_model::Setting) -> ScenarioError {
+        let mut names: Vec<_> = self.known.iter().map(|known| (known.name, ())).collect();
+        names.dedup();
+        setting.choice(&names).err().unwrap_or_else(|| setting.error("no model of this name takes such a scenario"))
+    }
+}
+
+pub(crate) trait AnyModel {
+    fn outline(&self) -> Outline;
+    fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
+}
+
+impl<M: Model> AnyModel for M {
+    fn outline(&self) -> Outline {
+        Model::outline(self)
+    }
+
+    fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault> {
+        Ok(Box::new(Oracle::new(self)?))
+    }
+}

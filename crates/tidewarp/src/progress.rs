@@ -1,0 +1,110 @@
+//! A bar on a terminal, and plain lines anywhere else. Both go to standard error.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::io::{IsTerminal, Write, stderr};
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use tidewarp_model::{Outline, Time, format_clock};
+
+const BAR_INTERVAL: Duration = Duration::from_millis(100);
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
+/// Rates are taken over this long, since the pace changes through a run.
+const RATE_SPAN: Duration = Duration::from_secs(5);
+const BAR_STEPS: u64 = 1000;
+
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub gvt: Time,
+    pub committed: u64,
+    /// The share of executed events that were not undone.
+    pub efficiency: f64,
+}
+
+pub struct Progress {
+    outline: Outline,
+    bar: Option<ProgressBar>,
+    recent: VecDeque<(Instant, Sample)>,
+    shown_at: Instant,
+}
+
+impl Progress {
+    pub fn new(outline: &Outline) -> Self {
+        let bar = stderr().is_terminal().then(|| {
+            let style = ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
+            ProgressBar::new(BAR_STEPS).with_style(style)
+        });
+        Self { outline: outline.clone(), bar, recent: VecDeque::new(), shown_at: Instant::now() }
+    }
+
+    /// Cheap enough to call thousands of times a second.
+    pub fn show(&mut self, sample: Sample) {
+        let now = Instant::now();
+        if self.recent.back().is_some_and(|(at, _)| now - *at < BAR_INTERVAL) {
+            return;
+        }
+        self.recent.push_back((now, sample));
+        while self.recent.get(1).is_some_and(|(at, _)| now - *at > RATE_SPAN) {
+            self.recent.pop_front();
+        }
+        let (share, line) = (share_done(&self.outline, sample.gvt), self.line(now, sample));
+        if let Some(bar) = &self.bar {
+            bar.set_message(line);
+            bar.set_position((share * BAR_STEPS as f64) as u64);
+        } else if now - self.shown_at >= LINE_INTERVAL {
+            self.shown_at = now;
+            note(line);
+        }
+    }
+
+    /// Prints a line that stays above the bar.
+    pub fn note(&self, text: impl Display) {
+        match &self.bar {
+            Some(bar) => bar.suspend(|| note(text)),
+            None => note(text),
+        }
+    }
+
+    fn line(&self, now: Instant, sample: Sample) -> String {
+        let (then, earlier) = self.recent[0];
+        let seconds = (now - then).as_secs_f64().max(1e-3);
+        let share = share_done(&self.outline, sample.gvt);
+        let share_a_second = (share - share_done(&self.outline, earlier.gvt)) / seconds;
+        let left = Some((1.0 - share) / share_a_second).filter(|left| (0.0..1e7).contains(left));
+        format!(
+            "{} {:3.0}%  {:>6} events/s  efficiency {:3.0}%  {} left",
+            virtual_time(&self.outline, sample.gvt),
+            100.0 * share,
+            short(sample.committed.saturating_sub(earlier.committed) as f64 / seconds),
+            100.0 * sample.efficiency,
+            left.map_or("?".into(), |seconds| format_clock((seconds * 1000.0) as u64)),
+        )
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.iter().for_each(ProgressBar::finish_and_clear);
+    }
+}
+
+/// Unlike `eprintln!`, this survives a terminal that has gone away.
+pub fn note(text: impl Display) {
+    writeln!(stderr(), "{text}").ok();
+}
+
+pub fn share_done(outline: &Outline, gvt: Time) -> f64 {
+    (gvt.saturating_sub(outline.start) as f64 / outline.end.saturating_sub(outline.start).max(1) as f64).min(1.0)
+}
+
+pub fn virtual_time(outline: &Outline, time: Time) -> String {
+    if outline.time_of_day { format_clock(time) } else { format!("tick {}", time.min(outline.end)) }
+}
+
+/// A number to three digits, such as `12.3M`.
+pub fn short(number: f64) -> String {
+    let (unit, suffix) = [(1e9, "G"), (1e6, "M"), (1e3, "k")].into_iter().find(|&(unit, _)| number >= unit).unwrap_or((1.0, ""));
+    let decimals = if unit == 1.0 { 0 } else { 2_usize.saturating_sub((number / unit).log10() as usize) };
+    format!("{:.decimals$}{suffix}", number / unit)
+}

@@ -1,0 +1,47 @@
+//! What a run was asked to do. It is kept with the results, so that `resume` and `verify` need only the folder.
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tidewarp_model::Scenario;
+use tidewarp_results::{Folder, Writer};
+
+use crate::exit::Exit;
+
+/// The files that the scenario names, which are too large and too binary for JSON.
+const FILES: &str = "scenario-files.bin";
+
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub engine: Engine,
+    pub scenario: Scenario,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Engine {
+    Sequential,
+}
+
+impl Request {
+    pub fn load(folder: &Folder) -> anyhow::Result<Self> {
+        let read = || {
+            let mut request: Self = folder
+                .read_json(Folder::REQUEST)?
+                .with_context(|| format!("{} holds no run: it has no {}", folder.path().display(), Folder::REQUEST))?;
+            if let Some(files) = folder.read(FILES)? {
+                request.scenario.files = postcard::from_bytes(&files).context(FILES)?;
+            }
+            anyhow::Ok(request)
+        };
+        read().map_err(Exit::BadInput.mark())
+    }
+
+    pub fn save(&self, folder: &Writer) -> anyhow::Result<()> {
+        let mut scenario = self.scenario.clone();
+        let files = std::mem::take(&mut scenario.files);
+        if !files.is_empty() {
+            folder.write(FILES, &postcard::to_stdvec(&files)?)?;
+        }
+        Ok(folder.write_json(Folder::REQUEST, &Self { engine: self.engine.clone(), scenario })?)
+    }
+}

@@ -1,0 +1,81 @@
+//! What every run does last: it writes its summary, and says in a few lines how it went.
+
+use std::io::Write;
+use std::time::Instant;
+
+use indicatif::{HumanBytes, HumanCount};
+use rustix::time::{ClockId, clock_gettime};
+use tidewarp_model::Outline;
+use tidewarp_results::{Folder, State, Summary, Writer};
+
+use crate::exit::Exit;
+use crate::progress::{short, virtual_time};
+
+/// Times a run over all the commands that have worked on it.
+pub struct Stopwatch {
+    began: Instant,
+    earlier_s: f64,
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self { began: Instant::now(), earlier_s: 0.0 }
+    }
+
+    /// Takes over from a stopped run's summary, which is removed since it is about to become untrue.
+    pub fn take_over(folder: &Writer) -> anyhow::Result<Self> {
+        let earlier_s = folder.summary()?.map_or(0.0, |summary| summary.wall_s);
+        folder.remove(Folder::SUMMARY)?;
+        Ok(Self { earlier_s, ..Self::start() })
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.earlier_s + self.began.elapsed().as_secs_f64()
+    }
+}
+
+/// The processor time that this process has used.
+pub fn own_cpu_s() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Completes the folder. A stopped run becomes an error that gives its reason.
+pub fn wrap_up(folder: &Writer, outline: &Outline, summary: &Summary) -> anyhow::Result<()> {
+    if summary.state == State::Finished {
+        folder.finish_tables(&outline.tables)?;
+    }
+    folder.write_summary(summary)?;
+    // The results are safe by now, so a closed pipe is no reason to fail.
+    writeln!(std::io::stdout(), "{}", closing_report(folder, outline, summary)).ok();
+    summary.reason.as_ref().map_or(Ok(()), |reason| Err(Exit::Stopped.because(reason)))
+}
+
+pub fn closing_report(folder: &Folder, outline: &Outline, summary: &Summary) -> String {
+    let Summary { wall_s, saved_s, cpu_s, workers, events_committed, events_executed, .. } = *summary;
+    let heading = match summary.state {
+        State::Finished => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
+        State::Stopped => format!("Stopped after {wall_s:.2} s, saved up to {}", virtual_time(outline, summary.published_gvt)),
+    };
+    let events = format!(
+        "{} committed, {} a second, {:.1}% of those executed",
+        HumanCount(events_committed),
+        short(events_committed as f64 / wall_s.max(1e-3)),
+        100.0 * events_committed.max(1) as f64 / events_executed.max(1) as f64,
+    );
+    let memory = HumanBytes(summary.peak_worker_rss_bytes);
+    let (checkpoints, recoveries, migrated) = (summary.checkpoints, summary.recoveries, HumanCount(summary.lps_migrated));
+    let rows = summary.rows.iter().map(|(table, &rows)| format!("{table} {}", HumanCount(rows)));
+    let totals = summary.model.iter().map(|(name, value)| format!("{name} {value}").replace('"', ""));
+    let lines = [
+        ("events", events),
+        ("workers", format!("{workers}, using {cpu_s:.1} core-seconds, the largest {memory}")),
+        ("upkeep", format!("checkpoints {checkpoints}, recoveries {recoveries}, LPs migrated {migrated}")),
+        ("rows", rows.collect::<Vec<_>>().join(", ")),
+        ("model", totals.collect::<Vec<_>>().join(", ")),
+        ("digests", format!("rows {}, events {}", summary.digest, summary.event_digest)),
+        ("results", folder.path().display().to_string()),
+    ];
+    let lines = lines.iter().filter(|(_, text)| !text.is_empty()).map(|(label, text)| format!("\n  {label:8} {text}"));
+    heading + &lines.collect::<String>()
+}
