@@ -46,7 +46,10 @@ impl Models {
     fn unknown_model(&self, setting: &tidewarp_model::Setting) -> ScenarioError {
         let mut names: Vec<_> = self.known.iter().map(|known| (known.name, ())).collect();
         names.dedup();
-        setting.choice(&names).err().unwrap_or_else(|| setting.error("no model of this name takes such a scenario"))
+        setting
+            .choice(&names)
+            .err()
+            .unwrap_or_else(|| setting.error("no model of this name takes such a scenario"))
     }
 }
 

@@ -32,7 +32,8 @@ pub struct Progress {
 impl Progress {
     pub fn new(outline: &Outline) -> Self {
         let bar = stderr().is_terminal().then(|| {
-            let style = ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
+            let style =
+                ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
             ProgressBar::new(BAR_STEPS).with_style(style)
         });
         Self { outline: outline.clone(), bar, recent: VecDeque::new(), shown_at: Instant::now() }
@@ -55,14 +56,6 @@ impl Progress {
         } else if now - self.shown_at >= LINE_INTERVAL {
             self.shown_at = now;
             note(line);
-        }
-    }
-
-    /// Prints a line that stays above the bar.
-    pub fn note(&self, text: impl Display) {
-        match &self.bar {
-            Some(bar) => bar.suspend(|| note(text)),
-            None => note(text),
         }
     }
 
@@ -95,7 +88,8 @@ pub fn note(text: impl Display) {
 }
 
 pub fn share_done(outline: &Outline, gvt: Time) -> f64 {
-    (gvt.saturating_sub(outline.start) as f64 / outline.end.saturating_sub(outline.start).max(1) as f64).min(1.0)
+    (gvt.saturating_sub(outline.start) as f64 / outline.end.saturating_sub(outline.start).max(1) as f64)
+        .min(1.0)
 }
 
 pub fn virtual_time(outline: &Outline, time: Time) -> String {
@@ -104,7 +98,10 @@ pub fn virtual_time(outline: &Outline, time: Time) -> String {
 
 /// A number to three digits, such as `12.3M`.
 pub fn short(number: f64) -> String {
-    let (unit, suffix) = [(1e9, "G"), (1e6, "M"), (1e3, "k")].into_iter().find(|&(unit, _)| number >= unit).unwrap_or((1.0, ""));
+    let (unit, suffix) = [(1e9, "G"), (1e6, "M"), (1e3, "k")]
+        .into_iter()
+        .find(|&(unit, _)| number >= unit)
+        .unwrap_or((1.0, ""));
     let decimals = if unit == 1.0 { 0 } else { 2_usize.saturating_sub((number / unit).log10() as usize) };
     format!("{:.decimals$}{suffix}", number / unit)
 }

@@ -25,9 +25,9 @@ pub enum Engine {
 impl Request {
     pub fn load(folder: &Folder) -> anyhow::Result<Self> {
         let read = || {
-            let mut request: Self = folder
-                .read_json(Folder::REQUEST)?
-                .with_context(|| format!("{} holds no run: it has no {}", folder.path().display(), Folder::REQUEST))?;
+            let mut request: Self = folder.read_json(Folder::REQUEST)?.with_context(|| {
+                format!("{} holds no run: it has no {}", folder.path().display(), Folder::REQUEST)
+            })?;
             if let Some(files) = folder.read(FILES)? {
                 request.scenario.files = postcard::from_bytes(&files).context(FILES)?;
             }

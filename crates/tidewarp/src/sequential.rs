@@ -51,7 +51,11 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Returns the reason if the run stops short.
-    fn carry_out(&mut self, oracle: &mut dyn Sequential, interrupt: &Interrupt) -> anyhow::Result<Option<String>> {
+    fn carry_out(
+        &mut self,
+        oracle: &mut dyn Sequential,
+        interrupt: &Interrupt,
+    ) -> anyhow::Result<Option<String>> {
         let mut progress = Progress::new(self.outline);
         while !interrupt.is_raised() {
             let goes_on = match oracle.advance(EVENTS_IN_A_STEP) {
@@ -73,7 +77,9 @@ impl Run<'_> {
     }
 
     fn save(&mut self, oracle: &mut dyn Sequential) -> anyhow::Result<()> {
-        for ((table, words), (parts, digest)) in self.outline.tables.iter().zip(oracle.rows()).zip(&mut self.tables) {
+        for ((table, words), (parts, digest)) in
+            self.outline.tables.iter().zip(oracle.rows()).zip(&mut self.tables)
+        {
             let rows = words.len() / table.width();
             let rows_in_each = rows.div_ceil((rows / ROWS_IN_A_PART).max(1)).max(1);
             for words in words.chunks(rows_in_each * table.width()) {

@@ -55,7 +55,10 @@ pub fn closing_report(folder: &Folder, outline: &Outline, summary: &Summary) -> 
     let Summary { wall_s, saved_s, cpu_s, workers, events_committed, events_executed, .. } = *summary;
     let heading = match summary.state {
         State::Finished => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
-        State::Stopped => format!("Stopped after {wall_s:.2} s, saved up to {}", virtual_time(outline, summary.published_gvt)),
+        State::Stopped => format!(
+            "Stopped after {wall_s:.2} s, saved up to {}",
+            virtual_time(outline, summary.published_gvt)
+        ),
     };
     let events = format!(
         "{} committed, {} a second, {:.1}% of those executed",
@@ -64,7 +67,8 @@ pub fn closing_report(folder: &Folder, outline: &Outline, summary: &Summary) -> 
         100.0 * events_committed.max(1) as f64 / events_executed.max(1) as f64,
     );
     let memory = HumanBytes(summary.peak_worker_rss_bytes);
-    let (checkpoints, recoveries, migrated) = (summary.checkpoints, summary.recoveries, HumanCount(summary.lps_migrated));
+    let (checkpoints, recoveries, migrated) =
+        (summary.checkpoints, summary.recoveries, HumanCount(summary.lps_migrated));
     let rows = summary.rows.iter().map(|(table, &rows)| format!("{table} {}", HumanCount(rows)));
     let totals = summary.model.iter().map(|(name, value)| format!("{name} {value}").replace('"', ""));
     let lines = [
@@ -76,6 +80,9 @@ pub fn closing_report(folder: &Folder, outline: &Outline, summary: &Summary) -> 
         ("digests", format!("rows {}, events {}", summary.digest, summary.event_digest)),
         ("results", folder.path().display().to_string()),
     ];
-    let lines = lines.iter().filter(|(_, text)| !text.is_empty()).map(|(label, text)| format!("\n  {label:8} {text}"));
+    let lines = lines
+        .iter()
+        .filter(|(_, text)| !text.is_empty())
+        .map(|(label, text)| format!("\n  {label:8} {text}"));
     heading + &lines.collect::<String>()
 }
