@@ -1,0 +1,98 @@
+//! The compiled form of a network and its trips: one file that travels with the scenario.
+//!
+//! Every section is in the order of the intersections, so whatever belongs to a tile is one block of each,
+//! found through the intersections' records and read where it lies. Opening the file allocates nothing.
+//!
+//! The file comes from outside. [`Compiled::open`] checks the checksum and that the graph is whole. The
+//! streams are decoded only when a tile needs them, and in such a way that any bytes mean something.
+
+mod read;
+mod write;
+
+use bytemuck::{Pod, Zeroable};
+
+pub use read::Compiled;
+pub use write::compile;
+
+/// The last byte is the version of the layout.
+const MAGIC: [u8; 8] = *b"TWROADS1";
+
+#[derive(Clone, Copy)]
+enum Section {
+    /// An [`IntersectionRecord`] for each, and one more that marks where the last one's parts end.
+    Intersections,
+    /// A [`LinkRecord`] for each, by downstream intersection. A link's number is its position here.
+    Links,
+    /// The links' numbers, by upstream intersection.
+    Exits,
+    /// For each trip, by origin and time, two varints: the time since the origin's previous departure, and
+    /// where its route starts among the origin's.
+    Departures,
+    /// For each distinct route, by origin, varints: its destination, each exit plus one, and a zero.
+    Routes,
+    /// The user's link ids, compressed. Workers read them only to find the links of incidents.
+    LinkIds,
+    /// The user's other ids and coordinates, compressed. Workers never read them.
+    Labels,
+}
+
+const SECTIONS: usize = Section::Labels as usize + 1;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 8],
+    /// Of everything after the header.
+    checksum: u64,
+    section_bytes: [u64; SECTIONS],
+}
+
+/// Where an intersection lies, and where its part of each section begins.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+struct IntersectionRecord {
+    location: [f32; 2],
+    first_link: u32,
+    first_exit: u32,
+    first_trip: u32,
+    departures: u32,
+    routes: u32,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct LinkRecord {
+    pub from: u32,
+    pub to: u32,
+    /// Its place among the links that leave `from`, and among those that enter `to`.
+    pub exit: u16,
+    pub approach: u16,
+    pub length_m: f32,
+    pub free_flow_ms: u32,
+    /// Vehicles an hour, for the whole population.
+    pub capacity: f32,
+    pub lanes: f32,
+}
+
+fn put_varint(bytes: &mut Vec<u8>, mut value: u32) {
+    while value >= 0x80 {
+        bytes.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    bytes.push(value as u8);
+}
+
+/// Reads a varint and moves past it. `None` if the bytes run out, or it is too long.
+#[inline]
+fn take_varint(bytes: &[u8], position: &mut u32) -> Option<u32> {
+    let mut value = 0;
+    for shift in (0..32).step_by(7) {
+        let byte = *bytes.get(*position as usize)?;
+        *position = position.checked_add(1)?;
+        value |= u32::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}

@@ -1,0 +1,159 @@
+//! Reading the compiled form, which is not to be trusted.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, pod_read_unaligned};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tidewarp_model::{LpId, Time};
+use tidewarp_traffic::{Departure, MAX_DEGREE, Route};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, Section, take_varint};
+use crate::labels::StoredLabels;
+
+/// LZ4 cannot shrink anything by more, so a larger claimed size is a lie.
+const BEST_COMPRESSION: usize = 255;
+const DAMAGED: &str = "the file is damaged";
+
+pub struct Compiled {
+    sections: [Bytes; SECTIONS],
+}
+
+impl Compiled {
+    pub fn open(mut file: Bytes) -> Result<Self, &'static str> {
+        if !file.starts_with(&MAGIC) || file.len() < size_of::<Header>() {
+            return Err("this is not a network compiled by this version of Tidewarp");
+        }
+        let header: Header = pod_read_unaligned(&file.split_to(size_of::<Header>()));
+        let declared = header.section_bytes.iter().try_fold(0_u64, |sum, &bytes| sum.checked_add(bytes));
+        if declared != Some(file.len() as u64) || header.checksum != xxh3_64(&file) {
+            return Err(DAMAGED);
+        }
+        let compiled = Self { sections: header.section_bytes.map(|bytes| file.split_to(bytes as usize)) };
+        if compiled.is_whole() { Ok(compiled) } else { Err(DAMAGED) }
+    }
+
+    /// Whether the offsets rise through their sections, and both ends of each link agree on it.
+    fn is_whole(&self) -> bool {
+        let records = self.count::<IntersectionRecord>(Section::Intersections);
+        if !(2..=u32::MAX as usize).contains(&records) {
+            return false;
+        }
+        let offsets = |lp: LpId| {
+            let record = self.intersection(lp);
+            [record.first_link, record.first_exit, record.departures, record.first_trip].map(|at| at as usize)
+        };
+        let (lps, links) = (self.intersections(), self.count::<LinkRecord>(Section::Links));
+        let [last_link, last_exit, last_departure, _] = offsets(lps);
+        let in_order =
+            |lp: LpId| offsets(lp).into_iter().zip(offsets(lp + 1)).all(|(start, end)| start <= end);
+        let is_sound = |lp: LpId| {
+            let (entering, leaving) = (self.entering(lp..lp + 1), self.leaving(lp..lp + 1));
+            let enters = |(link, place)| (self.link(link).to, self.link(link).approach) == (lp, place);
+            let leaves = |(link, place)| {
+                (link as usize) < links && (self.link(link).from, self.link(link).exit) == (lp, place)
+            };
+            entering.len().max(leaving.len()) <= MAX_DEGREE
+                && entering.zip(0..).all(enters)
+                && leaving.zip(0..).all(leaves)
+                && self.location(lp).iter().all(|along| along.is_finite())
+        };
+        offsets(0) == [0; 4]
+            && [last_link, last_exit, self.count::<u32>(Section::Exits)] == [links; 3]
+            && last_departure == self.section(Section::Departures).len()
+            && (0..lps).all(in_order)
+            && (0..lps).all(is_sound)
+    }
+
+    #[inline]
+    fn section(&self, section: Section) -> &[u8] {
+        &self.sections[section as usize]
+    }
+
+    fn count<Record>(&self, section: Section) -> usize {
+        self.section(section).len() / size_of::<Record>()
+    }
+
+    #[inline]
+    fn record<Record: Pod>(&self, section: Section, index: u32) -> Record {
+        pod_read_unaligned(
+            &self.section(section)[index as usize * size_of::<Record>()..][..size_of::<Record>()],
+        )
+    }
+
+    #[inline]
+    fn intersection(&self, lp: LpId) -> IntersectionRecord {
+        self.record(Section::Intersections, lp)
+    }
+
+    pub fn intersections(&self) -> u32 {
+        self.count::<IntersectionRecord>(Section::Intersections) as u32 - 1
+    }
+
+    pub fn links(&self) -> u32 {
+        self.intersection(self.intersections()).first_link
+    }
+
+    pub fn location(&self, lp: LpId) -> [f64; 2] {
+        self.intersection(lp).location.map(f64::from)
+    }
+
+    pub fn link(&self, link: u32) -> LinkRecord {
+        self.record(Section::Links, link)
+    }
+
+    /// The numbers of the links that enter these intersections.
+    pub fn entering(&self, lps: Range<LpId>) -> Range<u32> {
+        self.intersection(lps.start).first_link..self.intersection(lps.end).first_link
+    }
+
+    /// The numbers of the links that leave these intersections.
+    pub fn leaving(&self, lps: Range<LpId>) -> impl ExactSizeIterator<Item = u32> {
+        let exits = self.intersection(lps.start).first_exit..self.intersection(lps.end).first_exit;
+        exits.map(|exit| self.record(Section::Exits, exit))
+    }
+
+    /// The trips that start at an intersection, in order of time.
+    pub fn departures(&self, origin: LpId) -> impl Iterator<Item = Departure> {
+        let (own, next) = (self.intersection(origin), self.intersection(origin + 1));
+        let stream = &self.section(Section::Departures)[..next.departures as usize];
+        let (mut position, mut time) = (own.departures, 0_u32);
+        (own.first_trip..next.first_trip).map_while(move |trip| {
+            time = time.checked_add(take_varint(stream, &mut position)?)?;
+            let mut route = own.routes.checked_add(take_varint(stream, &mut position)?)?;
+            let destination = take_varint(self.section(Section::Routes), &mut route)?;
+            let route = [route, destination.min(self.intersections() - 1)];
+            Some(Departure { time: Time::from(time), trip, route })
+        })
+    }
+
+    /// Takes a step of a route, which is a position in the routes and a destination. An exit that the
+    /// intersection does not have ends the trip.
+    #[inline]
+    pub fn next_exit(&self, at: LpId, [position, _]: &mut Route) -> Option<u16> {
+        let exit = take_varint(self.section(Section::Routes), position)?.checked_sub(1)?;
+        let exits = self.intersection(at + 1).first_exit - self.intersection(at).first_exit;
+        (exit < exits).then_some(exit as u16)
+    }
+
+    pub fn link_ids(&self) -> Result<Vec<String>, &'static str> {
+        let fits = |ids: &Vec<String>| ids.len() == self.links() as usize;
+        self.decompress(Section::LinkIds).filter(fits).ok_or(DAMAGED)
+    }
+
+    pub fn labels(&self) -> Result<StoredLabels, &'static str> {
+        let fits = |labels: &StoredLabels| {
+            labels.intersections.len() == self.intersections() as usize
+                && labels.shapes.len() == self.links() as usize
+        };
+        self.decompress(Section::Labels).filter(fits).ok_or(DAMAGED)
+    }
+
+    fn decompress<Value: DeserializeOwned>(&self, section: Section) -> Option<Value> {
+        let (size, compressed) = lz4_flex::block::uncompressed_size(self.section(section)).ok()?;
+        let plain =
+            (size <= BEST_COMPRESSION * compressed.len()).then(|| lz4_flex::decompress(compressed, size))?;
+        postcard::from_bytes(&plain.ok()?).ok()
+    }
+}

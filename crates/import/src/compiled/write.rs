@@ -1,0 +1,151 @@
+//! Writing the compiled form.
+
+use std::collections::HashMap;
+
+use bytemuck::{bytes_of, cast_slice};
+use serde::Serialize;
+use tidewarp_traffic::MAX_DEGREE;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, put_varint};
+use crate::demand::{Demand, Trip};
+use crate::labels::{IntersectionLabel, StoredLabels};
+use crate::layout::Layout;
+use crate::roads::Roads;
+
+/// The file for a network whose trips all have routes, or the limit that it passes.
+pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
+    let graph = Graph::number(roads)?;
+    let mut trips: Vec<&Trip> = demand.trips.iter().collect();
+    trips.sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.depart));
+
+    let mut streams = Streams::default();
+    let mut intersections = Vec::new();
+    let mut next = IntersectionRecord::default();
+    let offset = |bytes: &[u8]| u32::try_from(bytes.len()).map_err(|_| "the routes pass 4 GiB".to_owned());
+    for &node in &graph.layout.order {
+        intersections
+            .push(IntersectionRecord { location: graph.layout.locations[node].map(|x| x as f32), ..next });
+        let rest = &trips[next.first_trip as usize..];
+        let own = &rest[..rest.iter().take_while(|trip| trip.journey.origin == node).count()];
+        streams.add_origin(own, demand, &graph);
+        next.first_link += u32::from(graph.entering[node]);
+        next.first_exit += u32::from(graph.leaving[node]);
+        next.first_trip += own.len() as u32;
+        (next.departures, next.routes) = (offset(&streams.departures)?, offset(&streams.routes)?);
+    }
+    intersections.push(next);
+
+    let links: Vec<LinkRecord> = graph.link_order.iter().map(|&link| graph.records[link]).collect();
+    let mut exits: Vec<u32> = (0..links.len() as u32).collect();
+    exits.sort_by_key(|&link| links[link as usize].from);
+
+    let in_order = || graph.link_order.iter().map(|&link| &roads.links[link]);
+    let link_ids: Vec<&str> = in_order().map(|link| link.id.as_str()).collect();
+    let label = |&node: &usize| IntersectionLabel {
+        id: roads.nodes[node].id.clone(),
+        position: roads.nodes[node].position,
+    };
+    let labels = StoredLabels {
+        crs: roads.crs.clone(),
+        intersections: graph.layout.order.iter().map(label).collect(),
+        shapes: in_order().map(|link| link.shape.clone()).collect(),
+        legs: trips.iter().filter_map(|trip| Some(demand.legs[trip.leg?].clone())).collect(),
+    };
+    Ok(seal([
+        cast_slice(&intersections),
+        cast_slice(&links),
+        cast_slice(&exits),
+        &streams.departures,
+        &streams.routes,
+        &compress(&link_ids),
+        &compress(&labels),
+    ]))
+}
+
+/// The roads under the numbers that the model uses.
+struct Graph {
+    layout: Layout,
+    /// By node: its number, and the count of links in and out.
+    lps: Vec<u32>,
+    entering: Vec<u16>,
+    leaving: Vec<u16>,
+    /// The links in the order of their numbers.
+    link_order: Vec<usize>,
+    /// In the order of [`Roads::links`].
+    records: Vec<LinkRecord>,
+}
+
+impl Graph {
+    fn number(roads: &Roads) -> Result<Self, String> {
+        let layout = Layout::of(roads);
+        let mut lps = vec![0; roads.nodes.len()];
+        (0..).zip(&layout.order).for_each(|(lp, &node)| lps[node] = lp);
+        let mut link_order: Vec<usize> = (0..roads.links.len()).collect();
+        link_order.sort_by_key(|&link| {
+            let link = &roads.links[link];
+            (lps[link.to], lps[link.from], &link.id)
+        });
+
+        let (mut entering, mut leaving) = (vec![0; lps.len()], vec![0; lps.len()]);
+        let take_place = |counts: &mut [u16], node: usize| {
+            counts[node] += 1;
+            let crowded = || format!("node `{}` has over {MAX_DEGREE} links", roads.nodes[node].id);
+            (usize::from(counts[node]) <= MAX_DEGREE).then_some(counts[node] - 1).ok_or_else(crowded)
+        };
+        let mut records = vec![bytemuck::Zeroable::zeroed(); link_order.len()];
+        for &number in &link_order {
+            let link = &roads.links[number];
+            records[number] = LinkRecord {
+                from: lps[link.from],
+                to: lps[link.to],
+                exit: take_place(&mut leaving, link.from)?,
+                approach: take_place(&mut entering, link.to)?,
+                length_m: link.length_m as f32,
+                free_flow_ms: (link.free_flow_s * 1000.0).round() as u32,
+                capacity: link.capacity as f32,
+                lanes: link.lanes as f32,
+            };
+        }
+        Ok(Self { layout, lps, entering, leaving, link_order, records })
+    }
+}
+
+#[derive(Default)]
+struct Streams {
+    departures: Vec<u8>,
+    routes: Vec<u8>,
+}
+
+impl Streams {
+    fn add_origin(&mut self, trips: &[&Trip], demand: &Demand, graph: &Graph) {
+        let (base, mut previous) = (self.routes.len(), 0);
+        let mut written = HashMap::new();
+        for trip in trips {
+            let links = &demand.routes[trip.route.expect("trips without a route were skipped")];
+            let start = *written.entry(links).or_insert_with(|| {
+                let start = self.routes.len() - base;
+                let destination =
+                    links.last().map_or(graph.lps[trip.journey.origin], |&last| graph.records[last].to);
+                let exits = links.iter().map(|&link| u32::from(graph.records[link].exit) + 1);
+                for value in [destination].into_iter().chain(exits).chain([0]) {
+                    put_varint(&mut self.routes, value);
+                }
+                start
+            });
+            put_varint(&mut self.departures, (trip.depart - previous) as u32);
+            put_varint(&mut self.departures, start as u32);
+            previous = trip.depart;
+        }
+    }
+}
+
+fn compress(value: &impl Serialize) -> Vec<u8> {
+    lz4_flex::compress_prepend_size(&postcard::to_stdvec(value).expect("writing to memory cannot fail"))
+}
+
+fn seal(sections: [&[u8]; SECTIONS]) -> Vec<u8> {
+    let body = sections.concat();
+    let section_bytes = sections.map(|section| section.len() as u64);
+    [bytes_of(&Header { magic: MAGIC, checksum: xxh3_64(&body), section_bytes }), &body].concat()
+}

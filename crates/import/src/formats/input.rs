@@ -1,0 +1,137 @@
+//! Finding input files, and reading them as text whether or not they are gzipped.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use flate2::bufread::MultiGzDecoder;
+
+use crate::problem::{InputError, Located, Place, Result};
+
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+/// The files of the folder being imported.
+pub struct Folder {
+    pub path: PathBuf,
+    files: Vec<PathBuf>,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self> {
+        let entries = fs::read_dir(path)
+            .map_err(|error| Place::whole(path).error(error, "give the folder that holds the files"))?;
+        let mut files: Vec<_> =
+            entries.flatten().map(|entry| entry.path()).filter(|file| file.is_file()).collect();
+        files.sort();
+        Ok(Self { path: path.into(), files })
+    }
+
+    /// The files whose names, in lower case and without `.gz`, pass the test.
+    pub fn named(&self, test: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+        self.files.iter().filter(|file| test(plain_name(file).as_str())).cloned().collect()
+    }
+
+    /// Settles on a file: the user's choice, as a path or a name in this folder, or else the first candidate.
+    pub fn choose(
+        &self,
+        choice: Option<&Path>,
+        candidates: Vec<PathBuf>,
+        wanted: &str,
+        option: &str,
+    ) -> Result<PathBuf> {
+        match choice {
+            Some(path) if self.path.join(path).is_file() => Ok(self.path.join(path)),
+            Some(path) => Ok(path.into()),
+            None => candidates.into_iter().next().ok_or_else(|| {
+                let fix = format!("add the file, or name it with {option}");
+                Place::whole(&self.path).error(format!("found no {wanted}"), fix)
+            }),
+        }
+    }
+}
+
+/// A file's name in lower case, without `.gz`.
+pub fn plain_name(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    name.trim_end_matches(".gz").into()
+}
+
+/// A text file that yields UTF-8 and buffers one line at a time, so it always knows the line.
+pub struct Input {
+    path: PathBuf,
+    source: Box<dyn BufRead>,
+    text: String,
+    consumed: usize,
+    line: u64,
+}
+
+impl Input {
+    pub fn open(path: &Path) -> Result<Self> {
+        let open = || -> io::Result<Box<dyn BufRead>> {
+            let mut file = BufReader::new(File::open(path)?);
+            if file.fill_buf()?.starts_with(&GZIP_MAGIC) {
+                return Ok(Box::new(BufReader::new(MultiGzDecoder::new(file))));
+            }
+            Ok(Box::new(file))
+        };
+        let source = open().map_err(|error| Place::whole(path).error(error, "check the file's name"))?;
+        Ok(Self { path: path.into(), source, text: String::new(), consumed: 0, line: 0 })
+    }
+
+    /// Moves to the next line, and says whether there was one.
+    pub fn advance(&mut self) -> Result<bool> {
+        self.read_next_line().map_err(|error| self.unreadable(error))?;
+        Ok(!self.text.is_empty())
+    }
+
+    pub fn text(&self) -> &str {
+        self.text.trim()
+    }
+
+    pub fn unreadable(&self, error: impl ToString) -> InputError {
+        self.error(error, "the file is damaged or cut short: export or copy it again")
+    }
+
+    fn read_next_line(&mut self) -> io::Result<()> {
+        let mut bytes = std::mem::take(&mut self.text).into_bytes();
+        bytes.clear();
+        self.consumed = 0;
+        if self.source.read_until(b'\n', &mut bytes)? > 0 {
+            self.line += 1;
+        }
+        // Text that is not UTF-8 is nearly always Latin-1, from an old tool or a spreadsheet.
+        self.text = String::from_utf8(bytes)
+            .unwrap_or_else(|error| error.as_bytes().iter().copied().map(char::from).collect());
+        if self.text.starts_with('\u{feff}') {
+            self.text.remove(0);
+        }
+        Ok(())
+    }
+}
+
+impl Located for Input {
+    fn place(&self) -> Place {
+        Place::line(&self.path, self.line.max(1))
+    }
+}
+
+impl Read for Input {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.fill_buf()?.read(buffer)?;
+        self.consume(count);
+        Ok(count)
+    }
+}
+
+impl BufRead for Input {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.consumed == self.text.len() {
+            self.read_next_line()?;
+        }
+        Ok(&self.text.as_bytes()[self.consumed..])
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.consumed += count;
+    }
+}

@@ -1,0 +1,185 @@
+//! How the legs of plans become trips.
+//!
+//! As in MATSim, a car starts at the downstream end of its departure link and drives all of its arrival link.
+
+use std::collections::HashMap;
+
+use rstar::RTree;
+use rstar::primitives::{GeomWithData, Line};
+use tidewarp_model::Time;
+
+use super::plans::{Activity, Plan, PlannedLeg, Route};
+use crate::demand::{Demand, Journey, Leg, Reason, Target, Trip};
+use crate::problem::{Located, Notes, Place, Result};
+use crate::roads::{Point, Roads};
+use crate::routing::Router;
+use crate::units::LATEST;
+
+pub struct Legs<'a> {
+    pub demand: Demand,
+    roads: &'a Roads,
+    notes: &'a mut Notes,
+    /// The fastest link from one node to another.
+    between: HashMap<[usize; 2], usize>,
+    /// Where the links that were left out end.
+    left_out: HashMap<&'a str, Option<Point>>,
+    /// These two are built when first needed.
+    map: Option<RTree<GeomWithData<Line<Point>, usize>>>,
+    router: Option<Router<'a>>,
+}
+
+impl<'a> Legs<'a> {
+    pub fn new(roads: &'a Roads, notes: &'a mut Notes) -> Self {
+        let mut between = HashMap::new();
+        for (number, link) in roads.links.iter().enumerate() {
+            let fastest = between.entry([link.from, link.to]).or_insert(number);
+            if link.free_flow_s < roads.links[*fastest].free_flow_s {
+                *fastest = number;
+            }
+        }
+        let left_out = roads.left_out.iter().map(|link| (link.id.as_str(), roads.nodes[link.to].position));
+        let (demand, left_out) = (Demand::default(), left_out.collect());
+        Self { demand, roads, notes, between, left_out, map: None, router: None }
+    }
+
+    /// Departures are fixed here, by playing the plan through on an empty network.
+    pub fn add(&mut self, plan: Plan) -> Result<()> {
+        let mut arrival = 0;
+        for (index, (planned, ends)) in plan.legs.iter().zip(plan.activities.windows(2)).enumerate() {
+            let Activity { end, duration, .. } = ends[0];
+            let leaves = [end, duration.map(|duration| arrival + duration)].into_iter().flatten().min();
+            let depart = leaves.or(planned.depart).filter(|&depart| depart <= LATEST).ok_or_else(|| {
+                ends[0].place.clone().error("this activity never ends", "give it an end_time or a duration")
+            })?;
+            let depart = depart.max(arrival);
+            let leg = Leg { person: plan.person.clone(), number: index as u32 + 1 };
+            let travel = if planned.by_car {
+                self.drive(planned, ends, depart, leg)?
+            } else {
+                self.skip(Reason::OtherMode, ends, leg);
+                planned.travel.unwrap_or(0)
+            };
+            arrival = (depart + travel).min(LATEST);
+        }
+        Ok(())
+    }
+
+    fn skip(&mut self, reason: Reason, ends: &[Activity], leg: Leg) {
+        self.demand.skip(
+            reason,
+            [0, 1].map(|end| ends[end].link.as_deref().unwrap_or_default()),
+            1,
+            Some(leg),
+        );
+    }
+
+    /// Adds a car leg, and returns its time at free flow.
+    fn drive(&mut self, planned: &PlannedLeg, ends: &[Activity], depart: Time, leg: Leg) -> Result<Time> {
+        let listed = match &planned.route {
+            Some(Route::Links(ids)) => [ids.split_whitespace().next(), ids.split_whitespace().last()],
+            _ => [None, None],
+        };
+        let [first, last] = [0, 1].map(|end| {
+            let named = planned.ends[end].as_deref().or(ends[end].link.as_deref()).or(listed[end]);
+            self.link_at(named, &ends[end])
+        });
+        let ((first, first_moved), (last, last_moved)) = (first?, last?);
+        let given = match &planned.route {
+            Some(route) if !first_moved && !last_moved => self.given_route(route, [first, last], planned)?,
+            _ => None,
+        };
+        if given.as_ref().map_or(first == last, Vec::is_empty) {
+            self.skip(Reason::SamePlace, ends, leg);
+            return Ok(0);
+        }
+        if planned.route.is_some() && given.is_none() {
+            self.notes.tally("routes replaced because they use a link that was left out", planned);
+        }
+        let journey = Journey { origin: self.roads.links[first].to, target: Target::Link(last) };
+        let seconds = |links: &Vec<usize>| links.iter().map(|&link| self.roads.links[link].free_flow_s).sum();
+        let seconds: Option<f64> = given.as_ref().map(seconds).or_else(|| {
+            self.router
+                .get_or_insert_with(|| Router::free_flow(self.roads))
+                .route(journey)
+                .as_ref()
+                .map(seconds)
+        });
+        let route = given.map(|links| self.demand.add_route(links));
+        self.demand.trips.push(Trip { depart, journey, route, leg: Some(self.demand.legs.len()) });
+        self.demand.legs.push(leg);
+        Ok((seconds.unwrap_or(0.0) * 1000.0) as Time)
+    }
+
+    /// The link where an activity's car is, and whether that had to be found on the map.
+    fn link_at(&mut self, named: Option<&str>, activity: &Activity) -> Result<(usize, bool)> {
+        if let Some(link) = named.map(|id| self.usable_link(id, &activity.place)).transpose()?.flatten() {
+            return Ok((link, false));
+        }
+        let roads = self.roads;
+        let map = self.map.get_or_insert_with(|| {
+            let lines = roads.links.iter().enumerate().filter_map(|(number, link)| {
+                let line = Line::new(roads.nodes[link.from].position?, roads.nodes[link.to].position?);
+                Some(GeomWithData::new(line, number))
+            });
+            RTree::bulk_load(lines.collect())
+        });
+        let position = activity.position.or_else(|| *self.left_out.get(named?)?);
+        let nearest = position.and_then(|position| map.nearest_neighbor(position));
+        let nowhere =
+            || activity.place.clone().error("cannot place this activity", "give it a link, or x and y");
+        Ok((nearest.ok_or_else(nowhere)?.data, true))
+    }
+
+    /// `None` for a link that was left out.
+    fn usable_link(&self, id: &str, place: &Place) -> Result<Option<usize>> {
+        let unknown = || place.clone().error(format!("there is no link `{id}`"), MISMATCH_FIX);
+        Ok(self.roads.links_named(id).ok_or_else(unknown)?.first().copied())
+    }
+
+    /// The links to drive, or `None` if one of them was left out.
+    fn given_route(
+        &self,
+        route: &Route,
+        [first, last]: [usize; 2],
+        leg: &PlannedLeg,
+    ) -> Result<Option<Vec<usize>>> {
+        let links = match route {
+            Route::Links(ids) => ids.split_whitespace().map(|id| self.usable_link(id, &leg.place)).collect(),
+            Route::Nodes(ids) => self.links_through(ids, leg),
+        };
+        let Some(mut links): Option<Vec<usize>> = links? else { return Ok(None) };
+        // Lists of links hold both end links, and lists of nodes neither.
+        let lists_links = matches!(route, Route::Links(_));
+        if !lists_links || links.first() != Some(&first) {
+            links.insert(0, first);
+        }
+        if !lists_links || links.last() != Some(&last) {
+            links.push(last);
+        }
+        let link = |number: usize| &self.roads.links[number];
+        if let Some(gap) = links.windows(2).find(|pair| link(pair[0]).to != link(pair[1]).from) {
+            let problem = format!("the route jumps from link `{}` to `{}`", link(gap[0]).id, link(gap[1]).id);
+            return Err(leg.error(problem, ROUTE_FIX));
+        }
+        Ok(Some(links.split_off(1)))
+    }
+
+    fn links_through(&self, ids: &str, leg: &PlannedLeg) -> Result<Option<Vec<usize>>> {
+        let node = |id| {
+            self.roads.node(id).ok_or_else(|| leg.error(format!("there is no node `{id}`"), MISMATCH_FIX))
+        };
+        let nodes = ids.split_whitespace().map(node).collect::<Result<Vec<_>>>()?;
+        let step = |ends: &[usize]| match self.between.get(ends) {
+            Some(&link) => Ok(Some(link)),
+            None if self.roads.left_out.iter().any(|link| [link.from, link.to] == ends) => Ok(None),
+            None => {
+                let [from, to] = [0, 1].map(|end| &self.roads.nodes[ends[end]].id);
+                Err(leg.error(format!("no link leads from node `{from}` to `{to}`"), ROUTE_FIX))
+            }
+        };
+        nodes.windows(2).map(step).collect()
+    }
+}
+
+const MISMATCH_FIX: &str = "correct the id, or choose the network that these plans were made for (--network)";
+const ROUTE_FIX: &str = "correct the route, or delete it so that one is computed";

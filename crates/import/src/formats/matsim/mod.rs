@@ -1,0 +1,97 @@
+//! MATSim: `network_v1` and `network_v2`, with `plans_v4`, `population_v5` or `population_v6`.
+
+mod legs;
+mod network;
+mod plans;
+mod xml;
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::io::{self, sink};
+use std::path::{Path, PathBuf};
+
+use super::Factors;
+use super::input::{Folder, Input, plain_name};
+use crate::demand::Demand;
+use crate::options::Options;
+use crate::problem::{Notes, Result};
+use crate::roads::{Roads, standard_crs};
+use xml::{Tag, Xml};
+
+pub fn read(
+    folder: &Folder,
+    options: &Options,
+    roads: &mut Roads,
+    factors: &mut Factors,
+    notes: &mut Notes,
+) -> Result<Demand> {
+    let config = match with_root(folder, &["config"]).first() {
+        Some(path) => read_config(path)?,
+        None => HashMap::new(),
+    };
+    let mut choose = |choice: &Option<PathBuf>, roots, key: &str, wanted: &str, option: &str| {
+        let mut candidates = with_root(folder, roots);
+        let several = choice.is_none() && candidates.len() > 1;
+        if several {
+            // The configuration's file comes first, and after it the one that holds the most.
+            let configured = config.get(key).map(|name| plain_name(name.as_ref()));
+            candidates
+                .sort_by_cached_key(|path| Reverse((Some(plain_name(path)) == configured, text_bytes(path))));
+        }
+        let path = folder.choose(choice.as_deref(), candidates, wanted, option)?;
+        if several {
+            notes.remark(format!("of several files with {wanted}, {} was read ({option})", path.display()));
+        }
+        Ok(path)
+    };
+    let network = choose(&options.network, &["network"], "inputNetworkFile", "a <network>", "--network")?;
+    let plans = choose(&options.demand, &["population", "plans"], "inputPlansFile", "<plans>", "--plans")?;
+
+    network::read(&network, roads, notes)?;
+    roads.crs = roads.crs.take().or_else(|| standard_crs(config.get("coordinateSystem")?));
+    if options.sample.is_none()
+        && let Some((sampled, source)) = sample(&config, &plans)
+    {
+        *factors = sampled;
+        notes.remark(format!("by {source}, the plans are a sample of {} (--sample)", sampled.flow));
+    }
+    let mut legs = legs::Legs::new(roads, notes);
+    plans::read(&plans, |plan| legs.add(plan))?;
+    Ok(legs.demand)
+}
+
+/// File names vary too much to go by, so files are told apart by their outermost element.
+fn with_root(folder: &Folder, roots: &[&str]) -> Vec<PathBuf> {
+    let mut files = folder.named(|name| name.ends_with(".xml"));
+    files.retain(|path| Xml::root(path).is_some_and(|root| roots.contains(&root.as_str())));
+    files
+}
+
+fn text_bytes(path: &Path) -> Option<u64> {
+    io::copy(&mut Input::open(path).ok()?, &mut sink()).ok()
+}
+
+/// The first value of each parameter, whatever its module.
+fn read_config(path: &Path) -> Result<HashMap<String, String>> {
+    let (mut xml, mut parameters) = (Xml::open(path)?, HashMap::new());
+    while let Some(tag) = xml.next_tag()? {
+        if let (Tag::Open(_), Some(name), Some(value)) = (tag, xml.get("name"), xml.get("value")) {
+            parameters.entry(name.into()).or_insert_with(|| value.into());
+        }
+    }
+    Ok(parameters)
+}
+
+/// The factors of the configuration, or else those for the customary `10pct` in the name of the plans.
+fn sample(config: &HashMap<String, String>, plans: &Path) -> Option<(Factors, &'static str)> {
+    let usable = |factor: &f64| Factors::RANGE.contains(factor);
+    let factor = |name: &str| config.get(name)?.parse().ok().filter(usable);
+    if let Some(flow) = factor("flowCapacityFactor") {
+        let storage = factor("storageCapacityFactor").unwrap_or(1.0);
+        return Some((Factors { flow, storage }, "the configuration"));
+    }
+    let name = plain_name(plans);
+    let digits = name.split_once("pct")?.0.rsplit(|c: char| !c.is_ascii_digit() && c != '.').next()?;
+    let share = Some(digits.trim_start_matches('.').parse::<f64>().ok()? / 100.0).filter(usable)?;
+    Some((Factors::for_sample(share), "their file's name"))
+}

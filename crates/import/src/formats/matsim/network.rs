@@ -1,0 +1,65 @@
+//! A MATSim network.
+
+use std::path::Path;
+
+use super::xml::{Tag, Xml};
+use crate::problem::{Located, Notes, Result};
+use crate::roads::{Link, Node, Roads, standard_crs};
+use crate::units::HOUR;
+
+pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+    let mut xml = Xml::open(path)?;
+    let mut capacity_period = HOUR;
+    while let Some(tag) = xml.next_tag()? {
+        match tag {
+            Tag::Open(name) if name == "node" => {
+                let node =
+                    Node { id: xml.required("id")?.into(), position: xml.position()?, centroid: false };
+                roads.add_node(node, &xml, notes)?;
+            }
+            Tag::Open(name) if name == "links" => {
+                capacity_period = xml.time("capperiod")?.unwrap_or(HOUR);
+                if capacity_period == 0 {
+                    return Err(xml
+                        .error("capperiod is zero", "write the period of the capacities, such as 01:00:00"));
+                }
+            }
+            Tag::Open(name) if name == "link" => {
+                let link = link(&xml, roads, capacity_period as f64 / HOUR as f64)?;
+                let same_ends =
+                    |&other: &usize| (roads.links[other].from, roads.links[other].to) == (link.from, link.to);
+                if !roads.links_named(&link.id).unwrap_or_default().iter().all(same_ends) {
+                    let problem = format!("link `{}` appears twice, with different ends", link.id);
+                    return Err(xml.error(problem, "give each link its own id"));
+                }
+                let for_cars =
+                    xml.get("modes").is_none_or(|modes| modes.split(',').any(|mode| mode.trim() == "car"));
+                roads.add_link(link, for_cars, &xml, notes)?;
+            }
+            Tag::Close(name)
+                if name == "attribute" && xml.get("name") == Some("coordinateReferenceSystem") =>
+            {
+                roads.crs = roads.crs.take().or_else(|| standard_crs(xml.text()));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn link(xml: &Xml, roads: &Roads, period_hours: f64) -> Result<Link> {
+    let length_m = xml.required_amount("length")?;
+    // Tools write "Infinity" for links that should never hold anything up.
+    let unlimited =
+        |name, limit| if xml.get(name) == Some("Infinity") { Ok(limit) } else { xml.required_amount(name) };
+    Ok(Link {
+        id: xml.required("id")?.into(),
+        from: roads.link_end(xml.required("from")?, xml)?,
+        to: roads.link_end(xml.required("to")?, xml)?,
+        length_m,
+        free_flow_s: length_m / unlimited("freespeed", f64::MAX)?,
+        capacity: unlimited("capacity", 1e9)? / period_hours,
+        lanes: xml.amount("permlanes", xml.get("permlanes").unwrap_or("1"))?,
+        shape: Vec::new(),
+    })
+}

@@ -1,0 +1,125 @@
+//! The selected plan of each person, as it is written.
+
+use std::path::Path;
+
+use tidewarp_model::Time;
+
+use super::xml::{Tag, Xml};
+use crate::problem::{Located, Place, Result};
+use crate::roads::Point;
+
+#[derive(Default)]
+pub struct Plan {
+    pub person: String,
+    selected: bool,
+    /// Leg `i` leads from activity `i` to activity `i + 1`.
+    pub activities: Vec<Activity>,
+    pub legs: Vec<PlannedLeg>,
+}
+
+pub struct Activity {
+    pub place: Place,
+    pub link: Option<String>,
+    pub position: Option<Point>,
+    pub end: Option<Time>,
+    pub duration: Option<Time>,
+}
+
+pub struct PlannedLeg {
+    pub place: Place,
+    pub by_car: bool,
+    pub depart: Option<Time>,
+    pub travel: Option<Time>,
+    /// The first and last links, if the route names them.
+    pub ends: [Option<String>; 2],
+    pub route: Option<Route>,
+}
+
+/// Ids separated by white space.
+pub enum Route {
+    /// From the end of the departure link to the start of the arrival link.
+    Nodes(String),
+    Links(String),
+}
+
+impl Located for PlannedLeg {
+    fn place(&self) -> Place {
+        self.place.clone()
+    }
+}
+
+/// Hands over each person's selected plan, or the first if none is selected.
+pub fn read(path: &Path, mut take: impl FnMut(Plan) -> Result<()>) -> Result<()> {
+    let mut xml = Xml::open(path)?;
+    let (mut person, mut plan, mut chosen) = (String::new(), Plan::default(), None::<Plan>);
+    let mut routes_list_nodes = false;
+    while let Some(tag) = xml.next_tag()? {
+        match tag {
+            Tag::Open(name) => match name.as_str() {
+                "plans" => routes_list_nodes = true,
+                "person" => person = xml.required("id")?.into(),
+                "plan" => {
+                    let selected = matches!(xml.get("selected"), Some("yes" | "true"));
+                    plan = Plan { person: person.clone(), selected, ..Plan::default() };
+                }
+                "act" | "activity" => plan.add_activity(&xml)?,
+                "leg" => plan.add_leg(&xml)?,
+                _ => {}
+            },
+            Tag::Close(name) => match name.as_str() {
+                "route" => plan.add_route(&xml, routes_list_nodes)?,
+                "plan" if plan.legs.len() >= plan.activities.len().max(1) => {
+                    return Err(xml.error("this plan ends with a leg", "add the activity that it leads to"));
+                }
+                "plan" if chosen.as_ref().is_none_or(|chosen| plan.selected && !chosen.selected) => {
+                    chosen = Some(std::mem::take(&mut plan));
+                }
+                "person" => chosen.take().map_or(Ok(()), &mut take)?,
+                _ => {}
+            },
+        }
+    }
+    Ok(())
+}
+
+impl Plan {
+    fn add_activity(&mut self, xml: &Xml) -> Result<()> {
+        if self.activities.len() != self.legs.len() {
+            return Err(xml.error("two activities follow each other", "put a leg between them"));
+        }
+        self.activities.push(Activity {
+            place: xml.place(),
+            link: xml.get("link").map(String::from),
+            position: xml.position()?,
+            end: xml.time("end_time")?,
+            duration: xml.time("max_dur")?.or(xml.time("dur")?),
+        });
+        Ok(())
+    }
+
+    fn add_leg(&mut self, xml: &Xml) -> Result<()> {
+        if self.activities.len() != self.legs.len() + 1 {
+            return Err(xml.error("this leg does not follow an activity", "put an activity before it"));
+        }
+        self.legs.push(PlannedLeg {
+            place: xml.place(),
+            by_car: xml.required("mode")? == "car",
+            depart: xml.time("dep_time")?,
+            travel: xml.time("trav_time")?,
+            ends: [None, None],
+            route: None,
+        });
+        Ok(())
+    }
+
+    fn add_route(&mut self, xml: &Xml, lists_nodes: bool) -> Result<()> {
+        let stray = || xml.error("this route is outside a leg", "move it into its <leg>");
+        let leg = self.legs.last_mut().ok_or_else(stray)?;
+        leg.travel = leg.travel.or(xml.time("trav_time")?);
+        leg.ends = ["start_link", "end_link"].map(|name| xml.get(name).map(String::from));
+        if !xml.text().is_empty() && xml.get("type").is_none_or(|kind| kind == "links") {
+            leg.route = Some(if lists_nodes { Route::Nodes } else { Route::Links }(xml.text().into()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! An XML file as a stream of tags, so that a population of any size is read in little memory.
+
+use std::path::Path;
+
+use quick_xml::events::{BytesStart, Event};
+use quick_xml::{Reader, XmlVersion};
+use tidewarp_model::Time;
+
+use crate::formats::input::Input;
+use crate::problem::{InputError, Located, Place, Result};
+use crate::units::parse_time;
+
+pub enum Tag {
+    Open(String),
+    Close(String),
+}
+
+pub struct Xml {
+    reader: Reader<Input>,
+    buffer: Vec<u8>,
+    depth: usize,
+    /// Of the element that opened last.
+    attributes: Vec<(String, String)>,
+    /// Since the element that opened last.
+    text: String,
+}
+
+impl Xml {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut reader = Reader::from_reader(Input::open(path)?);
+        reader.config_mut().expand_empty_elements = true;
+        Ok(Self { reader, buffer: Vec::new(), depth: 0, attributes: Vec::new(), text: String::new() })
+    }
+
+    /// The name of a file's outermost element, if it is XML.
+    pub fn root(path: &Path) -> Option<String> {
+        match Self::open(path).ok()?.next_tag() {
+            Ok(Some(Tag::Open(name))) => Some(name),
+            _ => None,
+        }
+    }
+
+    pub fn next_tag(&mut self) -> Result<Option<Tag>> {
+        loop {
+            self.buffer.clear();
+            let event = self.reader.read_event_into(&mut self.buffer);
+            let malformed = |error: quick_xml::Error| malformed(self.reader.get_ref(), error);
+            match event.map_err(malformed)? {
+                Event::Start(start) => {
+                    self.attributes = attributes(&start).map_err(malformed)?;
+                    self.text.clear();
+                    self.depth += 1;
+                    return Ok(Some(Tag::Open(start.name().as_ref().into())));
+                }
+                Event::End(end) => {
+                    self.depth = self.depth.saturating_sub(1);
+                    return Ok(Some(Tag::Close(end.name().as_ref().into())));
+                }
+                Event::Text(text) => self.text += &text.xml10_content(),
+                Event::Eof if self.depth == 0 => return Ok(None),
+                Event::Eof => {
+                    return Err(self.reader.get_ref().unreadable("the file ends inside an element"));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn text(&self) -> &str {
+        self.text.trim()
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.attributes.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str())
+    }
+
+    pub fn required(&self, name: &str) -> Result<&str> {
+        self.get(name).ok_or_else(|| self.error(format!("{name} is missing"), format!("add {name}=\"...\"")))
+    }
+
+    pub fn required_amount(&self, name: &str) -> Result<f64> {
+        self.amount(name, self.required(name)?)
+    }
+
+    pub fn position(&self) -> Result<Option<[f64; 2]>> {
+        let Some((x, y)) = self.get("x").zip(self.get("y")) else { return Ok(None) };
+        Ok(Some([self.number("x", x)?, self.number("y", y)?]))
+    }
+
+    /// A time as `HH:MM`, `HH:MM:SS` or seconds.
+    pub fn time(&self, name: &str) -> Result<Option<Time>> {
+        let Some(text) = self.get(name).filter(|text| !["", "undefined"].contains(text)) else {
+            return Ok(None);
+        };
+        parse_time(text)
+            .map(Some)
+            .ok_or_else(|| self.error(format!("{name} is `{text}`"), "write a time, such as 07:30:00"))
+    }
+}
+
+impl Located for Xml {
+    fn place(&self) -> Place {
+        self.reader.get_ref().place()
+    }
+}
+
+fn attributes(start: &BytesStart) -> quick_xml::Result<Vec<(String, String)>> {
+    let mut pairs = Vec::new();
+    for attribute in start.attributes() {
+        let attribute = attribute?;
+        let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
+        pairs.push((attribute.key.as_ref().into(), value.into_owned()));
+    }
+    Ok(pairs)
+}
+
+fn malformed(input: &Input, error: quick_xml::Error) -> InputError {
+    match error {
+        quick_xml::Error::Io(error) => input.unreadable(error),
+        error => input.error(error, "make the file well-formed XML"),
+    }
+}

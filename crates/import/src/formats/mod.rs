@@ -1,0 +1,62 @@
+//! The readers. Each turns a folder of one format's files into a [`Dataset`].
+
+mod gmns;
+mod input;
+mod matsim;
+mod tntp;
+
+use std::ops::RangeInclusive;
+
+use crate::demand::Demand;
+use crate::options::{Format, Options};
+use crate::problem::{Notes, Place, Result};
+use crate::roads::{Roads, standard_crs};
+use input::Folder;
+
+pub struct Dataset {
+    pub roads: Roads,
+    pub demand: Demand,
+    pub factors: Factors,
+}
+
+/// What capacities are multiplied by, when the trips are a sample of the real traffic.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Factors {
+    pub flow: f64,
+    pub storage: f64,
+}
+
+impl Factors {
+    pub const RANGE: RangeInclusive<f64> = 0.0001..=1e6;
+
+    /// Storage shrinks less than flow, as is usual with samples: a link scaled down to one or two
+    /// places would otherwise be blocked by chance meetings that the full traffic never has.
+    fn for_sample(share: f64) -> Self {
+        Self { flow: share, storage: (libm::pow(share, 0.75) * 1e4).round() / 1e4 }
+    }
+}
+
+pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
+    let folder = Folder::open(&options.path)?;
+    let mut roads = Roads::without(&options.without_link);
+    roads.crs = options.crs.as_deref().and_then(standard_crs);
+    let mut factors = Factors::for_sample(options.sample.unwrap_or(1.0));
+    let demand = match options.format {
+        Format::Gmns => gmns::read(&folder, options, &mut roads, notes)?,
+        Format::Matsim => matsim::read(&folder, options, &mut roads, &mut factors, notes)?,
+        Format::Tntp => tntp::read(&folder, options, &mut roads, notes)?,
+    };
+
+    let place = Place::whole(&folder.path);
+    if roads.links.is_empty() {
+        return Err(place.error("the network has no links that cars can use", "check the file of links"));
+    }
+    if let Some(id) = options.without_link.iter().find(|id| roads.links_named(id).is_none()) {
+        return Err(place.error(format!("there is no link `{id}`"), "correct --without-link"));
+    }
+    if roads.crs.is_none() && roads.in_degrees() {
+        notes.remark("the coordinates look like longitudes and latitudes, so the CRS is EPSG:4326 (--crs)");
+        roads.crs = standard_crs("4326");
+    }
+    Ok(Dataset { roads, demand, factors })
+}

@@ -1,0 +1,108 @@
+//! The user's own ids and coordinates for the numbers in a run's tables.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_model::{LpId, Scenario, ScenarioError};
+use tidewarp_traffic::Network;
+
+use crate::compiled::{Compiled, LinkRecord};
+use crate::demand::Leg;
+use crate::network::{Imported, file_error, open};
+use crate::roads::Point;
+
+pub struct Labels {
+    /// The coordinate system, such as `EPSG:3735`, if it is known.
+    pub crs: Option<String>,
+    /// By `lp`.
+    pub intersections: Vec<IntersectionLabel>,
+    /// By `link`.
+    pub links: Vec<LinkLabel>,
+    /// By `trip`, for trips that came from plans; otherwise empty.
+    pub legs: Vec<Leg>,
+    file: Compiled,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct IntersectionLabel {
+    pub id: String,
+    pub position: Option<Point>,
+}
+
+pub struct LinkLabel {
+    pub id: String,
+    pub from: LpId,
+    pub to: LpId,
+    /// In the user's coordinates, from the upstream end. Empty if the files gave none.
+    pub shape: Vec<Point>,
+}
+
+/// What the compiled file keeps. Straight links have no shape here.
+#[derive(Serialize, Deserialize)]
+pub struct StoredLabels {
+    pub crs: Option<String>,
+    pub intersections: Vec<IntersectionLabel>,
+    pub shapes: Vec<Vec<Point>>,
+    pub legs: Vec<Leg>,
+}
+
+impl Labels {
+    /// `None` if the scenario is not an imported one.
+    pub fn of(scenario: &Scenario) -> Result<Option<Self>, ScenarioError> {
+        if scenario.model != "traffic" || !Imported::accepts(scenario) {
+            return Ok(None);
+        }
+        let root = scenario.root()?;
+        Self::read(open(&root)?).map(Some).map_err(|problem| file_error(&root, problem))
+    }
+
+    pub(crate) fn read(file: Compiled) -> Result<Self, &'static str> {
+        let StoredLabels { crs, intersections, shapes, legs } = file.labels()?;
+        let label = |((id, mut shape), number): ((String, Vec<Point>), u32)| {
+            let LinkRecord { from, to, .. } = file.link(number);
+            if shape.len() < 2 {
+                let ends = [from, to].map(|lp| intersections[lp as usize].position);
+                shape = ends.into_iter().collect::<Option<_>>().unwrap_or_default();
+            }
+            LinkLabel { id, from, to, shape }
+        };
+        let links = file.link_ids()?.into_iter().zip(shapes).zip(0..).map(label).collect();
+        Ok(Self { crs, intersections, links, legs, file })
+    }
+
+    /// Writes `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first column of each is
+    /// the number that the run's tables use.
+    pub fn write_tables(&self, folder: &Path) -> io::Result<()> {
+        let intersections = self.intersections.iter().zip(0_u32..).map(|(intersection, lp)| {
+            let (x, y) = intersection.position.map(|[x, y]| (x, y)).unzip();
+            (lp, &intersection.id, x, y)
+        });
+        write_table(&folder.join("intersections.csv"), "lp,node_id,x,y", intersections)?;
+
+        let links = self.links.iter().zip(0..).map(|(link, number)| {
+            let [from, to] = [link.from, link.to].map(|lp| &self.intersections[lp as usize].id);
+            let LinkRecord { length_m, free_flow_ms, capacity, lanes, .. } = self.file.link(number);
+            (number, &link.id, from, to, length_m, free_flow_ms, capacity, lanes)
+        });
+        let headings = "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes";
+        write_table(&folder.join("links.csv"), headings, links)?;
+
+        if self.legs.is_empty() {
+            return Ok(());
+        }
+        let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
+        write_table(&folder.join("persons.csv"), "trip,person_id,leg", legs)
+    }
+}
+
+pub fn write_table(
+    path: &Path,
+    headings: &str,
+    mut rows: impl Iterator<Item = impl Serialize>,
+) -> io::Result<()> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
+    writer.write_record(headings.split(','))?;
+    rows.try_for_each(|row| writer.serialize(row))?;
+    writer.flush()
+}

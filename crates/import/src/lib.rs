@@ -1,0 +1,25 @@
+//! Real road networks and their demand, for the traffic model.
+//!
+//! [`import`] reads GMNS, MATSim or TNTP files, routes the trips that have no route, and compiles it all into
+//! one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
+//! user's ids and coordinates for the numbers in its output. `docs/importing.md` is the user's guide.
+
+mod command;
+mod compiled;
+mod demand;
+mod formats;
+mod labels;
+mod layout;
+mod network;
+mod options;
+mod problem;
+mod roads;
+mod routing;
+mod units;
+
+pub use command::{Summary, import};
+pub use demand::{Leg, Reason};
+pub use labels::{IntersectionLabel, Labels, LinkLabel};
+pub use network::{Imported, ImportedTraffic};
+pub use options::Options;
+pub use problem::{InputError, Place};

@@ -1,0 +1,105 @@
+//! What an import tells its user: errors that stop it, and notes on what it assumed.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+pub type Result<T> = std::result::Result<T, InputError>;
+
+/// A file or folder, and a line of it if one is to blame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub path: PathBuf,
+    pub line: Option<u64>,
+}
+
+impl Place {
+    pub fn whole(path: &Path) -> Self {
+        Self { path: path.into(), line: None }
+    }
+
+    pub fn line(path: &Path, line: u64) -> Self {
+        Self { path: path.into(), line: Some(line) }
+    }
+
+    pub fn error(self, problem: impl ToString, fix: impl ToString) -> InputError {
+        InputError { place: self, problem: problem.to_string(), fix: fix.to_string() }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}", self.path.display())?;
+        self.line.map_or(Ok(()), |line| write!(out, ":{line}"))
+    }
+}
+
+/// Input that cannot be imported.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InputError {
+    pub place: Place,
+    pub problem: String,
+    pub fix: String,
+}
+
+impl fmt::Display for InputError {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}: {}\n  fix: {}", self.place, self.problem, self.fix)
+    }
+}
+
+impl std::error::Error for InputError {}
+
+/// Something that is being read, and knows how far it has come.
+pub trait Located {
+    fn place(&self) -> Place;
+
+    fn error(&self, problem: impl ToString, fix: impl ToString) -> InputError {
+        self.place().error(problem, fix)
+    }
+
+    fn number(&self, name: &str, text: &str) -> Result<f64> {
+        let number = text.trim().parse().ok().filter(|number: &f64| number.is_finite());
+        number.ok_or_else(|| self.error(format!("{name} is `{text}`"), "write a number, such as 12.5"))
+    }
+
+    /// A number that is not negative.
+    fn amount(&self, name: &str, text: &str) -> Result<f64> {
+        match self.number(name, text)? {
+            number if number < 0.0 => Err(self.error(format!("{name} is {text}"), "write 0 or more")),
+            number => Ok(number),
+        }
+    }
+}
+
+/// The assumptions and repairs of an import, so that none is silent.
+#[derive(Debug, Default)]
+pub struct Notes {
+    remarks: Vec<String>,
+    tallies: Vec<Tally>,
+}
+
+#[derive(Debug)]
+struct Tally {
+    what: &'static str,
+    count: u64,
+    first: Place,
+}
+
+impl Notes {
+    pub fn remark(&mut self, remark: impl ToString) {
+        self.remarks.push(remark.to_string());
+    }
+
+    /// Counts one more case of a quirk, and remembers where the first was.
+    pub fn tally(&mut self, what: &'static str, at: &impl Located) {
+        match self.tallies.iter_mut().find(|tally| tally.what == what) {
+            Some(tally) => tally.count += 1,
+            None => self.tallies.push(Tally { what, count: 1, first: at.place() }),
+        }
+    }
+
+    pub fn lines(&self) -> Vec<String> {
+        let tally = |Tally { what, count, first }: &Tally| format!("{what}: {count} (the first at {first})");
+        self.remarks.iter().cloned().chain(self.tallies.iter().map(tally)).collect()
+    }
+}

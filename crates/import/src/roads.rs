@@ -1,0 +1,163 @@
+//! A road network as the readers leave it: in the user's order, with the user's ids, in metres and seconds.
+
+use std::collections::HashMap;
+
+use crate::problem::{Located, Notes, Result};
+
+/// Vehicles an hour on one lane, wherever a file gives only one of capacity and lanes.
+pub const LANE_CAPACITY: f64 = 1800.0;
+/// A link that takes longer than a day at free flow is a mistake of units.
+const LONGEST_FREE_FLOW_S: f64 = 86_400.0;
+const LONGEST_LINK_M: f64 = 4_000_000.0;
+
+pub type Point = [f64; 2];
+
+#[derive(Debug)]
+pub struct Node {
+    pub id: String,
+    pub position: Option<Point>,
+    /// Trips may start and end at a centroid, but computed routes never pass through one.
+    pub centroid: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Link {
+    pub id: String,
+    pub from: usize,
+    pub to: usize,
+    pub length_m: f64,
+    pub free_flow_s: f64,
+    /// Vehicles an hour, over all lanes.
+    pub capacity: f64,
+    pub lanes: f64,
+    /// From the upstream end. Empty for a straight line.
+    pub shape: Vec<Point>,
+}
+
+/// The links that cars can use, and every node.
+#[derive(Debug, Default)]
+pub struct Roads {
+    pub nodes: Vec<Node>,
+    pub links: Vec<Link>,
+    /// The links that were read but are of no use to cars, or that the user took out.
+    pub left_out: Vec<Link>,
+    /// The coordinate system, such as `EPSG:3735`.
+    pub crs: Option<String>,
+    unwanted: Vec<String>,
+    node_numbers: HashMap<String, usize>,
+    /// An id's links. An undirected link is two of them.
+    link_numbers: HashMap<String, Vec<usize>>,
+}
+
+impl Roads {
+    /// An empty network that will leave out the links with these ids.
+    pub fn without(unwanted: &[String]) -> Self {
+        Self { unwanted: unwanted.into(), ..Self::default() }
+    }
+
+    pub fn node(&self, id: &str) -> Option<usize> {
+        self.node_numbers.get(id).copied()
+    }
+
+    /// `None` for an unknown id, and an empty list for a link that was left out.
+    pub fn links_named(&self, id: &str) -> Option<&[usize]> {
+        self.link_numbers.get(id).map(Vec::as_slice)
+    }
+
+    /// Puts back the links that the user took out. Done after routing, this leaves them empty but on the map,
+    /// and gives runs with and without them the same link numbers, so that the two can be compared.
+    pub fn restore_unwanted(&mut self) {
+        let restored = |link: &mut Link| self.unwanted.contains(&link.id) && link.capacity > 0.0;
+        self.links.extend(self.left_out.extract_if(.., restored));
+    }
+
+    pub fn add_node(&mut self, node: Node, at: &impl Located, notes: &mut Notes) -> Result<()> {
+        match self.node(&node.id) {
+            Some(known) if self.nodes[known].position == node.position => {
+                notes.tally("repeated nodes, read once", at);
+            }
+            Some(_) => {
+                let problem = format!("node `{}` appears twice, in different places", node.id);
+                return Err(at.error(problem, "give each node its own id"));
+            }
+            None => {
+                self.node_numbers.insert(node.id.clone(), self.nodes.len());
+                self.nodes.push(node);
+            }
+        }
+        Ok(())
+    }
+
+    /// The node at one end of a link.
+    pub fn link_end(&self, id: &str, at: &impl Located) -> Result<usize> {
+        let unknown = || at.error(format!("there is no node `{id}`"), "add the node, or correct the link");
+        self.node(id).ok_or_else(unknown)
+    }
+
+    pub fn add_link(
+        &mut self,
+        link: Link,
+        for_cars: bool,
+        at: &impl Located,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let namesakes = self.link_numbers.entry(link.id.clone()).or_default();
+        let reason_to_leave_out = if self.unwanted.contains(&link.id) {
+            "links that no route may use, by --without-link"
+        } else if !for_cars {
+            "links left out because cars may not use them"
+        } else if link.capacity == 0.0 || link.lanes == 0.0 {
+            "links left out because they have no capacity or no lanes"
+        } else if namesakes.iter().any(|&n| (self.links[n].from, self.links[n].to) == (link.from, link.to)) {
+            "links left out because they repeat the id and the ends of another"
+        } else if link.length_m <= LONGEST_LINK_M && link.free_flow_s <= LONGEST_FREE_FLOW_S {
+            namesakes.push(self.links.len());
+            self.links.push(link);
+            return Ok(());
+        } else {
+            let Link { id, length_m, free_flow_s, .. } = link;
+            let problem = format!("link `{id}` is {length_m:.0} m long and takes {free_flow_s:.0} s");
+            return Err(at.error(problem, "correct its length and speed, or their units (--length-unit)"));
+        };
+        notes.tally(reason_to_leave_out, at);
+        self.left_out.push(link);
+        Ok(())
+    }
+
+    /// Whether the coordinates are longitudes and latitudes: by the coordinate system if that is known,
+    /// and otherwise if they are in range, span no more than a country, and are not all whole numbers.
+    pub fn in_degrees(&self) -> bool {
+        if let Some(crs) = &self.crs {
+            return ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs.as_str());
+        }
+        let positions = || self.nodes.iter().filter_map(|node| node.position);
+        let Some(first) = positions().next() else { return false };
+        let plausible = |[x, y]: Point| {
+            x.abs() <= 180.0 && y.abs() <= 90.0 && (x - first[0]).abs() < 20.0 && (y - first[1]).abs() < 20.0
+        };
+        positions().all(plausible) && positions().any(|[x, _]| (x * 10.0).fract() != 0.0)
+    }
+}
+
+/// Metres east and north for each degree of longitude and latitude, near a latitude.
+pub fn metres_per_degree(latitude: f64) -> Point {
+    const ALONG_A_MERIDIAN: f64 = 111_195.0;
+    [ALONG_A_MERIDIAN * libm::cos(latitude.to_radians()), ALONG_A_MERIDIAN]
+}
+
+/// A coordinate system's name in the form that mapping tools take, if it names a real one.
+pub fn standard_crs(name: &str) -> Option<String> {
+    let code = match name.trim().to_uppercase().as_str() {
+        "" | "ATLANTIS" => return None,
+        "WGS84" => "4326".into(),
+        "GK4" | "DHDN_GK4" => "31468".into(),
+        "CH1903_LV03" => "21781".into(),
+        "CH1903_LV03_PLUS" => "2056".into(),
+        other => other.trim_start_matches("EPSG:").to_owned(),
+    };
+    Some(if code.bytes().all(|byte| byte.is_ascii_digit()) {
+        format!("EPSG:{code}")
+    } else {
+        name.trim().into()
+    })
+}
