@@ -3,12 +3,17 @@
 //! [`Traffic`] is the model. It sees roads and trips through a [`Network`], so the same rules move vehicles
 //! in a generated city and in an imported one. `docs/traffic.md` describes the rules.
 
+mod city;
 mod incident;
 mod network;
 mod queues;
 mod settings;
 
+pub use city::City;
 pub use incident::{Circle, Incident};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Route, Signal};
 pub use queues::Traffic;
 pub use settings::Settings;
+
+/// Traffic in a city that is computed from the scenario's seed.
+pub type SyntheticTraffic = Traffic<City>;
