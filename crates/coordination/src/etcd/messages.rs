@@ -1,0 +1,135 @@
+//! The few fields of etcd's v3 API that we use. Declaring them here spares the build a protoc.
+
+use bytes::Bytes;
+use prost::Message;
+
+pub trait Request: Message {
+    const METHOD: &str;
+    type Response: Message + Default;
+}
+
+macro_rules! methods {
+    ($($request:ty => $method:literal -> $response:ty;)*) => {$(
+        impl Request for $request {
+            const METHOD: &str = concat!("/etcdserverpb.", $method);
+            type Response = $response;
+        }
+    )*};
+}
+
+methods! {
+    Range => "KV/Range" -> RangeResponse;
+    Transaction => "KV/Txn" -> TransactionResponse;
+    Compact => "KV/Compact" -> ();
+    ListMembers => "Cluster/MemberList" -> ListMembersResponse;
+    AddMember => "Cluster/MemberAdd" -> ();
+    RemoveMember => "Cluster/MemberRemove" -> ();
+}
+
+/// Linearizable, because `serializable` is left unset.
+#[derive(Message)]
+pub struct Range {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+}
+
+#[derive(Message)]
+pub struct RangeResponse {
+    #[prost(message, optional, tag = 2)]
+    pub entry: Option<Entry>,
+}
+
+#[derive(Message)]
+pub struct Entry {
+    #[prost(int64, tag = 3)]
+    pub modified: i64,
+    #[prost(bytes = "bytes", tag = 5)]
+    pub value: Bytes,
+}
+
+#[derive(Message)]
+pub struct Transaction {
+    #[prost(message, required, tag = 1)]
+    condition: Comparison,
+    #[prost(message, required, tag = 2)]
+    on_success: Operation,
+}
+
+impl Transaction {
+    /// Puts `value` if `key` was last modified at revision `modified`; 0 stands for never.
+    pub fn put_if_unchanged(key: Bytes, modified: i64, value: Bytes) -> Self {
+        const MODIFICATION_REVISION: i32 = 2;
+        Self {
+            condition: Comparison { target: MODIFICATION_REVISION, key: key.clone(), equals: modified },
+            on_success: Operation { put: Put { key, value } },
+        }
+    }
+}
+
+#[derive(Message)]
+struct Comparison {
+    #[prost(int32, tag = 2)]
+    target: i32,
+    #[prost(bytes = "bytes", tag = 3)]
+    key: Bytes,
+    #[prost(int64, required, tag = 6)]
+    equals: i64,
+}
+
+#[derive(Message)]
+struct Operation {
+    #[prost(message, required, tag = 2)]
+    put: Put,
+}
+
+#[derive(Message)]
+struct Put {
+    #[prost(bytes = "bytes", tag = 1)]
+    key: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    value: Bytes,
+}
+
+#[derive(Message)]
+pub struct TransactionResponse {
+    #[prost(bool, tag = 2)]
+    pub succeeded: bool,
+}
+
+#[derive(Message)]
+pub struct Compact {
+    #[prost(int64, tag = 1)]
+    pub revision: i64,
+}
+
+#[derive(Message)]
+pub struct ListMembers {}
+
+#[derive(Message)]
+pub struct ListMembersResponse {
+    #[prost(message, repeated, tag = 2)]
+    pub members: Vec<Member>,
+}
+
+#[derive(Message)]
+pub struct Member {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(string, tag = 3)]
+    pub peer_url: String,
+    /// Empty until the member has started and caught up.
+    #[prost(string, tag = 4)]
+    pub client_url: String,
+}
+
+#[derive(Message)]
+pub struct AddMember {
+    #[prost(string, tag = 1)]
+    pub peer_url: String,
+}
+
+#[derive(Message)]
+pub struct RemoveMember {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+}

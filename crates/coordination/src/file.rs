@@ -1,0 +1,140 @@
+//! The record in a folder, shared by processes without a lock that a stopped one could keep.
+//!
+//! Each value is a file, `value.VERSION`. One empty file, `current.VERSION`, names the present one.
+//! A swap writes its value and renames that marker. Versions never repeat, so the rename succeeds
+//! only if nobody has swapped since the read, however long ago that was.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Swap;
+
+const MARKER: &str = "current.";
+const VALUE: &str = "value.";
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Version {
+    serial: u64,
+    /// Tells apart rivals for the same serial.
+    nonce: u64,
+    checksum: u64,
+}
+
+impl Version {
+    fn path(self, folder: &Path, prefix: &str) -> PathBuf {
+        folder.join(format!("{prefix}{:x}-{:x}-{:x}", self.serial, self.nonce, self.checksum))
+    }
+
+    fn parse(name: &str, prefix: &str) -> Option<Self> {
+        let mut fields =
+            name.strip_prefix(prefix)?.split('-').map(|field| u64::from_str_radix(field, 16).ok());
+        Some(Self { serial: fields.next()??, nonce: fields.next()??, checksum: fields.next()?? })
+    }
+}
+
+pub(crate) struct FileRegister {
+    folder: PathBuf,
+    known_synced: Mutex<Version>,
+}
+
+impl FileRegister {
+    pub fn open(parent: &Path) -> io::Result<Self> {
+        // A rename onto a folder with something in it fails, so exactly one marker is ever made.
+        let draft = parent.join(format!("draft.{:x}", fastrand::u64(..)));
+        fs::create_dir_all(&draft)?;
+        File::create(Version::default().path(&draft, MARKER))?;
+        let folder = parent.join("record");
+        match fs::rename(&draft, &folder) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => fs::remove_dir_all(&draft)?,
+            outcome => outcome?,
+        }
+        File::open(parent)?.sync_all()?;
+        Ok(Self { folder, known_synced: Mutex::default() })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn read(&self) -> io::Result<Option<Bytes>> {
+        Ok(self.read_versioned()?.1)
+    }
+
+    pub fn swap(&self, expected: &Option<Bytes>, new: &[u8]) -> io::Result<Swap> {
+        loop {
+            let (old, value) = self.read_versioned()?;
+            if value != *expected {
+                return Ok(Swap::Conflict(value));
+            }
+            let next = Version { serial: old.serial + 1, nonce: fastrand::u64(..), checksum: xxh3_64(new) };
+            let mut file = File::create_new(next.path(&self.folder, VALUE))?;
+            file.write_all(new)?;
+            file.sync_all()?;
+            match fs::rename(old.path(&self.folder, MARKER), next.path(&self.folder, MARKER)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                outcome => outcome?,
+            }
+            self.sync(next)?;
+            self.delete_superseded(next)?;
+            return Ok(Swap::Done);
+        }
+    }
+
+    /// A damaged or missing value reads as an empty record, which the cluster knows how to rebuild.
+    fn read_versioned(&self) -> io::Result<(Version, Option<Bytes>)> {
+        loop {
+            let version = self.current()?;
+            let value = match fs::read(version.path(&self.folder, VALUE)) {
+                Ok(bytes) => (xxh3_64(&bytes) == version.checksum).then(|| bytes.into()),
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                Err(_) if self.current()? != version => continue,
+                Err(_) => None,
+            };
+            // The writer may not have synced yet, and a power cut must not undo what was read.
+            self.sync(version)?;
+            return Ok((version, value));
+        }
+    }
+
+    fn current(&self) -> io::Result<Version> {
+        // A listing can miss a file that is being renamed.
+        for _ in 0..100 {
+            if let Some(version) = self.list(MARKER)?.into_iter().max_by_key(|version| version.serial) {
+                return Ok(version);
+            }
+        }
+        Err(io::Error::other("the file that names the current record is gone"))
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<Version>> {
+        let mut versions = Vec::new();
+        for entry in fs::read_dir(&self.folder)? {
+            versions.extend(Version::parse(&entry?.file_name().to_string_lossy(), prefix));
+        }
+        Ok(versions)
+    }
+
+    fn sync(&self, version: Version) -> io::Result<()> {
+        if *self.known_synced.lock().unwrap() != version {
+            File::open(&self.folder)?.sync_all()?;
+            *self.known_synced.lock().unwrap() = version;
+        }
+        Ok(())
+    }
+
+    /// Also takes what losers and killed writers left behind.
+    fn delete_superseded(&self, winner: Version) -> io::Result<()> {
+        for version in self.list(VALUE)? {
+            if version.serial <= winner.serial && version != winner {
+                // Another process may be deleting it too.
+                let _ = fs::remove_file(version.path(&self.folder, VALUE));
+            }
+        }
+        Ok(())
+    }
+}

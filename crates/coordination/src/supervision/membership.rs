@@ -1,0 +1,63 @@
+//! Carries the supervisor's questions and changes to a running etcd.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::hosts::{Host, identity_in, peer_url};
+use crate::etcd::messages::{AddMember, ListMembers, RemoveMember, Transaction};
+use crate::etcd::{Channel, Endpoint};
+use crate::supervisor::{Change, Claim, Member, Survey};
+use crate::{Error, Result};
+
+const CLAIM_KEY: Bytes = Bytes::from_static(b"/tidewarp/replacement");
+
+pub(super) async fn consult(endpoint: &Endpoint, hosts: &[Host], change: Option<Change>) -> Result<Survey> {
+    let channel = endpoint.connect().await?;
+    if let Some(change) = change
+        && let Err(error) = apply(&channel, hosts, change).await
+    {
+        // Usually another host made the same change first. The survey will tell.
+        tracing::debug!(%error, ?change, "etcd refused a change");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    // etcd 3.4 lists members from local state. The read first brings that up to date.
+    let (_, claim) = read_claim(&channel).await?;
+    let members = channel.call(ListMembers {}).await?.members.into_iter().map(|member| {
+        let identity =
+            identity_in(&member.peer_url).ok_or_else(|| Error::unreachable("a member is not ours"))?;
+        Ok(Member { id: member.id, identity, started: !member.client_url.is_empty() })
+    });
+    Ok(Survey { claim, members: members.collect::<Result<_>>()? })
+}
+
+/// Returns the connection for next time, if the member reached a quorum.
+pub(super) async fn probe(endpoint: &Endpoint, open: Option<Channel>) -> Result<Channel> {
+    let channel = endpoint.reuse_or_connect(open).await?;
+    channel.get(CLAIM_KEY).await?;
+    Ok(channel)
+}
+
+async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> {
+    match change {
+        Change::Remove(id) => channel.call(RemoveMember { id }).await,
+        Change::Add(identity) => {
+            let peer_url =
+                peer_url(hosts, identity).ok_or_else(|| Error::unreachable("the host is unknown"))?;
+            channel.call(AddMember { peer_url }).await
+        }
+        Change::Claim { expected, new } => {
+            let (modified, claim) = read_claim(channel).await?;
+            if claim == expected {
+                let value = postcard::to_stdvec(&new).map_err(Error::unreachable)?.into();
+                channel.call(Transaction::put_if_unchanged(CLAIM_KEY, modified, value)).await?;
+            }
+            Ok(())
+        }
+    }
+}
+
+async fn read_claim(channel: &Channel) -> Result<(i64, Option<Claim>)> {
+    let Some(entry) = channel.get(CLAIM_KEY).await? else { return Ok((0, None)) };
+    Ok((entry.modified, Some(postcard::from_bytes(&entry.value).map_err(Error::unreachable)?)))
+}

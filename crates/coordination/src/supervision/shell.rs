@@ -1,0 +1,239 @@
+//! Gives the supervisor its clock, port, disk and child process.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::ClientConfig;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
+
+use super::exchange::Exchange;
+use super::hosts::fingerprint;
+use super::membership::{consult, probe};
+use super::process::MemberProcess;
+use super::{SupervisionSettings, View};
+use crate::etcd::{Channel, Endpoint};
+use crate::supervisor::{Action, Council, HostId, Identity, Report, Supervisor, Survey, TICK};
+
+const COUNCIL_FILE: &str = "council";
+/// For one exchange with another supervisor or with a member.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// Beyond this the oldest caller is dropped, so idle strangers cannot keep real ones out.
+const MOST_CALLERS: usize = 128;
+
+enum Outcome {
+    Asked(HostId, Option<Report>),
+    Answered(Option<Report>),
+    Consulted(Identity, Option<Survey>),
+    Probed(Identity, Option<Channel>),
+}
+
+pub(super) struct Shell {
+    settings: Arc<SupervisionSettings>,
+    supervisor: Supervisor,
+    origin: Instant,
+    exchange: Exchange,
+    etcd_tls: Arc<ClientConfig>,
+    member: Option<(Identity, MemberProcess)>,
+    tasks: JoinSet<Outcome>,
+    asking: BTreeSet<HostId>,
+    callers: VecDeque<AbortHandle>,
+    pub view: watch::Sender<View>,
+    pub endpoints: watch::Sender<Vec<Endpoint>>,
+}
+
+impl Shell {
+    pub fn new(settings: Arc<SupervisionSettings>, etcd_tls: Arc<ClientConfig>) -> Self {
+        let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
+        let council = recall(&settings.folder, fingerprint).filter(|council| council.fits(hosts));
+        let council = council.unwrap_or_else(|| Council::first(hosts));
+        let me = settings.me.unwrap_or(hosts);
+        let shell = Self {
+            supervisor: Supervisor::new(Duration::ZERO, me, hosts, council.clone(), fastrand::u64(..)),
+            origin: Instant::now(),
+            exchange: Exchange { credentials: settings.credentials.clone(), fingerprint },
+            settings,
+            etcd_tls,
+            member: None,
+            tasks: JoinSet::new(),
+            asking: BTreeSet::new(),
+            callers: VecDeque::new(),
+            view: watch::Sender::new(View { council, member_pid: None }),
+            endpoints: watch::Sender::default(),
+        };
+        shell.publish_endpoints();
+        shell
+    }
+
+    /// Runs until the sender of declarations is dropped.
+    pub async fn run(
+        mut self,
+        listener: Option<TcpListener>,
+        mut declarations: mpsc::UnboundedReceiver<Vec<HostId>>,
+    ) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = ticks.tick() => self.handle_tick(),
+                socket = accept(listener.as_ref()) => self.answer(socket),
+                Some(finished) = self.tasks.join_next() => finished.into_iter().for_each(|outcome| self.handle(outcome)),
+                dead = declarations.recv() => match dead {
+                    Some(dead) => self.supervisor.handle_declaration(self.origin.elapsed(), &dead),
+                    None => return,
+                },
+            }
+            while let Some(action) = self.supervisor.poll_action() {
+                self.perform(action);
+            }
+            let member_pid = self.member.as_ref().map(|(_, process)| process.id());
+            self.view.send_replace(View { council: self.supervisor.council().clone(), member_pid });
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        if self.member.take_if(|(_, process)| process.has_ended()).is_some() {
+            tracing::warn!(folder = %self.settings.folder.display(), "the member of etcd ended; see its log");
+            self.supervisor.handle_exit(self.origin.elapsed());
+        }
+        self.supervisor.handle_tick(self.origin.elapsed());
+    }
+
+    fn handle(&mut self, outcome: Outcome) {
+        let now = self.origin.elapsed();
+        if let Outcome::Asked(host, _) = &outcome {
+            self.asking.remove(host);
+        }
+        match outcome {
+            Outcome::Asked(_, Some(report)) | Outcome::Answered(Some(report)) => {
+                self.supervisor.handle_report(now, report)
+            }
+            Outcome::Asked(_, None) | Outcome::Answered(None) => {}
+            Outcome::Consulted(asker, survey) => self.supervisor.handle_survey(now, asker, survey),
+            Outcome::Probed(identity, channel) => {
+                if channel.is_some() {
+                    self.supervisor.handle_served(now, identity);
+                }
+                if self.member.as_ref().is_some_and(|(running, _)| *running == identity) {
+                    self.probe(identity, channel);
+                }
+            }
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        match action {
+            Action::Ask(host) => self.ask(host),
+            Action::Consult { asker, via, change } => {
+                let (endpoint, settings) = (self.endpoint(via), self.settings.clone());
+                self.tasks.spawn(async move {
+                    Outcome::Consulted(asker, in_time(consult(&endpoint, &settings.hosts, change)).await)
+                });
+            }
+            Action::Start { identity, members, founding } => {
+                match MemberProcess::start(&self.settings, identity, &members, founding) {
+                    Ok(process) => {
+                        tracing::info!(pid = process.id(), founding, "started a member of etcd");
+                        self.member = Some((identity, process));
+                        self.probe(identity, None);
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, etcd = %self.settings.etcd.display(), "cannot start a member of etcd");
+                        self.supervisor.handle_exit(self.origin.elapsed());
+                    }
+                }
+            }
+            Action::Stop => {
+                tracing::warn!("giving up the member of etcd");
+                self.member = None;
+            }
+            Action::Remember(council) => {
+                self.publish_endpoints();
+                if let Err(error) = remember(&self.settings.folder, self.exchange.fingerprint, &council) {
+                    tracing::warn!(%error, "cannot save which hosts run etcd; the others will remind us");
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, host: HostId) {
+        if self.asking.insert(host) {
+            let (exchange, ours) = (self.exchange.clone(), self.supervisor.report(self.origin.elapsed()));
+            let address = self.settings.hosts[host].supervisor_address();
+            self.tasks
+                .spawn(async move { Outcome::Asked(host, in_time(exchange.ask(&address, ours)).await) });
+        }
+    }
+
+    fn answer(&mut self, socket: TcpStream) {
+        self.callers.retain(|caller| !caller.is_finished());
+        if self.callers.len() >= MOST_CALLERS
+            && let Some(oldest) = self.callers.pop_front()
+        {
+            oldest.abort();
+        }
+        let (exchange, ours) = (self.exchange.clone(), self.supervisor.report(self.origin.elapsed()));
+        let caller =
+            self.tasks.spawn(async move { Outcome::Answered(in_time(exchange.answer(socket, ours)).await) });
+        self.callers.push_back(caller);
+    }
+
+    fn probe(&mut self, identity: Identity, open: Option<Channel>) {
+        let endpoint = self.endpoint(identity.host);
+        self.tasks.spawn(async move {
+            sleep(if open.is_some() { PROBE_INTERVAL } else { TICK }).await;
+            Outcome::Probed(identity, in_time(probe(&endpoint, open)).await)
+        });
+    }
+
+    fn publish_endpoints(&self) {
+        self.endpoints.send_replace(
+            self.supervisor.council().voters().iter().map(|&host| self.endpoint(host)).collect(),
+        );
+    }
+
+    fn endpoint(&self, host: HostId) -> Endpoint {
+        Endpoint { address: self.settings.hosts[host].client_address(), tls: Some(self.etcd_tls.clone()) }
+    }
+}
+
+async fn accept(listener: Option<&TcpListener>) -> TcpStream {
+    let Some(listener) = listener else { return std::future::pending().await };
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            // Out of file descriptors, most likely; trying again at once would spin.
+            Err(_) => sleep(TICK).await,
+        }
+    }
+}
+
+async fn in_time<T, E: std::fmt::Display>(exchange: impl Future<Output = Result<T, E>>) -> Option<T> {
+    timeout(PATIENCE, exchange)
+        .await
+        .ok()?
+        .inspect_err(|error| tracing::trace!(%error, "an exchange failed"))
+        .ok()
+}
+
+fn recall(folder: &Path, fingerprint: u64) -> Option<Council> {
+    let (saved_for, council): (u64, Council) =
+        postcard::from_bytes(&fs::read(folder.join(COUNCIL_FILE)).ok()?).ok()?;
+    (saved_for == fingerprint).then_some(council)
+}
+
+fn remember(folder: &Path, fingerprint: u64, council: &Council) -> io::Result<()> {
+    let draft = folder.join(COUNCIL_FILE).with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(&postcard::to_stdvec(&(fingerprint, council)).map_err(io::Error::other)?)?;
+    file.sync_all()?;
+    fs::rename(draft, folder.join(COUNCIL_FILE))?;
+    File::open(folder)?.sync_all()
+}

@@ -1,0 +1,65 @@
+//! Which hosts run members of etcd, and how the operator's word changes that.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::HostId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Council {
+    /// How many declarations led here. The highest wins.
+    serial: u64,
+    voters: BTreeSet<HostId>,
+    /// Hosts that were not declared dead, and may still run a member for an earlier council.
+    awaited: BTreeSet<HostId>,
+}
+
+impl Council {
+    pub fn first(hosts: usize) -> Self {
+        Self { serial: 0, voters: choose_voters(&(0..hosts).collect()), awaited: BTreeSet::new() }
+    }
+
+    pub(super) fn successor(&self, living: BTreeSet<HostId>) -> Self {
+        Self { serial: self.serial.saturating_add(1), voters: choose_voters(&living), awaited: living }
+    }
+
+    pub fn voters(&self) -> &BTreeSet<HostId> {
+        &self.voters
+    }
+
+    pub fn awaited(&self) -> &BTreeSet<HostId> {
+        &self.awaited
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// Whether a council from a disk or the wire makes sense among this many hosts.
+    pub fn fits(&self, hosts: usize) -> bool {
+        self.voters.len() % 2 == 1 && self.voters.union(&self.awaited).all(|&host| host < hosts)
+    }
+
+    pub(super) fn rank(&self) -> (u64, &BTreeSet<HostId>) {
+        (self.serial, &self.voters)
+    }
+
+    /// Pools what two hosts know of the same council.
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.awaited.retain(|host| other.awaited.contains(host));
+    }
+
+    pub(super) fn acknowledge(&mut self, host: HostId) {
+        self.awaited.remove(&host);
+    }
+}
+
+fn choose_voters(living: &BTreeSet<HostId>) -> BTreeSet<HostId> {
+    let count = match living.len() {
+        0..3 => 1,
+        3..5 => 3,
+        _ => 5,
+    };
+    living.iter().copied().take(count).collect()
+}

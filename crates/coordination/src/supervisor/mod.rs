@@ -1,0 +1,319 @@
+//! Decides when this host starts, replaces or gives up its member of etcd. Owns no socket, clock,
+//! disk or process: call the `handle_*` methods, then carry out [`Supervisor::poll_action`]'s
+//! actions in order, and only then send a [`Supervisor::report`].
+//!
+//! # Why there are never two etcds
+//!
+//! 1. A host runs at most one member, and each [`Identity`] is started at most once.
+//! 2. Every quorum spans a majority of the voters, since at most one voter at a time lacks a place
+//!    in the member list (see [`Claim`]).
+//! 3. A founder starts only if it has held the identity that it offered ever since, and it holds
+//!    one only while it has no member and is not joining. A new etcd needs a majority of founders
+//!    to start, so at the moment when it was proposed a majority had no member in any older one.
+//! 4. From that moment no older etcd has a quorum, and without one it cannot gain members.
+//!
+//! None of this rests on time or on a disk; the timers only decide how soon things mend. An
+//! operator's declaration changes the voters, and that does rest on its being true (see [`Council`]).
+
+mod council;
+mod replacement;
+mod report;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+pub use council::Council;
+use replacement::Step;
+pub use replacement::{Change, Claim, Member, Survey};
+pub use report::{HostId, Identity, Report, Standing};
+
+/// How often to call [`Supervisor::handle_tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+/// How long a report, or a member's last answer, counts as news.
+const FRESH: Duration = Duration::from_millis(1500);
+/// How often one host, in rotation, is asked whether there has been a declaration.
+const GOSSIP: Duration = Duration::from_secs(1);
+/// Time for hosts that are up to be heard, before going on without them.
+const GRACE: Duration = Duration::from_millis(400);
+/// Time for another host's new member to start, before taking the next turn anyway.
+const TURN: Duration = Duration::from_secs(4);
+/// How long a member may be without a quorum when the other hosts' reports explain why.
+const HOPELESS: Duration = Duration::from_secs(2);
+/// The same when they do not: it may be starting, or merely starved.
+const STUCK: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send this host our report, and hand its answer to `handle_report`.
+    Ask(HostId),
+    /// Try `change` through the member on `via`, and take a survey there whether or not it worked.
+    /// Always answer with `handle_survey`.
+    Consult { asker: Identity, via: HostId, change: Option<Change> },
+    /// Start a member on an empty folder.
+    Start { identity: Identity, members: Vec<Identity>, founding: bool },
+    /// Kill the member, and wait until it is gone.
+    Stop,
+    /// Keep this for the next start.
+    Remember(Council),
+}
+
+enum Phase {
+    Resting { until: Duration },
+    Offering { identity: Identity, majority_since: Option<Duration> },
+    Joining { identity: Identity, via: HostId, since: Duration, consulting: bool },
+    Running(Running),
+}
+
+struct Running {
+    identity: Identity,
+    founders: Vec<Identity>,
+    served_at: Option<Duration>,
+    /// Since when it has lacked a quorum although a majority of the voters can be heard.
+    doubted_since: Option<Duration>,
+}
+
+pub struct Supervisor {
+    me: HostId,
+    hosts: usize,
+    council: Council,
+    phase: Phase,
+    /// The latest from each other voter, while it is fresh.
+    heard: BTreeMap<HostId, (Duration, Standing)>,
+    /// Members in a row that ended without ever serving.
+    false_starts: u32,
+    next_gossip: Duration,
+    gossip_turn: usize,
+    random: fastrand::Rng,
+    actions: VecDeque<Action>,
+}
+
+impl Supervisor {
+    /// No member from an earlier life of this host may be running. A machine that is not in the
+    /// list passes `hosts` as `me`. `seed` must never repeat.
+    pub fn new(now: Duration, me: HostId, hosts: usize, council: Council, seed: u64) -> Self {
+        // A voter may have been declared dead while it was away, so it first asks everyone.
+        let first_questions = (0..hosts).filter(|&host| host != me && council.voters().contains(&me));
+        Self {
+            me,
+            hosts,
+            actions: first_questions.map(Action::Ask).collect(),
+            council,
+            phase: Phase::Resting { until: if hosts == 1 { now } else { now + GRACE } },
+            heard: BTreeMap::new(),
+            false_starts: 0,
+            next_gossip: now,
+            gossip_turn: me,
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn council(&self) -> &Council {
+        &self.council
+    }
+
+    pub fn report(&self, now: Duration) -> Report {
+        let standing = match &self.phase {
+            Phase::Resting { .. } | Phase::Joining { .. } => Standing::Aside,
+            Phase::Offering { identity, .. } => Standing::Offering(*identity),
+            Phase::Running(member) => {
+                Standing::Member { serving: self.is_serving(now), founders: member.founders.clone() }
+            }
+        };
+        Report { from: self.me, council: self.council.clone(), standing }
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.heard.retain(|_, (at, _)| now < *at + FRESH);
+        if self.council.voters().contains(&self.me) && !self.is_serving(now) {
+            self.advance(now);
+            self.ask(self.council.voters() | self.council.awaited());
+        } else if let Phase::Running(member) = &mut self.phase {
+            member.doubted_since = None;
+        }
+        if now >= self.next_gossip {
+            self.next_gossip = now + GOSSIP;
+            self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
+            let undecided = !self.council.awaited().is_empty();
+            self.ask(if undecided { self.council.voters().clone() } else { [self.gossip_turn].into() });
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Duration, report: Report) {
+        if !report.council.fits(self.hosts) || report.council.rank() < self.council.rank() {
+            return;
+        }
+        if report.council.rank() > self.council.rank() {
+            self.adopt(now, report.council.clone());
+        } else if !self.council.awaited().is_empty() {
+            self.council.merge(&report.council);
+            if self.council.awaited().is_empty() {
+                self.actions.push_back(Action::Remember(self.council.clone()));
+            }
+        }
+        if let (Phase::Offering { identity, .. }, Standing::Member { founders, .. }) =
+            (&self.phase, &report.standing)
+            && founders.contains(identity)
+        {
+            self.start(*identity, founders.clone(), true);
+        }
+        if report.from != self.me && self.council.voters().contains(&report.from) {
+            self.heard.insert(report.from, (now, report.standing));
+        }
+    }
+
+    /// The operator's word that these hosts are dead. Every other host must then agree.
+    pub fn handle_declaration(&mut self, now: Duration, dead: &[HostId]) {
+        let living: BTreeSet<HostId> = (0..self.hosts).filter(|host| !dead.contains(host)).collect();
+        if !living.is_empty() {
+            self.adopt(now, self.council.successor(living.clone()));
+            self.ask(living);
+        }
+    }
+
+    /// `None` if the member that was consulted did not reach a quorum in time.
+    pub fn handle_survey(&mut self, now: Duration, asker: Identity, survey: Option<Survey>) {
+        let Phase::Joining { identity, via, since, consulting } = &mut self.phase else { return };
+        if *identity != asker {
+            return;
+        }
+        let Some(survey) = survey.filter(|_| now < *since + STUCK) else {
+            self.phase = Phase::Resting { until: now };
+            return;
+        };
+        match survey.next_step(asker, now < *since + TURN) {
+            Step::Make(change) => {
+                self.actions.push_back(Action::Consult { asker, via: *via, change: Some(change) })
+            }
+            Step::Wait => *consulting = false,
+            Step::Start => {
+                self.start(asker, survey.members.iter().map(|member| member.identity).collect(), false)
+            }
+        }
+    }
+
+    /// This host's member has answered a linearizable read.
+    pub fn handle_served(&mut self, now: Duration, identity: Identity) {
+        if let Phase::Running(member) = &mut self.phase
+            && member.identity == identity
+        {
+            member.served_at = Some(now);
+            self.false_starts = 0;
+        }
+    }
+
+    /// This host's member has ended, or could not be started.
+    pub fn handle_exit(&mut self, now: Duration) {
+        if let Phase::Running(member) = &self.phase {
+            self.false_starts += u32::from(member.served_at.is_none());
+            // A host that cannot run etcd at all must not keep the others busy replacing it.
+            self.phase = Phase::Resting { until: now + TICK * ((1 << self.false_starts.min(6)) - 1) };
+        }
+    }
+
+    fn advance(&mut self, now: Duration) {
+        match &mut self.phase {
+            Phase::Resting { until } if now >= *until && self.council.awaited().is_empty() => {
+                self.phase = Phase::Offering { identity: self.draw_identity(self.me), majority_since: None };
+                self.join_or_found(now);
+            }
+            Phase::Offering { .. } => self.join_or_found(now),
+            Phase::Joining { identity, via, consulting: consulting @ false, .. } => {
+                *consulting = true;
+                self.actions.push_back(Action::Consult { asker: *identity, via: *via, change: None });
+            }
+            Phase::Running(_) => self.retire_if_useless(now),
+            Phase::Resting { .. } | Phase::Joining { .. } => {}
+        }
+    }
+
+    fn join_or_found(&mut self, now: Duration) {
+        if let Some(via) = self.random.choice(self.serving_hosts()) {
+            // Not the identity on offer: joining must withdraw that for good.
+            let identity = self.draw_identity(self.me);
+            self.phase = Phase::Joining { identity, via, since: now, consulting: true };
+            return self.actions.push_back(Action::Consult { asker: identity, via, change: None });
+        }
+        let Phase::Offering { identity, majority_since } = &mut self.phase else { return };
+        let identity = *identity;
+        let mut offers = BTreeMap::from([(self.me, identity)]);
+        offers.extend(self.heard.iter().filter_map(|(&host, (_, standing))| match standing {
+            Standing::Offering(offer) if offer.host == host => Some((host, *offer)),
+            _ => None,
+        }));
+        *majority_since = (offers.len() >= self.council.majority()).then(|| majority_since.unwrap_or(now));
+
+        // Earlier hosts propose first, so that rivals rarely split the offers between them.
+        let waits = offers.range(..self.me).count() + usize::from(offers.len() < self.council.voters().len());
+        if majority_since.is_some_and(|since| now >= since + GRACE * waits as u32) {
+            // An absent voter gets an identity that nobody holds, and replaces it when it comes.
+            let voters = self.council.voters().clone().into_iter();
+            let founders =
+                voters.map(|host| offers.get(&host).copied().unwrap_or_else(|| self.draw_identity(host)));
+            let founders = founders.collect();
+            self.start(identity, founders, true);
+        }
+    }
+
+    /// Killing a member is always safe, but may cost the record. So one that is cut off from most
+    /// hosts is kept for ever: its quorum may be on the other side.
+    fn retire_if_useless(&mut self, now: Duration) {
+        let majority = self.council.majority();
+        let members = 1 + self
+            .heard
+            .values()
+            .filter(|(_, standing)| matches!(standing, Standing::Member { .. }))
+            .count();
+        let others_serve = self.serving_hosts().len() >= majority;
+        let Phase::Running(member) = &mut self.phase else { return };
+        member.doubted_since =
+            (1 + self.heard.len() >= majority).then(|| member.doubted_since.unwrap_or(now));
+
+        let left_behind = others_serve && member.served_at.is_some();
+        let patience = if members < majority || left_behind { HOPELESS } else { STUCK };
+        if member.doubted_since.is_some_and(|since| now >= since + patience) {
+            self.actions.push_back(Action::Stop);
+            self.handle_exit(now);
+        }
+    }
+
+    fn adopt(&mut self, now: Duration, council: Council) {
+        if let Phase::Running(_) = self.phase {
+            self.actions.push_back(Action::Stop);
+        }
+        self.phase = Phase::Resting { until: now };
+        self.heard.clear();
+        self.council = council;
+        self.council.acknowledge(self.me);
+        self.actions.push_back(Action::Remember(self.council.clone()));
+    }
+
+    fn start(&mut self, identity: Identity, members: Vec<Identity>, founding: bool) {
+        let founders = if founding { members.clone() } else { Vec::new() };
+        self.phase = Phase::Running(Running { identity, founders, served_at: None, doubted_since: None });
+        self.actions.push_back(Action::Start { identity, members, founding });
+    }
+
+    fn ask(&mut self, hosts: BTreeSet<HostId>) {
+        self.actions.extend(hosts.into_iter().filter(|&host| host != self.me).map(Action::Ask));
+    }
+
+    fn is_serving(&self, now: Duration) -> bool {
+        matches!(&self.phase, Phase::Running(Running { served_at: Some(at), .. }) if now < *at + FRESH)
+    }
+
+    fn serving_hosts(&self) -> Vec<HostId> {
+        let serving = self
+            .heard
+            .iter()
+            .filter(|(_, (_, standing))| matches!(standing, Standing::Member { serving: true, .. }));
+        serving.map(|(&host, _)| host).collect()
+    }
+
+    fn draw_identity(&mut self, host: HostId) -> Identity {
+        Identity { host, nonce: self.random.u64(..) }
+    }
+}

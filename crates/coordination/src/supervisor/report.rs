@@ -1,0 +1,37 @@
+//! The one message that supervisors send each other, as question and as answer.
+
+use serde::{Deserialize, Serialize};
+
+use super::Council;
+
+/// A position in the list of hosts, which is the same on every machine.
+pub type HostId = usize;
+
+/// Names one run of one etcd process. It is drawn at random, kept only in memory and used at most
+/// once, so no disk, old or empty, can bring a member back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Identity {
+    pub host: HostId,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub from: HostId,
+    pub council: Council,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Runs no member, but is not free to found an etcd either.
+    Aside,
+    /// Confirms that its old member is dead, and offers this identity to a new etcd.
+    Offering(Identity),
+    Member {
+        /// Whether it reached a quorum just now.
+        serving: bool,
+        /// The first members of its etcd, if it is one of them.
+        founders: Vec<Identity>,
+    },
+}
