@@ -9,7 +9,7 @@ use tidewarp_model::{Time, format_clock};
 use crate::compiled::{Compiled, compile};
 use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
-use crate::labels::{Labels, write_table};
+use crate::labels::{Labels, csv_table};
 use crate::network::FILE_KEY;
 use crate::options::Options;
 use crate::problem::{Notes, Place, Result};
@@ -46,11 +46,19 @@ pub fn import(options: &Options) -> Result<Summary> {
     let too_large = |limit| Place::whole(&options.path).error(limit, "simplify the network, or use --sample");
     let compiled = compile(&roads, &demand).map_err(too_large)?;
 
+    let load = Load::of(&roads, &demand, factors);
+    if load.overloaded > 0 {
+        let Load { overloaded, worst, worst_link, .. } = &load;
+        notes.remark(format!(
+            "in the peak hour {overloaded} links get more than their capacity, up to {worst:.1} times on \
+             `{worst_link}`: expect queues, and gridlock if they are many (--period, --demand-scale, --sample)"
+        ));
+    }
     let mut skipped = BTreeMap::new();
     demand.skipped.iter().for_each(|row| *skipped.entry(row.reason).or_default() += row.trips);
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let summary = Summary { scenario, intersections, links, trips, skipped, notes: notes.lines() };
-    let text = scenario_text(&summary, &roads, &demand, factors);
+    let text = scenario_text(&summary, &load, factors);
     write_folder(&options.out, compiled, &demand, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
@@ -59,18 +67,17 @@ pub fn import(options: &Options) -> Result<Summary> {
 fn write_folder(folder: &Path, compiled: Vec<u8>, demand: &Demand, scenario: &str) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     fs::write(folder.join(COMPILED_FILE), &compiled)?;
-    Compiled::open(compiled.into()).and_then(Labels::read).map_err(io::Error::other)?.write_tables(folder)?;
-    let headings = "reason,origin,destination,trips,person_id,leg";
-    write_table(&folder.join(SKIPPED_FILE), headings, demand.skipped.iter())?;
+    let labels = Compiled::open(compiled.into()).and_then(Labels::read).map_err(io::Error::other)?;
+    let skipped = csv_table("reason,origin,destination,trips,person_id,leg", demand.skipped.iter());
+    for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]) {
+        fs::write(folder.join(name), table)?;
+    }
     // Last, so that a scenario never stands without its data.
     fs::write(folder.join(SCENARIO_FILE), scenario)
 }
 
-fn scenario_text(summary: &Summary, roads: &Roads, demand: &Demand, factors: Factors) -> String {
-    let volumes = volumes(roads, demand);
-    let busiest = roads.links.iter().zip(&volumes).max_by_key(|(_, volume)| **volume);
-    let example = busiest.map_or("", |(link, _)| &link.id);
-    let [start, end] = span(roads, demand, &volumes, factors).map(format_clock);
+fn scenario_text(summary: &Summary, load: &Load, factors: Factors) -> String {
+    let ([start, end], example) = (load.span.map(format_clock), load.worst_link);
     let Factors { flow, storage } = factors;
     let comments: String = summary
         .to_string()
@@ -101,21 +108,33 @@ storage_factor = {storage:?}
     )
 }
 
-/// Whole hours, from before the first departure until the traffic should be over: the last arrival at free
-/// flow, and then the time that the most overloaded link needs to clear its peak hour's backlog.
-fn span(roads: &Roads, demand: &Demand, volumes: &[u64], factors: Factors) -> [Time; 2] {
-    let seconds = |links: &Vec<usize>| links.iter().map(|&link| roads.links[link].free_flow_s).sum();
-    let route_seconds: Vec<f64> = demand.routes.iter().map(seconds).collect();
-    let arrivals = demand
-        .trips
-        .iter()
-        .filter_map(|trip| Some(trip.depart + (route_seconds[trip.route?] * 1000.0) as Time));
-    let hours_of_work = |(link, &volume): (&Link, &u64)| volume as f64 / (link.capacity * factors.flow);
-    let worst = roads.links.iter().zip(volumes).map(hours_of_work).fold(0.0, f64::max);
-    let backlog = (worst * demand.peak_hour_share() * HOUR as f64).min(LATEST as f64) as Time;
+/// What the routed trips ask of the roads.
+struct Load<'a> {
+    /// The links whose volume in the peak hour is over their capacity, and the largest ratio of the two.
+    overloaded: usize,
+    worst: f64,
+    worst_link: &'a str,
+    /// Whole hours, from before the first departure until the traffic should be over: the last arrival at
+    /// free flow, and then the time that the worst link needs to pass its peak hour's volume.
+    span: [Time; 2],
+}
 
-    let start = demand.trips.iter().map(|trip| trip.depart).min().unwrap_or(0) / HOUR * HOUR;
-    [start, (arrivals.max().unwrap_or(start) + backlog + 1).next_multiple_of(HOUR)]
+impl<'a> Load<'a> {
+    fn of(roads: &'a Roads, demand: &Demand, factors: Factors) -> Self {
+        let hourly_share = demand.peak_hour_share() / factors.flow;
+        let ratio =
+            |(link, volume): (&'a Link, u64)| (volume as f64 * hourly_share / link.capacity, &*link.id);
+        let ratios: Vec<_> = roads.links.iter().zip(volumes(roads, demand)).map(ratio).collect();
+        let overloaded = ratios.iter().filter(|(ratio, _)| *ratio > 1.0).count();
+        let (worst, worst_link) = ratios.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+
+        let durations: Vec<Time> = demand.routes.iter().map(|links| roads.free_flow_ms(links)).collect();
+        let arrivals = demand.trips.iter().filter_map(|trip| Some(trip.depart + durations[trip.route?]));
+        let start = demand.trips.iter().map(|trip| trip.depart).min().unwrap_or(0) / HOUR * HOUR;
+        let backlog = (worst * HOUR as f64).min(LATEST as f64) as Time;
+        let end = (arrivals.max().unwrap_or(start) + backlog + 1).next_multiple_of(HOUR);
+        Self { overloaded, worst, worst_link, span: [start, end] }
+    }
 }
 
 impl fmt::Display for Summary {

@@ -1,8 +1,5 @@
 //! The user's own ids and coordinates for the numbers in a run's tables.
 
-use std::io;
-use std::path::Path;
-
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Scenario, ScenarioError};
 use tidewarp_traffic::Network;
@@ -71,38 +68,35 @@ impl Labels {
         Ok(Self { crs, intersections, links, legs, file })
     }
 
-    /// Writes `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first column of each is
-    /// the number that the run's tables use.
-    pub fn write_tables(&self, folder: &Path) -> io::Result<()> {
+    /// The names and contents of `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first
+    /// column of each is the number that a run's tables use.
+    pub fn tables(&self) -> Vec<(&'static str, Vec<u8>)> {
         let intersections = self.intersections.iter().zip(0_u32..).map(|(intersection, lp)| {
             let (x, y) = intersection.position.map(|[x, y]| (x, y)).unzip();
             (lp, &intersection.id, x, y)
         });
-        write_table(&folder.join("intersections.csv"), "lp,node_id,x,y", intersections)?;
-
         let links = self.links.iter().zip(0..).map(|(link, number)| {
             let [from, to] = [link.from, link.to].map(|lp| &self.intersections[lp as usize].id);
             let LinkRecord { length_m, free_flow_ms, capacity, lanes, .. } = self.file.link(number);
             (number, &link.id, from, to, length_m, free_flow_ms, capacity, lanes)
         });
-        let headings = "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes";
-        write_table(&folder.join("links.csv"), headings, links)?;
-
-        if self.legs.is_empty() {
-            return Ok(());
+        let link_headings =
+            "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes";
+        let mut tables = vec![
+            ("intersections.csv", csv_table("lp,node_id,x,y", intersections)),
+            ("links.csv", csv_table(link_headings, links)),
+        ];
+        if !self.legs.is_empty() {
+            let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
+            tables.push(("persons.csv", csv_table("trip,person_id,leg", legs)));
         }
-        let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
-        write_table(&folder.join("persons.csv"), "trip,person_id,leg", legs)
+        tables
     }
 }
 
-pub fn write_table(
-    path: &Path,
-    headings: &str,
-    mut rows: impl Iterator<Item = impl Serialize>,
-) -> io::Result<()> {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
-    writer.write_record(headings.split(','))?;
-    rows.try_for_each(|row| writer.serialize(row))?;
-    writer.flush()
+pub fn csv_table(headings: &str, mut rows: impl Iterator<Item = impl Serialize>) -> Vec<u8> {
+    let mut writer =
+        csv::WriterBuilder::new().has_headers(false).from_writer(format!("{headings}\n").into_bytes());
+    rows.try_for_each(|row| writer.serialize(row)).expect("the rows are flat, and all of one length");
+    writer.into_inner().expect("writing to memory cannot fail")
 }

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use tidewarp_model::Time;
+
 use crate::problem::{Located, Notes, Result};
 
 /// Vehicles an hour on one lane, wherever a file gives only one of capacity and lanes.
@@ -62,6 +64,11 @@ impl Roads {
     /// `None` for an unknown id, and an empty list for a link that was left out.
     pub fn links_named(&self, id: &str) -> Option<&[usize]> {
         self.link_numbers.get(id).map(Vec::as_slice)
+    }
+
+    /// The time to drive a route on empty roads.
+    pub fn free_flow_ms(&self, route: &[usize]) -> Time {
+        (route.iter().map(|&link| self.links[link].free_flow_s).sum::<f64>() * 1000.0).round() as Time
     }
 
     /// Puts back the links that the user took out. Done after routing, this leaves them empty but on the map,

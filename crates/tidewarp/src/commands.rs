@@ -1,5 +1,6 @@
 //! The command line. Each subcommand has a file of its own.
 
+mod import;
 mod resume;
 mod run;
 mod verify;
@@ -28,6 +29,8 @@ enum Command {
     Resume(resume::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
     Verify(verify::Options),
+    /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
+    Import(import::Options),
 }
 
 impl CommandLine {
@@ -36,6 +39,7 @@ impl CommandLine {
             Command::Run(options) => run::run(options, &models),
             Command::Resume(options) => resume::resume(options, &models),
             Command::Verify(options) => verify::verify(options, &models),
+            Command::Import(options) => import::import(&options),
         }
     }
 }

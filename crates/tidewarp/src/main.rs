@@ -1,5 +1,8 @@
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    tidewarp::Models::default().with::<tidewarp_phold::Phold>().main()
+    tidewarp::Models::default()
+        .with::<tidewarp_phold::Phold>()
+        .with::<tidewarp_import::ImportedTraffic>()
+        .main()
 }

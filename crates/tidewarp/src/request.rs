@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tidewarp_import::Labels;
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
 
@@ -41,6 +42,9 @@ impl Request {
         let files = std::mem::take(&mut scenario.files);
         if !files.is_empty() {
             folder.write(FILES, &postcard::to_stdvec(&files)?)?;
+        }
+        for (name, table) in Labels::of(&self.scenario)?.iter().flat_map(Labels::tables) {
+            folder.write(name, &table)?;
         }
         Ok(folder.write_json(Folder::REQUEST, &Self { engine: self.engine.clone(), scenario })?)
     }

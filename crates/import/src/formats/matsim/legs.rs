@@ -96,18 +96,18 @@ impl<'a> Legs<'a> {
             self.notes.tally("routes replaced because they use a link that was left out", planned);
         }
         let journey = Journey { origin: self.roads.links[first].to, target: Target::Link(last) };
-        let seconds = |links: &Vec<usize>| links.iter().map(|&link| self.roads.links[link].free_flow_s).sum();
-        let seconds: Option<f64> = given.as_ref().map(seconds).or_else(|| {
-            self.router
-                .get_or_insert_with(|| Router::free_flow(self.roads))
-                .route(journey)
-                .as_ref()
-                .map(seconds)
-        });
+        let roads = self.roads;
+        let travel = match &given {
+            Some(links) => roads.free_flow_ms(links),
+            None => {
+                let router = self.router.get_or_insert_with(|| Router::free_flow(roads));
+                roads.free_flow_ms(&router.route(journey).unwrap_or_default())
+            }
+        };
         let route = given.map(|links| self.demand.add_route(links));
         self.demand.trips.push(Trip { depart, journey, route, leg: Some(self.demand.legs.len()) });
         self.demand.legs.push(leg);
-        Ok((seconds.unwrap_or(0.0) * 1000.0) as Time)
+        Ok(travel)
     }
 
     /// The link where an activity's car is, and whether that had to be found on the map.
