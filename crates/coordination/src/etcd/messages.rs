@@ -115,8 +115,8 @@ pub struct ListMembersResponse {
 pub struct Member {
     #[prost(uint64, tag = 1)]
     pub id: u64,
-    #[prost(string, tag = 3)]
-    pub peer_url: String,
+    #[prost(string, repeated, tag = 3)]
+    pub peer_urls: Vec<String>,
     /// Empty until the member has started and caught up.
     #[prost(string, tag = 4)]
     pub client_url: String,
@@ -124,8 +124,8 @@ pub struct Member {
 
 #[derive(Message)]
 pub struct AddMember {
-    #[prost(string, tag = 1)]
-    pub peer_url: String,
+    #[prost(string, repeated, tag = 1)]
+    pub peer_urls: Vec<String>,
 }
 
 #[derive(Message)]

@@ -43,10 +43,12 @@ pub(super) fn member_name(identity: Identity) -> String {
     format!("{}-{:x}", identity.host, identity.nonce)
 }
 
-/// A joining etcd takes the id of whichever member has its URL, from a list that may be stale. With
-/// the identity in the URL, as its user name, it can never take a predecessor's.
-pub(super) fn peer_url(hosts: &[Host], identity: Identity) -> Option<String> {
-    Some(format!("https://{}@{}", member_name(identity), hosts.get(identity.host)?.peer_address()))
+/// Two URLs for the same port. A joining etcd takes the id of the member that has its URLs, in a
+/// list that may be stale: the identity in the first keeps it from taking a predecessor's. etcd
+/// refuses a URL that is in use: the second keeps a late request from giving a host two members.
+pub(super) fn peer_urls(hosts: &[Host], identity: Identity) -> Option<[String; 2]> {
+    let address = hosts.get(identity.host)?.peer_address();
+    Some([format!("https://{}@{address}", member_name(identity)), format!("https://{address}")])
 }
 
 pub(super) fn identity_in(peer_url: &str) -> Option<Identity> {

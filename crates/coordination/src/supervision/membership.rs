@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::hosts::{Host, identity_in, peer_url};
+use super::hosts::{Host, identity_in, peer_urls};
 use crate::etcd::messages::{AddMember, ListMembers, RemoveMember, Transaction};
 use crate::etcd::{Channel, Endpoint};
 use crate::supervisor::{Change, Claim, Member, Survey};
@@ -24,8 +24,8 @@ pub(super) async fn consult(endpoint: &Endpoint, hosts: &[Host], change: Option<
     // etcd 3.4 lists members from local state. The read first brings that up to date.
     let (_, claim) = read_claim(&channel).await?;
     let members = channel.call(ListMembers {}).await?.members.into_iter().map(|member| {
-        let identity =
-            identity_in(&member.peer_url).ok_or_else(|| Error::unreachable("a member is not ours"))?;
+        let identity = member.peer_urls.iter().find_map(|url| identity_in(url));
+        let identity = identity.ok_or_else(|| Error::unreachable("a member is not ours"))?;
         Ok(Member { id: member.id, identity, started: !member.client_url.is_empty() })
     });
     Ok(Survey { claim, members: members.collect::<Result<_>>()? })
@@ -42,9 +42,8 @@ async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> 
     match change {
         Change::Remove(id) => channel.call(RemoveMember { id }).await,
         Change::Add(identity) => {
-            let peer_url =
-                peer_url(hosts, identity).ok_or_else(|| Error::unreachable("the host is unknown"))?;
-            channel.call(AddMember { peer_url }).await
+            let urls = peer_urls(hosts, identity).ok_or_else(|| Error::unreachable("the host is unknown"))?;
+            channel.call(AddMember { peer_urls: urls.into() }).await
         }
         Change::Claim { expected, new } => {
             let (modified, claim) = read_claim(channel).await?;

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tidewarp_security::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 
-use super::hosts::{member_name, peer_url};
+use super::hosts::{member_name, peer_urls};
 use super::{SupervisionSettings, TLS_FOLDER};
 use crate::supervisor::Identity;
 use crate::{Error, Result};
@@ -62,11 +62,11 @@ impl MemberProcess {
     ) -> io::Result<Self> {
         let data = settings.folder.join("data");
         remove_folder(&data)?;
-        let url = |identity| {
-            peer_url(&settings.hosts, identity).ok_or(io::Error::other("a member's host is unknown"))
-        };
-        let cluster = members.iter().map(|&member| Ok(format!("{}={}", member_name(member), url(member)?)));
-        let cluster = cluster.collect::<io::Result<Vec<_>>>()?;
+        let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
+        let mut cluster = Vec::new();
+        for &member in members {
+            cluster.extend(urls(member)?.map(|url| format!("{}={url}", member_name(member))));
+        }
         let listen = settings.listening_host().expect("only listed hosts are voters");
 
         let mut command = Command::new(&settings.etcd);
@@ -75,7 +75,7 @@ impl MemberProcess {
         // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
         command.args(["--initial-cluster", &cluster.join(",")]);
         command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
-        command.args(["--initial-advertise-peer-urls", &url(me)?]);
+        command.args(["--initial-advertise-peer-urls", &urls(me)?.join(",")]);
         command.arg(format!("--advertise-client-urls=https://{}", settings.hosts[me.host].client_address()));
         command.arg(format!("--listen-peer-urls=https://{}", listen.peer_address()));
         command.arg(format!("--listen-client-urls=https://{}", listen.client_address()));

@@ -35,6 +35,9 @@ const FRESH: Duration = Duration::from_millis(1500);
 const GOSSIP: Duration = Duration::from_secs(1);
 /// Time for hosts that are up to be heard, before going on without them.
 const GRACE: Duration = Duration::from_millis(400);
+/// The gap between founders' starts. An etcd that starts waits a second on each peer that is
+/// starting too, and not at all on one that is yet to start or has done so.
+const STAGGER: Duration = Duration::from_millis(200);
 /// Time for another host's new member to start, before taking the next turn anyway.
 const TURN: Duration = Duration::from_secs(4);
 /// How long a member may be without a quorum when the other hosts' reports explain why.
@@ -61,6 +64,7 @@ enum Phase {
     Resting { until: Duration },
     Offering { identity: Identity, majority_since: Option<Duration> },
     Joining { identity: Identity, via: HostId, since: Duration, consulting: bool },
+    Founding { identity: Identity, founders: Vec<Identity>, at: Duration },
     Running(Running),
 }
 
@@ -119,6 +123,9 @@ impl Supervisor {
         let standing = match &self.phase {
             Phase::Resting { .. } | Phase::Joining { .. } => Standing::Aside,
             Phase::Offering { identity, .. } => Standing::Offering(*identity),
+            Phase::Founding { founders, .. } => {
+                Standing::Member { serving: false, founders: founders.clone() }
+            }
             Phase::Running(member) => {
                 Standing::Member { serving: self.is_serving(now), founders: member.founders.clone() }
             }
@@ -158,7 +165,8 @@ impl Supervisor {
             (&self.phase, &report.standing)
             && founders.contains(identity)
         {
-            self.start(*identity, founders.clone(), true);
+            let at = now + STAGGER * self.council.voters().range(..self.me).count() as u32;
+            self.phase = Phase::Founding { identity: *identity, founders: founders.clone(), at };
         }
         if report.from != self.me && self.council.voters().contains(&report.from) {
             self.heard.insert(report.from, (now, report.standing));
@@ -225,8 +233,12 @@ impl Supervisor {
                 *consulting = true;
                 self.actions.push_back(Action::Consult { asker: *identity, via: *via, change: None });
             }
+            Phase::Founding { identity, founders, at } if now >= *at => {
+                let (identity, founders) = (*identity, std::mem::take(founders));
+                self.start(identity, founders, true);
+            }
             Phase::Running(_) => self.retire_if_useless(now),
-            Phase::Resting { .. } | Phase::Joining { .. } => {}
+            Phase::Resting { .. } | Phase::Joining { .. } | Phase::Founding { .. } => {}
         }
     }
 

@@ -1,0 +1,9 @@
+//! The register across real processes, and with the real etcd (see scripts/fetch-etcd.sh).
+
+mod folder;
+mod history;
+mod host;
+mod network;
+mod operators_etcd;
+mod rig;
+mod supervised;
