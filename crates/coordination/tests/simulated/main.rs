@@ -6,7 +6,7 @@ mod world;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use tidewarp_coordination::supervisor::HostId;
+use tidewarp_coordination::supervisor::{Council, HostId};
 use world::World;
 
 const TIME_TO_MEND: Duration = Duration::from_secs(90);
@@ -79,7 +79,7 @@ fn mend(world: &mut World, living: &[HostId]) {
 }
 
 fn minority_of_voters(world: &mut World) -> Vec<HostId> {
-    let voters = tidewarp_coordination::supervisor::Council::first(world.machines.len()).voters().len();
+    let voters = Council::first(world.machines.len()).voters().len();
     world.random.choose_multiple(0..voters, voters / 2)
 }
 
@@ -107,22 +107,29 @@ fn the_first_etcd_outlives_anything_that_happens_to_a_minority() {
     });
 }
 
+fn declare_and_return(world: &mut World) {
+    let everyone = hosts(world);
+    let survivor = world.random.usize(..everyone.len());
+    let (living, dead): (Vec<_>, Vec<_>) =
+        everyone.iter().partition(|&&host| host == survivor || world.random.bool());
+    dead.iter().for_each(|&host| world.crash(host));
+    world.boot(survivor);
+    world.declare_dead(survivor, &dead);
+    storm(world, &living, false);
+    mend(world, &living);
+
+    let reigns = world.reigns.len();
+    mend(world, &everyone);
+    assert_eq!(world.reigns.len(), reigns);
+}
+
 #[test]
-fn a_true_declaration_is_safe_whoever_it_names_and_the_dead_may_return() {
+fn true_declarations_are_safe_whoever_they_name_and_the_dead_may_return() {
     for_each_seed(|world| {
         let everyone = hosts(world);
         storm(world, &everyone, true);
-        let survivor = world.random.usize(..everyone.len());
-        let (living, dead): (Vec<_>, Vec<_>) =
-            everyone.iter().partition(|&&host| host == survivor || world.random.bool());
-        dead.iter().for_each(|&host| world.crash(host));
-        world.boot(survivor);
-        world.declare_dead(survivor, &dead);
-        storm(world, &living, false);
-        mend(world, &living);
-
-        let reigns = world.reigns.len();
-        mend(world, &everyone);
-        assert_eq!(world.reigns.len(), reigns);
+        declare_and_return(world);
+        storm(world, &everyone, false);
+        declare_and_return(world);
     });
 }

@@ -126,6 +126,12 @@ impl World {
     /// Paused and cut-off members count, since they could be back at any moment.
     fn check(&mut self) {
         for number in 0..self.etcds.len() {
+            let (listed, voters) =
+                (self.etcds[number].state.members.len(), self.etcds[number].founders.len());
+            assert!(
+                listed / 2 == voters / 2,
+                "a quorum of {listed} members is no majority of {voters} voters"
+            );
             if self.etcds[number].has_quorum(|member| self.runs(member, number))
                 && self.reigns.last() != Some(&number)
             {
