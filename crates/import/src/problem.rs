@@ -3,6 +3,9 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+/// No real coordinate, length or capacity comes near this, and single precision holds it with room to spare.
+const LARGEST_NUMBER: f64 = 1e15;
+
 pub type Result<T> = std::result::Result<T, InputError>;
 
 /// A file or folder, and a line of it if one is to blame.
@@ -58,8 +61,10 @@ pub trait Located {
     }
 
     fn number(&self, name: &str, text: &str) -> Result<f64> {
-        let number = text.trim().parse().ok().filter(|number: &f64| number.is_finite());
-        number.ok_or_else(|| self.error(format!("{name} is `{text}`"), "write a number, such as 12.5"))
+        let number = text.trim().parse().ok().filter(|number: &f64| number.abs() <= LARGEST_NUMBER);
+        number.ok_or_else(|| {
+            self.error(format!("{name} is `{text}`"), "write a number such as 12.5, under 1e15")
+        })
     }
 
     /// A number that is not negative.

@@ -243,7 +243,8 @@ fn read_geojson(path: &Path) -> Result<HashMap<u32, Point>> {
     let point = |feature: &Value| {
         let (id, coordinates) = (&feature["properties"]["id"], &feature["geometry"]["coordinates"]);
         let number = id.to_string().trim_matches('"').parse().ok()?;
-        Some((number, [coordinates[0].as_f64()?, coordinates[1].as_f64()?]))
+        let along = |axis: usize| input.number("a coordinate", &coordinates[axis].to_string()).ok();
+        Some((number, [along(0)?, along(1)?]))
     };
     Ok(collection["features"].as_array().into_iter().flatten().filter_map(point).collect())
 }

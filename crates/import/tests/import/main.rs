@@ -1,0 +1,10 @@
+//! Small networks of each format, imported and run on the sequential engine.
+
+mod broken_input;
+mod compiled_file;
+mod gmns;
+mod matsim;
+mod numbering;
+mod rig;
+mod scenarios;
+mod tntp;

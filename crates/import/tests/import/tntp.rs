@@ -1,0 +1,65 @@
+use crate::rig::Files;
+
+/// Zones 1 to 3 hang on connectors that take no time. The way through zone 2 would be the fastest.
+pub fn corridor() -> Files {
+    Files::new("tntp")
+        .with(
+            "Corridor_net.tntp",
+            "<NUMBER OF ZONES> 3\n<FIRST THRU NODE> 4\t\t\n<NUMBER OF LINKS> 6\n<END OF METADATA>\n\n\
+             ~ tail head capacity length (miles) time b power speed toll type ;\n\
+             \t1\t4\t49500\t0.5\t0\t0.15\t4\t0\t0\t3\t;\n\
+             4 2 49500 0.5 0 0.15 4 0 0 3;\n\
+             2 5 49500 0.5 0 0.15 4 0 0 3;\n\
+             5 3 49500 0.5 0 0.15 4 0 0 3;\n\
+             4  5 1000 4 5 0.15 4 0 0 1 ;\n\
+             4  5 1000 4 6 0.15 4 0 0 1 ;\n",
+        )
+        .with(
+            "Corridor_trips.tntp",
+            "<NUMBER OF ZONES> 3\n<TOTAL OD FLOW> 1\n<END OF METADATA>\n~ a comment\n\nOrigin \t1 \n 1 : 0.0;  3 :  1.0;\n",
+        )
+        .with("Corridor_node.tntp", "node X Y ;\n1 0 0 ;\n2 200 100 ;\n3 400 0 ;\n4 100 0 ;\n5 300 0 ;\n")
+}
+
+#[test]
+fn routes_avoid_zones_and_connectors_take_the_least_time() {
+    let trip = &corridor().gzipped().import(&[]).run("")[0];
+    assert_eq!((&*trip.route, trip.arrive - trip.depart, trip.distance_m), ("1-4 4-5 5-3", 300_200, 8047));
+}
+
+#[test]
+fn routes_may_pass_through_zones_from_the_first_through_node_on() {
+    let files = corridor().edit("Corridor_net.tntp", "NODE> 4", "NODE> 1");
+    assert_eq!(files.import(&[]).routes(), ["1-4 4-2 2-5 5-3"]);
+}
+
+#[test]
+fn an_unstated_unit_of_length_follows_from_the_speeds() {
+    let files = corridor().edit("Corridor_net.tntp", " (miles)", "");
+    assert_eq!(files.import(&[]).run("")[0].distance_m, 5000);
+    assert_eq!(files.import(&["--time-unit", "90"]).run("")[0].distance_m, 8047);
+}
+
+#[test]
+fn later_rounds_share_the_trips_as_an_equilibrium_would() {
+    let files = corridor().edit("Corridor_trips.tntp", "1.0;", "2000;");
+    let on_slower = |rounds| {
+        files.import(&["--rounds", rounds]).routes().iter().filter(|route| route.contains("4-5-2")).count()
+    };
+    assert_eq!(on_slower("1"), 0);
+    // 5 (1 + 0.15 (x / 1000)^4) = 6 (1 + 0.15 ((2000 - x) / 1000)^4) at x = 1173.
+    assert!(on_slower("50").abs_diff(2000 - 1173) < 50, "{}", on_slower("50"));
+    assert!(files.import(&[]).has_note("declares 1 trips"));
+}
+
+#[test]
+fn coordinates_may_come_from_geojson() {
+    let point =
+        r#"{"properties": {"id": 4}, "geometry": {"type": "Point", "coordinates": [-117.875, 33.75]}}"#;
+    let files = corridor()
+        .without("Corridor_node.tntp")
+        .with("nodes.geojson", format!(r#"{{"features": [{point}]}}"#));
+    let import = files.import(&[]);
+    assert!(import.text("intersections.csv").contains(",4,-117.875,33.75\n"));
+    assert!(import.text("intersections.csv").contains(",5,,\n"));
+}
