@@ -1,5 +1,6 @@
 //! The command line. Each subcommand has a file of its own.
 
+mod credentials;
 mod import;
 mod resume;
 mod run;
@@ -27,6 +28,8 @@ enum Command {
     Run(run::Options),
     /// Carries on a stopped or killed run from its last saved GVT
     Resume(resume::Options),
+    /// Makes the keys and the token of a new cluster
+    Credentials(credentials::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
     Verify(verify::Options),
     /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
@@ -38,6 +41,7 @@ impl CommandLine {
         match self.command {
             Command::Run(options) => run::run(options, &models),
             Command::Resume(options) => resume::resume(options, &models),
+            Command::Credentials(options) => credentials::credentials(&options),
             Command::Verify(options) => verify::verify(options, &models),
             Command::Import(options) => import::import(&options),
         }

@@ -50,8 +50,13 @@ const TUNING: [&str; 11] = [
     "--log-level=error",
 ];
 
+const LONGEST_LOG: u64 = 1 << 20;
+
 /// Killed when dropped, and by the kernel when the thread that started it ends.
-pub(super) struct MemberProcess(Child);
+pub(super) struct MemberProcess {
+    child: Child,
+    log: File,
+}
 
 impl MemberProcess {
     pub fn start(
@@ -89,24 +94,32 @@ impl MemberProcess {
         }
         let log = settings.folder.join("etcd.log");
         let _ = fs::rename(&log, settings.folder.join("etcd.previous.log"));
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(log)?);
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.try_clone()?);
         die_with_this_thread(&mut command);
-        command.spawn().map(Self)
+        Ok(Self { child: command.spawn()?, log })
     }
 
     pub fn id(&self) -> u32 {
-        self.0.id()
+        self.child.id()
+    }
+
+    /// A member without a quorum logs every request that it fails, for as long as that lasts.
+    pub fn trim_log(&self) {
+        if self.log.metadata().is_ok_and(|file| file.len() > LONGEST_LOG) {
+            let _ = self.log.set_len(0);
+        }
     }
 
     pub fn has_ended(&mut self) -> bool {
-        matches!(self.0.try_wait(), Ok(Some(_)))
+        matches!(self.child.try_wait(), Ok(Some(_)))
     }
 }
 
 impl Drop for MemberProcess {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }
 

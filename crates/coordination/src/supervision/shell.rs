@@ -99,6 +99,7 @@ impl Shell {
     }
 
     fn handle_tick(&mut self) {
+        self.member.iter().for_each(|(_, process)| process.trim_log());
         if self.member.take_if(|(_, process)| process.has_ended()).is_some() {
             tracing::warn!(folder = %self.settings.folder.display(), "the member of etcd ended; see its log");
             self.supervisor.handle_exit(self.origin.elapsed());

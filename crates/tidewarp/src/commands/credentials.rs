@@ -1,0 +1,26 @@
+use std::path::PathBuf;
+
+use tidewarp_security::{AUTHORITY_FILE, Credentials, TOKEN_FILE};
+
+use crate::exit::Exit;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The folder to make. Credentials that are already there are never overwritten
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// Names or addresses for node.crt, which matter only if you give it to an etcd of your own
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    hosts: Vec<String>,
+}
+
+pub fn credentials(options: &Options) -> anyhow::Result<()> {
+    Credentials::create(&options.folder, &options.hosts).map_err(Exit::BadInput.mark())?;
+    let folder = options.folder.display();
+    println!("Made {folder}. Copy it whole to every machine, and start each with");
+    println!("    tidewarp agent --hosts A,B,... --data DATA_DIR --credentials {folder}");
+    println!(
+        "A client needs only {AUTHORITY_FILE} and {TOKEN_FILE}. Whoever has the other files can pose as a machine."
+    );
+    Ok(())
+}
