@@ -32,7 +32,7 @@ struct Road {
 }
 
 const LOCAL: Road = Road { class: RoadClass::Local, lanes: 1, km_an_hour: 40.0, lane_capacity: 1200 };
-const ARTERIAL: Road = Road { class: RoadClass::Arterial, lanes: 3, km_an_hour: 60.0, lane_capacity: 1900 };
+const ARTERIAL: Road = Road { class: RoadClass::Arterial, lanes: 2, km_an_hour: 60.0, lane_capacity: 1900 };
 const BOULEVARD: Road = Road { lanes: 6, ..ARTERIAL };
 const FREEWAY: Road = Road { class: RoadClass::Freeway, lanes: 5, km_an_hour: 90.0, lane_capacity: 2100 };
 
