@@ -13,8 +13,10 @@ use crate::{Link, RoadClass, Signal};
 pub const FREEWAY_SPACING: u32 = 64;
 /// Rows from one bridge to the next, from row 0. Every freeway has one.
 pub const BRIDGE_SPACING: u32 = 16;
-/// A road to a bridge is a wide boulevard for this many blocks on each bank.
-const BOULEVARD_BLOCKS: u32 = 48;
+/// Main roads are wider for this many blocks on each side of a river, where traffic makes for the bridges.
+const RIVERSIDE_BLOCKS: u32 = 48;
+/// Parking and pedestrians slow the arterials within this part of the width and height of the city's middle.
+const INNER_CITY_RADIUS: f64 = 0.13;
 const PLANS: usize = 32;
 
 const MEAN_BLOCK_M: f64 = 210.0;
@@ -33,8 +35,11 @@ struct Road {
 
 const LOCAL: Road = Road { class: RoadClass::Local, lanes: 1, km_an_hour: 40.0, lane_capacity: 1200 };
 const ARTERIAL: Road = Road { class: RoadClass::Arterial, lanes: 2, km_an_hour: 60.0, lane_capacity: 1900 };
-const BOULEVARD: Road = Road { lanes: 6, ..ARTERIAL };
 const FREEWAY: Road = Road { class: RoadClass::Freeway, lanes: 5, km_an_hour: 90.0, lane_capacity: 2100 };
+const INNER_ARTERIAL: Road = Road { lane_capacity: 1050, ..ARTERIAL };
+const RIVERSIDE_ARTERIAL: Road = Road { lanes: 3, ..ARTERIAL };
+const BRIDGE_ARTERIAL: Road = Road { lanes: 6, ..ARTERIAL };
+const BRIDGE_FREEWAY: Road = Road { lanes: 7, ..FREEWAY };
 
 impl Road {
     fn free_flow_ms(&self, length_m: f32) -> u32 {
@@ -178,21 +183,30 @@ impl Streets {
     fn road(&self, from: Point, heading: Heading) -> Option<Road> {
         let to = heading.step(from);
         let is_bridge_row = heading.axis() == 0 && from[1].is_multiple_of(BRIDGE_SPACING);
-        let has_river_within = |west: u32, east: u32| !self.rivers_between(west, east).is_empty();
-        if !is_bridge_row && has_river_within(from[0], to[0]) {
-            None
-        } else if is_freeway(from[1 - heading.axis()]) {
-            Some(FREEWAY)
-        } else if is_bridge_row
-            && has_river_within(from[0].saturating_sub(BOULEVARD_BLOCKS), from[0] + BOULEVARD_BLOCKS)
-        {
-            Some(BOULEVARD)
-        } else if is_arterial(from, heading) {
-            Some(ARTERIAL)
-        } else {
-            let corner = from.min(to).map(|coordinate| coordinate / SIDE * SIDE);
-            let inside = [from[0] - corner[0], from[1] - corner[1]];
-            self.plan(corner).is_none_or(|plan| plan.has_link(inside, heading)).then_some(LOCAL)
+        if !is_bridge_row && !self.rivers_between(from[0], to[0]).is_empty() {
+            return None;
+        }
+        if is_arterial(from, heading) {
+            return Some(self.main_road(from.min(to), is_freeway(from[1 - heading.axis()]), is_bridge_row));
+        }
+        let corner = from.min(to).map(|coordinate| coordinate / SIDE * SIDE);
+        let inside = [from[0] - corner[0], from[1] - corner[1]];
+        self.plan(corner).is_none_or(|plan| plan.has_link(inside, heading)).then_some(LOCAL)
+    }
+
+    fn main_road(&self, [x, y]: Point, is_freeway: bool, is_bridge_row: bool) -> Road {
+        let is_riverside =
+            !self.rivers_between(x.saturating_sub(RIVERSIDE_BLOCKS), x + RIVERSIDE_BLOCKS).is_empty();
+        let [width, height] = self.lattice.size();
+        let (east, north) = (f64::from(x) / width - 0.5, f64::from(y) / height - 0.5);
+        let is_inner = east * east + north * north < INNER_CITY_RADIUS * INNER_CITY_RADIUS;
+        match is_freeway {
+            true if is_riverside && is_bridge_row => BRIDGE_FREEWAY,
+            true => FREEWAY,
+            false if is_riverside && is_bridge_row => BRIDGE_ARTERIAL,
+            false if is_inner => INNER_ARTERIAL,
+            false if is_riverside => RIVERSIDE_ARTERIAL,
+            false => ARTERIAL,
         }
     }
 
