@@ -1,0 +1,101 @@
+//! The description of a checkpoint: all the state at one cut, and all the output before it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_model::{Outline, TileId, Time};
+use tidewarp_rows::{Key, RowDigest};
+
+use crate::{Address, PieceId, RunId, Settings, Stamp, Statistics};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub run: RunId,
+    pub stamp: Stamp,
+    pub parent: Option<Stamp>,
+    /// A hash of the program, since only the same program can read the state.
+    pub build: u64,
+    pub scenario: Held,
+    pub outline: Outline,
+    pub settings: Settings,
+    /// The machines among which `settings.workers` were shared out.
+    pub machines_planned: u32,
+    pub outcome: Outcome,
+    /// Every row and event before this time is saved. It is `end + 1` once the closing rows are.
+    pub gvt: Time,
+    /// The times of all cuts so far. Recomputing cuts at the same times, to make the same parts.
+    pub cuts: Vec<Time>,
+    pub snapshot: Snapshot,
+    /// For each table of the outline, its parts in order.
+    pub parts: Vec<Vec<Part>>,
+    pub events_committed: u64,
+    pub event_digest: u64,
+    /// The model's totals, in the outline's order. Empty until the run has finished.
+    pub totals: Vec<u64>,
+    pub statistics: Statistics,
+}
+
+impl Manifest {
+    pub fn pieces(&self) -> impl Iterator<Item = &Held> {
+        let state = self.snapshot.pieces.iter().map(|state| &state.piece);
+        [&self.scenario].into_iter().chain(state).chain(self.parts.iter().flatten().map(|part| &part.piece))
+    }
+
+    pub fn pieces_mut(&mut self) -> impl Iterator<Item = &mut Held> {
+        let state = self.snapshot.pieces.iter_mut().map(|state| &mut state.piece);
+        let parts = self.parts.iter_mut().flatten().map(|part| &mut part.piece);
+        [&mut self.scenario].into_iter().chain(state).chain(parts)
+    }
+
+    /// The digest of each table's saved rows.
+    pub fn digests(&self) -> Vec<RowDigest> {
+        let digest =
+            |parts: &Vec<Part>| parts.iter().fold(RowDigest::default(), |all, part| all.then(part.digest));
+        self.parts.iter().map(digest).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Running,
+    Finished,
+    Stopped { reason: String },
+}
+
+/// A piece, and the machines that had it synced when the manifest was written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    pub id: PieceId,
+    pub holders: Vec<Address>,
+}
+
+impl From<PieceId> for Held {
+    fn from(id: PieceId) -> Self {
+        Self { id, holders: Vec::new() }
+    }
+}
+
+/// The state of every tile at one time. With no pieces it is the model's start, or the run is over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The manifest's GVT, except while lost pieces are being computed again.
+    pub time: Time,
+    pub pieces: Vec<StatePiece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatePiece {
+    pub piece: Held,
+    /// Where the tiles were running, so that recovery can leave them there.
+    pub machine: Address,
+    pub tiles_by_worker: Vec<Vec<TileId>>,
+}
+
+/// A Parquet file with all of a table's rows in a range of keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub piece: Held,
+    pub bytes: u64,
+    pub keys: Range<Key>,
+    pub digest: RowDigest,
+}

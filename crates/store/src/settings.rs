@@ -1,0 +1,85 @@
+//! How a run is carried out. Nothing here can change its output.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_balance::{Metric, Placement, Planner};
+use tidewarp_model::Time;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Worker processes in all. `None` gives each machine one for each core.
+    pub workers: Option<u32>,
+    pub balancer: Metric,
+    pub planner: Planner,
+    pub placement: Placement,
+    /// Each worker's budget in bytes.
+    pub memory: u64,
+    /// Machines that hold each piece.
+    pub copies: u32,
+    pub pacing: Pacing,
+    /// Fixes the virtual time between a worker's frames, which otherwise adapts.
+    pub step: Option<Time>,
+    /// How many steps a worker may run past the start of its slowest neighbour's step.
+    pub lead: u32,
+    /// From one cut to the next, unless saving takes longer or memory runs short.
+    pub checkpoint_interval: Duration,
+    /// How long a worker may stay silent before it is replaced.
+    pub worker_timeout: Duration,
+    /// How long the run waits for missing machines or pieces before it stops.
+    pub patience: Duration,
+    /// The share of tiles moved at random in place of each rebalance, to exercise migration.
+    pub churn: f64,
+    /// The least time between two such moves.
+    pub churn_interval: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            workers: None,
+            balancer: Metric::Committed,
+            planner: Planner::default(),
+            placement: Placement::Auto,
+            memory: 512 << 20,
+            copies: 2,
+            pacing: Pacing::Adaptive,
+            step: None,
+            lead: 2,
+            checkpoint_interval: Duration::from_secs(3),
+            worker_timeout: Duration::from_secs(10),
+            patience: Duration::from_secs(30),
+            churn: 0.0,
+            churn_interval: Duration::from_secs(2),
+        }
+    }
+}
+
+impl Settings {
+    /// Says what is wrong, if anything is.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let day = Duration::from_secs(86_400);
+        let durations = [self.checkpoint_interval, self.worker_timeout, self.patience, self.churn_interval];
+        let rules = [
+            (self.workers.is_none_or(|count| (1..=100_000).contains(&count)), "workers must be 1 to 100000"),
+            (self.memory >= 16 << 20, "memory must be at least 16MiB"),
+            (self.copies >= 2, "copies must be at least 2"),
+            (self.step != Some(0), "step must be at least 1"),
+            (self.lead >= 1, "lead must be at least 1"),
+            (durations.iter().all(|&duration| duration <= day), "no interval or timeout may pass a day"),
+            ((0.0..=1.0).contains(&self.churn), "churn must be 0 to 1"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pacing {
+    /// Held by neighbours' clocks, a window past GVT, and the memory budget.
+    Adaptive,
+    /// Steps of one lookahead and no lead: what a conservative engine would do.
+    LockStep,
+    /// No limit at all, not even on memory. It exists to show why the others do.
+    Off,
+}
