@@ -1,0 +1,76 @@
+//! Plain values to bytes and back, for tiles that are saved or moved. Both ends run the same program.
+
+use bytemuck::Pod;
+
+/// LZ4 cannot shrink anything more than this, so a larger claim is not worth allocating for.
+const GREATEST_COMPRESSION: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+#[error("a tile or a batch of events is garbled")]
+pub struct Garbled;
+
+#[derive(Default)]
+pub struct Writer(Vec<u8>);
+
+impl Writer {
+    pub fn value<T: Pod>(&mut self, value: &T) {
+        self.0.extend_from_slice(bytemuck::bytes_of(value));
+    }
+
+    pub fn count(&mut self, count: usize) {
+        self.value(&(count as u32));
+    }
+
+    /// Values whose number the reader knows.
+    pub fn slice<T: Pod>(&mut self, values: &[T]) {
+        self.0.extend_from_slice(bytemuck::cast_slice(values));
+    }
+
+    pub fn list<'a, T: Pod>(&mut self, values: impl IntoIterator<Item = &'a T>) {
+        let start = self.0.len();
+        self.count(0);
+        let count = values.into_iter().map(|value| self.value(value)).fold(0u32, |count, ()| count + 1);
+        self.0[start..start + 4].copy_from_slice(&count.to_ne_bytes());
+    }
+
+    /// Compresses what was written, and leaves the writer empty for reuse.
+    pub fn finish(&mut self) -> Vec<u8> {
+        let mut bytes = lz4_flex::compress_prepend_size(&self.0);
+        bytes.shrink_to_fit();
+        self.0.clear();
+        bytes
+    }
+}
+
+pub struct Reader {
+    bytes: Vec<u8>,
+    position: usize,
+}
+
+impl Reader {
+    pub fn open(compressed: &[u8]) -> Result<Self, Garbled> {
+        let (size, body) = lz4_flex::block::uncompressed_size(compressed).map_err(|_| Garbled)?;
+        if size / GREATEST_COMPRESSION > body.len() {
+            return Err(Garbled);
+        }
+        Ok(Self { bytes: lz4_flex::decompress(body, size).map_err(|_| Garbled)?, position: 0 })
+    }
+
+    pub fn value<T: Pod>(&mut self) -> Result<T, Garbled> {
+        let bytes = self.bytes.get(self.position..self.position + size_of::<T>()).ok_or(Garbled)?;
+        self.position += size_of::<T>();
+        Ok(bytemuck::pod_read_unaligned(bytes))
+    }
+
+    pub fn count(&mut self) -> Result<u32, Garbled> {
+        self.value()
+    }
+
+    pub fn fill<T: Pod>(&mut self, values: &mut [T]) -> Result<(), Garbled> {
+        values.iter_mut().try_for_each(|value| self.value().map(|read| *value = read))
+    }
+
+    pub fn list<T: Pod, List: FromIterator<T>>(&mut self) -> Result<List, Garbled> {
+        (0..self.count()?).map(|_| self.value()).collect()
+    }
+}

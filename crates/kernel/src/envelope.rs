@@ -1,0 +1,92 @@
+//! An event with its address, as it waits, travels and is remembered.
+
+use std::cmp::Ordering;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::hash::event_fingerprint;
+use tidewarp_model::{LpId, Sent, Time};
+
+const ANTI: u32 = 0;
+const POSITIVE: u32 = 1;
+
+/// An event is its content, and its anti-message is the same content with the other sign. Packed, so that any
+/// bytes off a wire are a valid slice of these.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Envelope<E> {
+    pub time: Time,
+    pub sent: Time,
+    pub lp: LpId,
+    sign: u32,
+    pub payload: E,
+}
+
+impl<E: Pod + Ord> Envelope<E> {
+    #[inline]
+    pub fn new(sent: Time, event: &Sent<E>) -> Self {
+        Self { time: event.time, sent, lp: event.to, sign: POSITIVE, payload: event.event }
+    }
+
+    #[inline]
+    pub fn is_anti(&self) -> bool {
+        self.sign == ANTI
+    }
+
+    pub fn anti(self) -> Self {
+        Self { sign: ANTI, ..self }
+    }
+
+    pub fn cancels(&self, event: &Self) -> bool {
+        self.is_anti() && !event.is_anti() && *self == event.anti()
+    }
+
+    /// The same for an event and its anti-message.
+    #[inline]
+    pub fn fingerprint(&self) -> u64 {
+        event_fingerprint(self.time, self.sent, self.lp, &{ self.payload })
+    }
+}
+
+/// The model's order, then the send time. An anti-message comes just before its event.
+impl<E: Pod + Ord> Ord for Envelope<E> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.time, self.lp)
+            .cmp(&(other.time, other.lp))
+            .then_with(|| { self.payload }.cmp(&{ other.payload }))
+            .then_with(|| (self.sent, self.sign).cmp(&(other.sent, other.sign)))
+    }
+}
+
+impl<E: Pod + Ord> PartialOrd for Envelope<E> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<E: Pod + Ord> PartialEq for Envelope<E> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl<E: Pod + Ord> Eq for Envelope<E> {}
+
+/// Drops every pair of event and anti-message. What is left is in no particular order.
+pub fn annihilate<E: Pod + Ord>(events: &mut Vec<Envelope<E>>) {
+    if !events.iter().any(Envelope::is_anti) {
+        return;
+    }
+    events.sort_unstable();
+    let mut kept = 0;
+    for index in 0..events.len() {
+        if kept > 0 && events[kept - 1].cancels(&events[index]) {
+            kept -= 1;
+        } else {
+            events[kept] = events[index];
+            kept += 1;
+        }
+    }
+    events.truncate(kept);
+}

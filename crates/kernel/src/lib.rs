@@ -1,0 +1,130 @@
+//! The Time Warp kernel: speculation, rollback, fossil collection and cuts. It owns no socket, clock or disk.
+//!
+//! A worker's LPs lie in tiles, and each tile is a small Time Warp of its own, with its own pending events and
+//! history. A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
+//! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
+
+mod agenda;
+mod codec;
+mod cut;
+mod envelope;
+mod history;
+mod lps;
+mod pending;
+mod post;
+mod tile;
+mod time_warp;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use codec::Garbled;
+pub use cut::{Cut, CutSums, Fault};
+pub use post::Batch;
+use tidewarp_balance::{Map, TileLoad, WorkerId};
+use tidewarp_model::{Model, Outline, Scenario, ScenarioError, TileId, Time};
+
+/// Finds the model for a scenario, among those built into the program.
+pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;
+
+/// A model with its types hidden.
+pub trait Simulation: Send + Sync {
+    fn outline(&self) -> Outline;
+    fn map(&self) -> Map;
+    /// A kernel with no tiles yet. `owners` gives the worker of every tile.
+    fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel>;
+}
+
+impl<M: Model> Simulation for M {
+    fn outline(&self) -> Outline {
+        Model::outline(self)
+    }
+
+    fn map(&self) -> Map {
+        let outline = Model::outline(self);
+        let tiles = outline.tiles();
+        Map { tiles, positions: (0..tiles).map(|tile| self.position(outline.lps_of(tile))).collect() }
+    }
+
+    fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel> {
+        Box::new(time_warp::TimeWarp::new(self, worker, owners))
+    }
+}
+
+/// One worker's share of a simulation.
+pub trait Kernel: Send {
+    /// Adds a tile as it is at the start of the run.
+    fn create(&mut self, tile: TileId);
+    /// Adds a tile from a checkpoint, or from another worker's [`Kernel::release`].
+    fn adopt(&mut self, tile: &[u8]) -> Result<(), Garbled>;
+    /// Records a tile's new owner, to whom its events go from now on unless the tile is still here.
+    fn assign(&mut self, tile: TileId, owner: WorkerId);
+    /// Takes out every tile that belongs elsewhere, with all its history.
+    fn release(&mut self) -> Vec<Released>;
+    fn tiles(&self) -> usize;
+
+    /// Takes in the events of another worker's [`Batch`].
+    fn receive(&mut self, events: &[u8]) -> Result<(), Garbled>;
+    /// Empties the outboxes.
+    fn take_batches(&mut self) -> Vec<Batch>;
+    /// The time of the earliest event waiting in a tile.
+    fn next_time(&self) -> Time;
+    /// The earliest send time in an outbox.
+    fn earliest_unsent(&self) -> Time;
+    /// The earliest send time among events that came before their tile.
+    fn earliest_held(&self) -> Time;
+
+    /// Carries on running events before the horizon, and says whether it has finished. It breaks off when
+    /// `clock` passes `deadline`.
+    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) -> bool;
+    /// Undoes all work at or after this time, to free its history.
+    fn retreat(&mut self, time: Time);
+    /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
+    /// passed by [`Kernel::commit`]; `end + 1` closes the run.
+    fn cut(&mut self, time: Time) -> Cut;
+    /// Lets history before `gvt` go. Each tile drops its fossils when it is next visited or collected.
+    fn commit(&mut self, gvt: Time);
+    /// Drops all fossils now, and returns spare memory.
+    fn collect(&mut self);
+
+    fn footprint(&self) -> Footprint;
+    /// What each tile has done since the last call.
+    fn take_loads(&mut self) -> Vec<TileLoad>;
+    fn take_activity(&mut self) -> Activity;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sweep {
+    pub horizon: Time,
+    /// How far apart horizons usually are, which decides how pending events are filed.
+    pub step: Time,
+}
+
+/// A tile on its way to another worker.
+pub struct Released {
+    pub to: WorkerId,
+    pub lps: u32,
+    /// GVT must not pass this while the tile is in transit.
+    pub next_time: Time,
+    pub bytes: Vec<u8>,
+}
+
+/// Allocated bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Footprint {
+    pub total: usize,
+    /// The part of the total that goes when GVT advances.
+    pub history: usize,
+    /// The part of the total that goes at the next cut.
+    pub rows: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Activity {
+    pub executed: u64,
+    pub undone: u64,
+    pub rollbacks: u64,
+    pub anti_messages: u64,
+    pub remote_messages: u64,
+    pub forwarded_messages: u64,
+}

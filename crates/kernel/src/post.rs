@@ -1,0 +1,98 @@
+//! Events for tiles that are not here: outboxes for other workers, and a place for those that come early.
+
+use bytemuck::Pod;
+use tidewarp_balance::WorkerId;
+use tidewarp_model::{TileId, Time};
+
+use crate::envelope::{Envelope, annihilate};
+
+/// Events for one other worker.
+pub struct Batch {
+    pub to: WorkerId,
+    /// GVT must not pass this until they have arrived.
+    pub earliest_sent: Time,
+    pub events: Vec<u8>,
+    /// The size of one event in `events`.
+    pub event_bytes: usize,
+}
+
+pub struct Post<E> {
+    worker: WorkerId,
+    /// This worker's view of who owns each tile. Where it is out of date, the old owner forwards.
+    owners: Vec<WorkerId>,
+    outboxes: Vec<Vec<Envelope<E>>>,
+    /// The workers whose outboxes are not empty.
+    addressees: Vec<WorkerId>,
+    earliest_unsent: Time,
+    /// For tiles that this worker owns, but that are still in transit.
+    held: Vec<Envelope<E>>,
+    waiting: usize,
+}
+
+impl<E: Pod + Ord> Post<E> {
+    pub fn new(worker: WorkerId, owners: Vec<WorkerId>) -> Self {
+        let (outboxes, addressees, held) = Default::default();
+        Self { worker, owners, outboxes, addressees, earliest_unsent: Time::MAX, held, waiting: 0 }
+    }
+
+    pub fn assign(&mut self, tile: TileId, owner: WorkerId) {
+        self.owners[tile as usize] = owner;
+    }
+
+    /// The tile's owner, if that is another worker.
+    #[inline]
+    pub fn foreign_owner(&self, tile: TileId) -> Option<WorkerId> {
+        Some(self.owners[tile as usize]).filter(|&owner| owner != self.worker)
+    }
+
+    /// Says whether the event is for another worker.
+    #[inline]
+    pub fn put(&mut self, tile: TileId, event: Envelope<E>) -> bool {
+        let Some(owner) = self.foreign_owner(tile) else {
+            self.held.push(event);
+            return false;
+        };
+        if self.outboxes.len() <= owner as usize {
+            self.outboxes.resize_with(owner as usize + 1, Vec::new);
+        }
+        let outbox = &mut self.outboxes[owner as usize];
+        if outbox.is_empty() {
+            self.addressees.push(owner);
+        }
+        outbox.push(event);
+        self.earliest_unsent = self.earliest_unsent.min(event.sent);
+        self.waiting += 1;
+        true
+    }
+
+    pub fn take_batches(&mut self) -> Vec<Batch> {
+        (self.earliest_unsent, self.waiting) = (Time::MAX, 0);
+        let batch = |to: WorkerId| {
+            let outbox = &mut self.outboxes[to as usize];
+            // An event that was undone and sent again unchanged cancels its own anti-message here.
+            annihilate(outbox);
+            let earliest_sent = outbox.iter().map(|event| event.sent).min();
+            let events = bytemuck::cast_slice(outbox).to_vec();
+            outbox.shrink_to(2 * outbox.len());
+            outbox.clear();
+            Some(Batch { to, earliest_sent: earliest_sent?, events, event_bytes: size_of::<Envelope<E>>() })
+        };
+        self.addressees.drain(..).filter_map(batch).collect()
+    }
+
+    pub fn take_held(&mut self) -> Vec<Envelope<E>> {
+        std::mem::take(&mut self.held)
+    }
+
+    pub fn earliest_unsent(&self) -> Time {
+        self.earliest_unsent
+    }
+
+    pub fn earliest_held(&self) -> Time {
+        self.held.iter().map(|event| event.sent).min().unwrap_or(Time::MAX)
+    }
+
+    pub fn bytes(&self) -> usize {
+        2 * (self.waiting + self.held.len()) * size_of::<Envelope<E>>() + 2 * size_of_val(&*self.owners)
+    }
+}

@@ -1,0 +1,184 @@
+//! Running a tile's events forwards, and rolling its LPs back.
+
+use std::time::Duration;
+
+use tidewarp_model::{LpId, Model, Phase, Time};
+
+use super::{Tile, Workbench};
+use crate::Sweep;
+use crate::cut::Fault;
+use crate::envelope::Envelope;
+use crate::history::Entry;
+use crate::lps::Changes;
+
+/// A visit ends after this many events beyond those that were due, so that memory is checked in time.
+const MOST_EXTRA_EVENTS: usize = 4096;
+/// A visit that takes this much longer than usual was interrupted by another process, and is not charged for it.
+const INTERRUPTION_FACTOR: f64 = 3.0;
+const INTERRUPTION_NS: f64 = 20_000.0;
+
+/// What a visit did, for [`Tile::leave`].
+pub struct Visited {
+    latest: Time,
+    executed: u64,
+    undone: u64,
+}
+
+impl<M: Model> Tile<M> {
+    /// Runs the events before the horizon.
+    pub fn visit(&mut self, sweep: Sweep, bench: &mut Workbench<M>) -> Visited {
+        let before = bench.activity;
+        let mut latest = 0;
+        self.pending.take_due(sweep, &mut bench.agenda);
+        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
+        for _ in 0..bench.agenda.len() + MOST_EXTRA_EVENTS {
+            let Some(event) = bench.agenda.pop() else { break };
+            let index = self.lps.index(event.lp);
+            let is_plain = !event.is_anti()
+                && self.orphans.is_empty()
+                && !self.history.may_be_straggler(index, event.time);
+            if is_plain || self.make_way(event, sweep.horizon, bench) {
+                latest = event.time;
+                self.execute(event, sweep.horizon, bench);
+            }
+        }
+        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
+        while let Some(event) = bench.agenda.pop() {
+            self.pending.push(event);
+        }
+        let after = bench.activity;
+        Visited { latest, executed: after.executed - before.executed, undone: after.undone - before.undone }
+    }
+
+    /// Ends a visit. Its cost is shared among its events, and becomes demand only as they commit.
+    pub fn leave(&mut self, visited: Visited, took: Duration) {
+        let meter = &mut self.meter;
+        // Undoing an event runs its handler again, so it costs about as much as executing it did.
+        let handled = (visited.executed + visited.undone).max(1) as f64;
+        let believable = INTERRUPTION_FACTOR * meter.usual_ns_per_event * handled + INTERRUPTION_NS;
+        let ns = (took.as_nanos() as f64).min(believable);
+        meter.usual_ns_per_event += (ns / handled - meter.usual_ns_per_event) / 4.0;
+        meter.executed_ns += ns as u64;
+        meter.executed_events += visited.executed;
+        self.history.end_visit(visited.latest, (ns / handled) as f32);
+    }
+
+    /// Undoes all work at or after a time.
+    pub fn retreat(&mut self, time: Time, bench: &mut Workbench<M>) {
+        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
+        for lp in self.lps.ids() {
+            self.roll_back(lp, |done| done.time >= time, 0, bench);
+        }
+        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
+        self.history.forget_from(time);
+    }
+
+    #[inline]
+    fn execute(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) {
+        let Envelope { time, lp, payload, .. } = event;
+        let index = self.lps.index(lp);
+        let (state_before, journal_start) = (self.lps.states[index], self.history.journal_end());
+        let memory = self.lps.memory(lp, &self.terrain);
+        memory.run(Phase::Event, time, &mut self.history.journal, &mut bench.effects, |context| {
+            bench.model.handle(context, &payload);
+        });
+        if let Some(reason) = bench.effects.fault.take() {
+            self.faults.push(Fault { time, lp, reason });
+        }
+        let mut sent_sum = 0u64;
+        while let Some(sent) = bench.effects.sent.pop() {
+            let sent = Envelope::new(time, &sent);
+            sent_sum = sent_sum.wrapping_add(sent.fingerprint());
+            self.dispatch(sent, horizon, bench);
+        }
+        self.history.push(index, event, state_before, journal_start, sent_sum);
+        self.sums.events += 1;
+        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
+        self.sums.sent_fingerprints = self.sums.sent_fingerprints.wrapping_add(sent_sum);
+        bench.activity.executed += 1;
+    }
+
+    #[inline]
+    fn dispatch(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) {
+        if !self.lps.contains(event.lp) {
+            bench.outgoing.push(event);
+        } else if event.time < horizon {
+            bench.agenda.push(event);
+        } else {
+            self.pending.push(event);
+        }
+    }
+
+    /// Deals with anti-messages and stragglers, and says whether the event is still to be executed.
+    #[cold]
+    fn make_way(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) -> bool {
+        if let Some(orphan) = self.orphans.iter().rposition(|orphan| orphan.cancels(&event)) {
+            self.orphans.swap_remove(orphan);
+            return false;
+        }
+        // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
+        if bench.agenda.peek().is_some_and(|next| event.cancels(next)) {
+            bench.agenda.pop();
+            return false;
+        }
+        // An anti-message sorts before its event, so that comes back to the agenda too, and finds the orphan.
+        self.roll_back(event.lp, |done| *done > event, horizon, bench);
+        if event.is_anti() {
+            self.orphans.push(event);
+        }
+        !event.is_anti()
+    }
+
+    fn roll_back(
+        &mut self,
+        lp: LpId,
+        is_wrong: impl Fn(&Envelope<M::Event>) -> bool,
+        horizon: Time,
+        bench: &mut Workbench<M>,
+    ) {
+        let undone_before = bench.activity.undone;
+        while let Some((done, changes)) = self.history.pop_newest_if(self.lps.index(lp), &is_wrong) {
+            self.lps.restore(lp, done.state_before, &self.history.journal, changes);
+            self.revoke_effects(&done, horizon, bench);
+            self.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
+            self.dispatch(done.event, horizon, bench);
+            bench.activity.undone += 1;
+        }
+        bench.activity.rollbacks += u64::from(bench.activity.undone > undone_before);
+    }
+
+    /// Cancels an undone event's messages, rows and fault. They are found by running it once more, which costs
+    /// less than recording them for the many events that are never undone.
+    fn revoke_effects(&mut self, done: &Entry<M>, horizon: Time, bench: &mut Workbench<M>) {
+        let Envelope { time, lp, payload, .. } = done.event;
+        let Workbench { model, outline, effects, spare_journal: journal, row_lengths: lengths, .. } = bench;
+        lengths.clear();
+        lengths.extend(effects.rows.iter().map(Vec::len));
+        let memory = self.lps.memory(lp, &self.terrain);
+        memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &payload));
+        let changes = Changes { cells: 0..journal.cells.len(), queues: 0..journal.queues.len() };
+        self.lps.restore(lp, done.state_before, journal, changes);
+        journal.clear();
+
+        for ((rows, table), &length) in effects.rows.iter_mut().zip(&outline.tables).zip(&*lengths) {
+            let emitted = (rows.len() - length) / table.width();
+            rows.truncate(length);
+            remove_last_rows(rows, table.width(), lp, emitted);
+        }
+        if effects.fault.take().is_some() {
+            self.faults.iter().rposition(|fault| fault.lp == lp).map(|fault| self.faults.remove(fault));
+        }
+        while let Some(sent) = bench.effects.sent.pop() {
+            self.dispatch(Envelope::new(time, &sent).anti(), horizon, bench);
+            bench.activity.anti_messages += 1;
+        }
+    }
+}
+
+fn remove_last_rows(rows: &mut Vec<u64>, width: usize, lp: LpId, count: usize) {
+    for _ in 0..count {
+        if let Some(row) = rows.chunks_exact(width).rposition(|row| row[1] == u64::from(lp)) {
+            rows.drain(row * width..(row + 1) * width);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! A tile: a few neighbouring LPs with everything that they need, so that it can be run, saved or moved alone.
+
+mod execution;
+mod transfer;
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_balance::TileLoad;
+use tidewarp_model::{Effects, Journal, Model, Outline, Phase, TileId, Time};
+
+use crate::agenda::Agenda;
+use crate::codec::Writer;
+use crate::cut::Fault;
+use crate::envelope::Envelope;
+use crate::history::History;
+use crate::lps::Lps;
+use crate::pending::Pending;
+use crate::{Activity, Footprint};
+
+pub struct Tile<M: Model> {
+    pub id: TileId,
+    pub pending: Pending<M::Event>,
+    terrain: M::Terrain,
+    lps: Lps<M>,
+    history: History<M>,
+    /// Anti-messages that are waiting for their events.
+    orphans: Vec<Envelope<M::Event>>,
+    /// For each table, the rows since the last cut in the order of emission.
+    rows: Vec<Vec<u64>>,
+    faults: Vec<Fault>,
+    sums: Sums,
+    meter: Meter,
+    /// The bytes of the LPs and the terrain, as of the last collection.
+    settled_bytes: usize,
+}
+
+/// Wrapping sums over all the events that the tile has executed and not undone.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Sums {
+    events: u64,
+    event_fingerprints: u64,
+    /// Of what those events sent, and of the tile's first events.
+    sent_fingerprints: u64,
+}
+
+impl Sums {
+    fn take_back(&mut self, event_fingerprint: u64, sent_sum: u64) {
+        self.events -= 1;
+        self.event_fingerprints = self.event_fingerprints.wrapping_sub(event_fingerprint);
+        self.sent_fingerprints = self.sent_fingerprints.wrapping_sub(sent_sum);
+    }
+}
+
+/// What the balancer will next be told of the tile.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Meter {
+    committed_ns: u64,
+    executed_ns: u64,
+    committed_events: u64,
+    executed_events: u64,
+    remote_messages: u64,
+    usual_ns_per_event: f64,
+}
+
+/// What a worker's tiles share, and use one at a time.
+pub struct Workbench<M: Model> {
+    pub model: Arc<M>,
+    pub outline: Outline,
+    /// Events for other tiles, to be delivered after the visit.
+    pub outgoing: Vec<Envelope<M::Event>>,
+    pub activity: Activity,
+    pub writer: Writer,
+    agenda: Agenda<M::Event>,
+    effects: Effects<M>,
+    /// For calls into the model that the history has no part in.
+    spare_journal: Journal<M>,
+    row_lengths: Vec<usize>,
+}
+
+impl<M: Model> Workbench<M> {
+    pub fn new(model: Arc<M>) -> Self {
+        let outline = model.outline();
+        Self {
+            effects: Effects::new(&outline),
+            model,
+            outline,
+            outgoing: Vec::new(),
+            activity: Activity::default(),
+            writer: Writer::default(),
+            agenda: Agenda::new(),
+            spare_journal: Journal::default(),
+            row_lengths: Vec::new(),
+        }
+    }
+}
+
+impl<M: Model> Tile<M> {
+    /// The tile at the start of the run.
+    pub fn create(id: TileId, bench: &mut Workbench<M>) -> Self {
+        let mut tile = Self::blank(id, bench);
+        let Workbench { model, outline, effects, spare_journal, .. } = bench;
+        for lp in tile.lps.ids() {
+            let memory = tile.lps.memory(lp, &tile.terrain);
+            memory.run(Phase::Start, outline.start, spare_journal, effects, |context| model.start(context));
+            for event in effects.sent.drain(..).map(|sent| Envelope::new(outline.start, &sent)) {
+                tile.sums.sent_fingerprints = tile.sums.sent_fingerprints.wrapping_add(event.fingerprint());
+                tile.pending.push(event);
+            }
+            tile.faults.extend(effects.fault.take().map(|reason| Fault { time: outline.start, lp, reason }));
+        }
+        spare_journal.clear();
+        tile
+    }
+
+    fn blank(id: TileId, bench: &Workbench<M>) -> Self {
+        let ids = bench.outline.lps_of(id);
+        let terrain = bench.model.terrain(ids.clone());
+        Self {
+            id,
+            pending: Pending::new(),
+            history: History::new(ids.len()),
+            lps: Lps::zeroed(&*bench.model, &terrain, ids),
+            terrain,
+            orphans: Vec::new(),
+            rows: vec![Vec::new(); bench.outline.tables.len()],
+            faults: Vec::new(),
+            sums: Sums::zeroed(),
+            meter: Meter::zeroed(),
+            settled_bytes: 0,
+        }
+    }
+
+    pub fn collect_fossils(&mut self, gvt: Time) {
+        let committed = self.history.collect_fossils(gvt);
+        self.meter.committed_events += committed.events;
+        self.meter.committed_ns += committed.ns;
+    }
+
+    /// Returns spare memory, keeping history no more than `slack` times what it needs.
+    pub fn shrink(&mut self, slack: usize) {
+        self.history.shrink(slack);
+        self.pending.shrink();
+        self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::terrain_bytes(&self.terrain);
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let history = self.history.bytes();
+        let rows = self.rows.iter().map(|rows| rows.capacity() * size_of::<u64>()).sum::<usize>()
+            + self.faults.capacity() * 2 * size_of::<Fault>();
+        Footprint { total: self.settled_bytes + self.pending.bytes() + history + rows, history, rows }
+    }
+
+    pub fn count_remote_messages(&mut self, count: u64) {
+        self.meter.remote_messages += count;
+    }
+
+    pub fn take_load(&mut self) -> TileLoad {
+        let meter = self.meter;
+        self.meter = Meter { usual_ns_per_event: meter.usual_ns_per_event, ..Meter::zeroed() };
+        TileLoad {
+            tile: self.id,
+            committed_ns: meter.committed_ns,
+            executed_ns: meter.executed_ns,
+            committed_events: meter.committed_events,
+            executed_events: meter.executed_events,
+            remote_messages: meter.remote_messages,
+            bytes: (self.settled_bytes + self.pending.bytes()) as u64,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! How a tile leaves a worker: as it was at a cut, or whole, to run on elsewhere.
+
+use tidewarp_model::{Model, Phase, TileId, Time};
+
+use super::{Sums, Tile, Workbench};
+use crate::codec::{Garbled, Reader, Writer};
+use crate::cut::{Cut, CutSums, Fault};
+use crate::envelope::{Envelope, annihilate};
+use crate::lps::Lps;
+
+const SAVED: u8 = 0;
+const LIVE: u8 = 1;
+
+/// A tile as a sequential run would have it at one time.
+struct Past<M: Model> {
+    lps: Lps<M>,
+    /// Sent before that time, and due at or after it.
+    events: Vec<Envelope<M::Event>>,
+    sums: Sums,
+}
+
+impl<M: Model> Tile<M> {
+    /// Adds the tile to a cut, and runs on undisturbed.
+    pub fn cut(&mut self, time: Time, bench: &mut Workbench<M>, cut: &mut Cut) {
+        let mut past = self.look_back(time);
+        let signed = |event: &Envelope<M::Event>| match event.is_anti() {
+            true => event.fingerprint().wrapping_neg(),
+            false => event.fingerprint(),
+        };
+        cut.sums += CutSums {
+            events: past.sums.events,
+            event_digest: past.sums.event_fingerprints,
+            sent: past.sums.sent_fingerprints,
+            pending: past.events.iter().map(signed).fold(0, u64::wrapping_add),
+            totals: Vec::new(),
+            fault: self
+                .faults
+                .iter()
+                .filter(|fault| fault.time < time)
+                .min_by_key(|fault| fault.place())
+                .cloned(),
+        };
+        for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&bench.outline.tables) {
+            let mut later = Vec::new();
+            for row in rows.chunks_exact(table.width()) {
+                if row[0] < time { &mut *taken } else { &mut later }.extend_from_slice(row);
+            }
+            *rows = later;
+        }
+        if time > bench.outline.end {
+            self.close(&mut past, bench, cut);
+        } else {
+            encode_core(self.id, &past.sums, &past.lps, &past.events, &mut bench.writer);
+            bench.writer.value(&SAVED);
+        }
+        cut.tiles.push((self.id, bench.writer.finish()));
+    }
+
+    fn look_back(&self, time: Time) -> Past<M> {
+        let waiting = self.pending.iter().chain(&self.orphans);
+        let events = waiting.filter(|event| event.sent < time).copied().collect();
+        let mut past = Past { lps: self.lps.clone(), events, sums: self.sums };
+        for (done, changes) in self.history.since(time) {
+            past.lps.restore(done.event.lp, done.state_before, &self.history.journal, changes);
+            past.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
+            if done.event.sent < time {
+                past.events.push(done.event);
+            }
+        }
+        annihilate(&mut past.events);
+        past
+    }
+
+    fn close(&self, past: &mut Past<M>, bench: &mut Workbench<M>, cut: &mut Cut) {
+        let Workbench { model, outline, effects, spare_journal, .. } = bench;
+        past.events.sort_unstable_by_key(|&event| (event.lp, event));
+        let mut events = past.events.iter().peekable();
+        for lp in past.lps.ids() {
+            let own = std::iter::from_fn(|| events.next_if(|event| event.lp == lp));
+            let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
+            let memory = past.lps.memory(lp, &self.terrain);
+            memory.run(Phase::Close, outline.end, spare_journal, effects, |context| {
+                model.close(context, &unhandled)
+            });
+            let fault = effects.fault.take().map(|reason| Fault { time: outline.end, lp, reason });
+            cut.sums += CutSums { fault, ..CutSums::default() };
+        }
+        spare_journal.clear();
+        let totals = std::mem::replace(&mut effects.totals, vec![0; outline.totals.len()]);
+        cut.sums += CutSums { totals, ..CutSums::default() };
+        cut.rows.iter_mut().zip(&mut effects.rows).for_each(|(taken, rows)| taken.append(rows));
+    }
+
+    /// Everything but the terrain, which the new owner builds for itself.
+    pub fn encode(&self, writer: &mut Writer) -> Vec<u8> {
+        encode_core(self.id, &self.sums, &self.lps, self.pending.iter(), writer);
+        writer.value(&LIVE);
+        writer.list(&self.orphans);
+        writer.value(&self.meter);
+        self.history.encode(writer);
+        self.rows.iter().for_each(|rows| writer.list(rows));
+        writer.count(self.faults.len());
+        for fault in &self.faults {
+            writer.value(&fault.time);
+            writer.value(&fault.lp);
+            writer.list(fault.reason.as_bytes());
+        }
+        writer.finish()
+    }
+
+    /// Reads a tile that was saved at a cut, or encoded whole.
+    pub fn decode(bytes: &[u8], bench: &Workbench<M>) -> Result<Self, Garbled> {
+        let reader = &mut Reader::open(bytes)?;
+        let id = reader.value().ok().filter(|&id| id < bench.outline.tiles()).ok_or(Garbled)?;
+        let mut tile = Self::blank(id, bench);
+        tile.sums = reader.value()?;
+        tile.lps.decode(reader)?;
+        for _ in 0..reader.count()? {
+            let event: Envelope<M::Event> = reader.value()?;
+            if !tile.lps.contains(event.lp) {
+                return Err(Garbled);
+            }
+            tile.pending.push(event);
+        }
+        if reader.value::<u8>()? == LIVE {
+            tile.orphans = reader.list()?;
+            tile.meter = reader.value()?;
+            tile.history.decode(reader)?;
+            for rows in &mut tile.rows {
+                *rows = reader.list()?;
+            }
+            for _ in 0..reader.count()? {
+                let (time, lp) = (reader.value()?, reader.value()?);
+                tile.faults.push(Fault {
+                    time,
+                    lp,
+                    reason: String::from_utf8(reader.list()?).map_err(|_| Garbled)?,
+                });
+            }
+        }
+        Ok(tile)
+    }
+}
+
+/// What saved tiles and live ones have in common.
+fn encode_core<'a, M: Model>(
+    id: TileId,
+    sums: &Sums,
+    lps: &Lps<M>,
+    events: impl IntoIterator<Item = &'a Envelope<M::Event>>,
+    writer: &mut Writer,
+) {
+    writer.value(&id);
+    writer.value(sums);
+    lps.encode(writer);
+    writer.list(events);
+}

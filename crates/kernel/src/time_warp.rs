@@ -1,0 +1,248 @@
+//! A worker's tiles, and the sweep that runs them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_balance::{TileLoad, WorkerId};
+use tidewarp_model::{Model, TileId, Time};
+
+use crate::envelope::Envelope;
+use crate::post::Post;
+use crate::tile::{Tile, Workbench};
+use crate::{Activity, Batch, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
+
+const ABSENT: u32 = u32::MAX;
+/// How many times what they need the tiles' histories may keep allocated: in the ordinary way, and when short.
+const EASY_SLACK: usize = 8;
+const TIGHT_SLACK: usize = 2;
+
+pub struct TimeWarp<M: Model> {
+    tiles: Vec<Tile<M>>,
+    /// Beside `tiles`: the time of each one's next event, and its size when last measured.
+    next_times: Vec<Time>,
+    footprints: Vec<Footprint>,
+    footprint: Footprint,
+    /// For every tile of the model, its position in `tiles`.
+    slots: Vec<u32>,
+    post: Post<M::Event>,
+    bench: Workbench<M>,
+    gvt: Time,
+    /// Where the sweep under way has got to.
+    cursor: usize,
+}
+
+impl<M: Model> TimeWarp<M> {
+    pub fn new(model: Arc<M>, worker: WorkerId, owners: Vec<WorkerId>) -> Self {
+        Self {
+            tiles: Vec::new(),
+            next_times: Vec::new(),
+            footprints: Vec::new(),
+            footprint: Footprint::default(),
+            slots: vec![ABSENT; owners.len()],
+            post: Post::new(worker, owners),
+            bench: Workbench::new(model),
+            gvt: 0,
+            cursor: 0,
+        }
+    }
+
+    fn insert(&mut self, mut tile: Tile<M>) {
+        tile.shrink(EASY_SLACK);
+        let slot = self.tiles.len();
+        self.slots[tile.id as usize] = slot as u32;
+        self.next_times.push(tile.pending.earliest());
+        self.footprints.push(Footprint::default());
+        self.tiles.push(tile);
+        self.measure(slot);
+        self.deliver_held();
+    }
+
+    fn remove(&mut self, slot: usize) -> Tile<M> {
+        self.account(slot, Footprint::default());
+        self.next_times.swap_remove(slot);
+        self.footprints.swap_remove(slot);
+        let tile = self.tiles.swap_remove(slot);
+        self.slots[tile.id as usize] = ABSENT;
+        if let Some(moved) = self.tiles.get(slot) {
+            self.slots[moved.id as usize] = slot as u32;
+        }
+        tile
+    }
+
+    /// Says whether the event is for another worker.
+    #[inline]
+    fn deliver(&mut self, event: Envelope<M::Event>) -> bool {
+        let tile = self.bench.outline.tile_of(event.lp);
+        let slot = self.slots[tile as usize] as usize;
+        let Some(here) = self.tiles.get_mut(slot) else { return self.post.put(tile, event) };
+        self.next_times[slot] = self.next_times[slot].min(event.time);
+        if here.pending.push(event) {
+            self.measure(slot);
+        }
+        false
+    }
+
+    fn deliver_held(&mut self) {
+        for event in self.post.take_held() {
+            self.deliver(event);
+        }
+    }
+
+    /// Sends on what a tile has just produced, and notes what has become of it.
+    fn settle(&mut self, slot: usize) {
+        let mut outgoing = std::mem::take(&mut self.bench.outgoing);
+        let remote = outgoing.drain(..).map(|event| u64::from(self.deliver(event))).sum();
+        self.bench.outgoing = outgoing;
+        self.bench.activity.remote_messages += remote;
+        self.tiles[slot].count_remote_messages(remote);
+        self.next_times[slot] = self.tiles[slot].pending.earliest();
+        self.measure(slot);
+    }
+
+    fn measure(&mut self, slot: usize) {
+        self.account(slot, self.tiles[slot].footprint());
+    }
+
+    fn account(&mut self, slot: usize, new: Footprint) {
+        let (old, all) = (std::mem::replace(&mut self.footprints[slot], new), &mut self.footprint);
+        all.total = all.total + new.total - old.total;
+        all.history = all.history + new.history - old.history;
+        all.rows = all.rows + new.rows - old.rows;
+    }
+
+    fn collect_with(&mut self, slack: usize) {
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].collect_fossils(self.gvt);
+            self.tiles[slot].shrink(slack);
+            self.measure(slot);
+        }
+    }
+}
+
+impl<M: Model> Kernel for TimeWarp<M> {
+    fn create(&mut self, tile: TileId) {
+        let tile = Tile::create(tile, &mut self.bench);
+        self.insert(tile);
+    }
+
+    fn adopt(&mut self, bytes: &[u8]) -> Result<(), Garbled> {
+        let tile = Tile::decode(bytes, &self.bench)?;
+        if self.slots[tile.id as usize] != ABSENT {
+            return Err(Garbled);
+        }
+        self.insert(tile);
+        Ok(())
+    }
+
+    fn assign(&mut self, tile: TileId, owner: WorkerId) {
+        self.post.assign(tile, owner);
+    }
+
+    fn release(&mut self) -> Vec<Released> {
+        let mut released = Vec::new();
+        for slot in (0..self.tiles.len()).rev() {
+            if let Some(to) = self.post.foreign_owner(self.tiles[slot].id) {
+                let mut tile = self.remove(slot);
+                tile.collect_fossils(self.gvt);
+                let lps = self.bench.outline.lps_of(tile.id).len() as u32;
+                let bytes = tile.encode(&mut self.bench.writer);
+                released.push(Released { to, lps, next_time: tile.pending.earliest(), bytes });
+            }
+        }
+        // Events held for a tile that never came must follow it too.
+        self.deliver_held();
+        released
+    }
+
+    fn tiles(&self) -> usize {
+        self.tiles.len()
+    }
+
+    fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
+        for &event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(events).map_err(|_| Garbled)? {
+            if event.lp >= self.bench.outline.lps {
+                return Err(Garbled);
+            }
+            self.bench.activity.forwarded_messages += u64::from(self.deliver(event));
+        }
+        Ok(())
+    }
+
+    fn take_batches(&mut self) -> Vec<Batch> {
+        self.post.take_batches()
+    }
+
+    fn next_time(&self) -> Time {
+        self.next_times.iter().copied().min().unwrap_or(Time::MAX)
+    }
+
+    fn earliest_unsent(&self) -> Time {
+        self.post.earliest_unsent()
+    }
+
+    fn earliest_held(&self) -> Time {
+        self.post.earliest_held()
+    }
+
+    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) -> bool {
+        let mut now = clock();
+        loop {
+            // A tile can be sent work after its visit, so the sweep goes round until nothing is due.
+            let mut slots = (self.cursor.min(self.tiles.len())..self.tiles.len()).chain(0..self.tiles.len());
+            let Some(slot) = slots.find(|&slot| self.next_times[slot] < sweep.horizon) else {
+                self.cursor = 0;
+                return true;
+            };
+            self.cursor = slot + 1;
+            self.tiles[slot].collect_fossils(self.gvt);
+            let visited = self.tiles[slot].visit(sweep, &mut self.bench);
+            self.settle(slot);
+            let began = std::mem::replace(&mut now, clock());
+            self.tiles[slot].leave(visited, now - began);
+            if now >= deadline {
+                return false;
+            }
+        }
+    }
+
+    fn retreat(&mut self, time: Time) {
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].retreat(time.max(self.gvt).max(1), &mut self.bench);
+            self.settle(slot);
+        }
+        self.collect_with(TIGHT_SLACK);
+    }
+
+    fn cut(&mut self, time: Time) -> Cut {
+        assert!(time >= self.gvt, "the history for a cut at {time} is gone");
+        let rows = vec![Vec::new(); self.bench.outline.tables.len()];
+        let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].collect_fossils(time);
+            self.tiles[slot].cut(time, &mut self.bench, &mut cut);
+            self.measure(slot);
+        }
+        cut
+    }
+
+    fn commit(&mut self, gvt: Time) {
+        self.gvt = gvt;
+    }
+
+    fn collect(&mut self) {
+        self.collect_with(TIGHT_SLACK);
+    }
+
+    fn footprint(&self) -> Footprint {
+        Footprint { total: self.footprint.total + self.post.bytes(), ..self.footprint }
+    }
+
+    fn take_loads(&mut self) -> Vec<TileLoad> {
+        self.collect_with(EASY_SLACK);
+        self.tiles.iter_mut().map(Tile::take_load).collect()
+    }
+
+    fn take_activity(&mut self) -> Activity {
+        std::mem::take(&mut self.bench.activity)
+    }
+}
