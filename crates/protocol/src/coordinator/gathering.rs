@@ -1,0 +1,239 @@
+//! The start of an epoch: which machines can all reach each other, what they hold, and the checkpoint to start from.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_model::Scenario;
+use tidewarp_model::hash::mix;
+use tidewarp_store::{Address, Manifest, Outcome, RunId, Stamp};
+
+use super::Desk;
+use super::job::{Base, Intent, Setback};
+use crate::agent::{PROBE_TIMEOUT, Survey, Task};
+use crate::{Message, Record, Stock, ToAgent, ToCoordinator};
+
+/// A machine is left out if it has not joined the epoch by the first of these, or read its files by the second.
+const JOINING_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
+const READING_TIME: Duration = Duration::from_secs(120);
+const FETCHING_TIME: Duration = Duration::from_secs(20);
+
+pub struct Gathering {
+    epoch: u64,
+    run: RunId,
+    probe: u64,
+    began: Duration,
+    /// In the roster's order.
+    candidates: Vec<Candidate>,
+    /// Set once the candidates are final.
+    step: Option<(Step, Duration)>,
+    manifest: Option<Arc<Manifest>>,
+    scenario: Option<Scenario>,
+    survey: Option<Result<Survey, String>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Manifest,
+    Scenario,
+    Survey,
+}
+
+pub struct Candidate {
+    pub address: Address,
+    pub cores: u32,
+    pub stock: Option<Stock>,
+    incarnation: u64,
+    unreachable: Option<BTreeSet<Address>>,
+}
+
+pub struct Gathered {
+    pub epoch: u64,
+    pub run: RunId,
+    /// They have all taken stock, and can all reach each other.
+    pub machines: Vec<Candidate>,
+    /// `None` for a new run.
+    pub manifest: Option<Arc<Manifest>>,
+    pub scenario: Scenario,
+    pub survey: Survey,
+}
+
+impl Gathering {
+    pub(super) fn new(epoch: u64, run: RunId, model: Option<(Scenario, Survey)>, desk: &mut Desk) -> Self {
+        let probe = desk.roster.new_probe();
+        let alive = desk.roster.alive();
+        let machines: Vec<Address> = alive.iter().map(|&(address, _)| address.clone()).collect();
+        let mut candidates = Vec::new();
+        for (address, hello) in alive {
+            desk.outbox.send(address, Message::Gather { epoch, run });
+            desk.outbox.send(address, Message::Probe { probe, machines: machines.clone() });
+            let (address, cores, incarnation) = (address.clone(), hello.cores, hello.incarnation);
+            candidates.push(Candidate { address, cores, incarnation, stock: None, unreachable: None });
+        }
+        let (scenario, survey) = model.map(|(scenario, survey)| (scenario, Ok(survey))).unzip();
+        Self { epoch, run, probe, began: desk.now, candidates, step: None, manifest: None, scenario, survey }
+    }
+
+    pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
+        match body {
+            ToCoordinator::Gathered(stock) => {
+                self.candidate(from).into_iter().for_each(|it| it.stock = Some(stock.clone()))
+            }
+            ToCoordinator::Manifest(manifest) => self.manifest = Some(manifest),
+            ToCoordinator::Scenario(scenario) => self.scenario = Some(scenario),
+            _ => {}
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: Vec<Address>) {
+        if probe == self.probe
+            && let Some(candidate) = self.candidate(from)
+        {
+            candidate.unreachable = Some(unreachable.into_iter().collect());
+        }
+    }
+
+    pub fn take_survey(&mut self, survey: Result<Survey, String>) {
+        self.survey = Some(survey);
+    }
+
+    pub(super) fn advance(&mut self, intent: &Intent, desk: &mut Desk) -> Result<Option<Gathered>, Setback> {
+        if self.step.is_none() && !self.settle_candidates(desk) {
+            return Ok(None);
+        }
+        let submission = intent.submission.as_ref().filter(|_| desk.record.entry(self.run).is_none());
+        if self.scenario.is_none() {
+            self.scenario = submission.cloned();
+        }
+        let next = match (&self.manifest, &self.scenario, &self.survey) {
+            (None, ..) if submission.is_none() => Step::Manifest,
+            (_, None, _) => Step::Scenario,
+            (_, Some(_), None) => Step::Survey,
+            (_, Some(_), Some(Err(reason))) => return Err(Setback::Fatal(reason.clone())),
+            (manifest, Some(scenario), Some(Ok(survey))) => {
+                return Ok(Some(Gathered {
+                    epoch: self.epoch,
+                    run: self.run,
+                    machines: std::mem::take(&mut self.candidates),
+                    manifest: manifest.clone(),
+                    scenario: scenario.clone(),
+                    survey: survey.clone(),
+                }));
+            }
+        };
+        match self.step {
+            Some((step, since)) if step == next => self.await_step(step, since, desk),
+            _ => self.begin_step(next, desk),
+        }
+        .map(|()| None)
+    }
+
+    fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.address == *address)
+    }
+
+    /// Leaves out machines that do not answer, and says whether the rest all have.
+    fn settle_candidates(&mut self, desk: &Desk) -> bool {
+        let waited = desk.now - self.began;
+        self.candidates.retain(|candidate| {
+            let Some(hello) = desk.roster.hello(&candidate.address) else { return false };
+            let has_joined =
+                hello.epoch == self.epoch && hello.trouble.is_none() && candidate.unreachable.is_some();
+            let allowance = if has_joined { READING_TIME } else { JOINING_TIME };
+            hello.incarnation == candidate.incarnation && (candidate.has_answered() || waited < allowance)
+        });
+        if !self.candidates.iter().all(Candidate::has_answered) {
+            return false;
+        }
+        while let Some(position) = self.worst_connected() {
+            self.candidates.remove(position);
+        }
+        true
+    }
+
+    /// The machine that is cut off from the most others, if any is. Ties fall differently in each epoch, in case
+    /// one choice leaves out the only holder of a piece.
+    fn worst_connected(&self) -> Option<usize> {
+        let misses =
+            |from: &Candidate, to: &Candidate| from.unreachable.iter().any(|set| set.contains(&to.address));
+        let cuts =
+            |one| self.candidates.iter().filter(|other| misses(one, other) || misses(other, one)).count();
+        let scores = self.candidates.iter().map(cuts).enumerate().filter(|&(_, cuts)| cuts > 0);
+        scores
+            .max_by_key(|&(position, cuts)| (cuts, mix(mix(self.epoch) ^ position as u64)))
+            .map(|(position, _)| position)
+    }
+
+    fn begin_step(&mut self, step: Step, desk: &mut Desk) -> Result<(), Setback> {
+        self.step = Some((step, desk.now));
+        match (step, &self.manifest, &self.scenario) {
+            (Step::Survey, _, Some(scenario)) => {
+                desk.outbox.push(Task::Survey(scenario.clone()).for_epoch(self.epoch))
+            }
+            (Step::Scenario, Some(manifest), _) => {
+                let piece = manifest.scenario.id;
+                let holder = self.holder(|stock| stock.pieces.contains(&piece), "the scenario")?;
+                desk.outbox.tell(holder, self.epoch, ToAgent::SendScenario(piece));
+            }
+            _ => {
+                let stamps =
+                    self.candidates.iter().flat_map(|it| &it.stock).flat_map(|stock| &stock.manifests);
+                let unrecorded =
+                    stamps.copied().filter(|&stamp| desk.record.is_behind(self.run, stamp)).max();
+                let published = desk.record.entry(self.run).map(|entry| entry.manifest);
+                let stamp = unrecorded.or(published).unwrap_or(Stamp::default());
+                let holder = self.holder(|stock| stock.manifests.contains(&stamp), "the last manifest")?;
+                desk.outbox.tell(holder, self.epoch, ToAgent::SendManifest(stamp));
+            }
+        }
+        Ok(())
+    }
+
+    fn await_step(&self, step: Step, since: Duration, desk: &Desk) -> Result<(), Setback> {
+        let has_gone = |it: &Candidate| {
+            desk.roster.hello(&it.address).is_none_or(|now| now.incarnation != it.incarnation)
+        };
+        if step != Step::Survey && (desk.now > since + FETCHING_TIME || self.candidates.iter().any(has_gone))
+        {
+            return Err(Setback::Trouble("the last checkpoint could not be fetched".into()));
+        }
+        Ok(())
+    }
+
+    fn holder(&self, holds: impl Fn(&Stock) -> bool, what: &str) -> Result<&Address, Setback> {
+        let holder = self.candidates.iter().find(|candidate| candidate.stock.as_ref().is_some_and(&holds));
+        holder
+            .map(|holder| &holder.address)
+            .ok_or_else(|| Setback::Missing(format!("no copy is left of {what}")))
+    }
+}
+
+impl Candidate {
+    fn has_answered(&self) -> bool {
+        self.stock.is_some() && self.unreachable.is_some()
+    }
+
+    /// A machine whose disk takes no writes is not a member, but still hands over what it holds.
+    pub fn is_writable(&self) -> bool {
+        self.stock.as_ref().is_some_and(|stock| stock.disk_fault.is_none())
+    }
+}
+
+impl Gathered {
+    pub fn incarnations(&self) -> BTreeMap<Address, u64> {
+        let members = self.machines.iter().filter(|machine| machine.is_writable());
+        members.map(|machine| (machine.address.clone(), machine.incarnation)).collect()
+    }
+
+    pub fn base(&self, intent: &Intent, record: &Record) -> Option<Base> {
+        let manifest = self.manifest.as_ref()?;
+        let outcome = match record.entry(self.run).map(|entry| &entry.outcome) {
+            _ if intent.resume => Outcome::Running,
+            // A stop reaches the record before it reaches any disk.
+            Some(stopped @ Outcome::Stopped { .. }) => stopped.clone(),
+            Some(outcome) if !record.is_behind(self.run, manifest.stamp) => outcome.clone(),
+            _ => manifest.outcome.clone(),
+        };
+        Some(Base { stamp: manifest.stamp, gvt: manifest.gvt, outcome })
+    }
+}

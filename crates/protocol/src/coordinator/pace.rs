@@ -1,0 +1,84 @@
+//! Chooses the step, which trades frames against undone work, and the window past GVT.
+
+use std::time::Duration;
+
+use tidewarp_model::{Outline, Time};
+use tidewarp_store::{Counters, Pacing, Settings};
+
+use crate::Pace;
+
+/// The step is judged over at least this long and this many events.
+const TRIAL_TIME: Duration = Duration::from_millis(40);
+const TRIAL_EVENTS: u64 = 200;
+/// A frame costs about as much as this many events.
+const FRAME_COST: f64 = 400.0;
+/// The share of executed events that may be undone: at least this, and more, up to the cap, if frames are dear.
+const LEAST_WASTE: f64 = 0.02;
+const GREATEST_WASTE: f64 = 0.10;
+/// Quiet hours must not inflate the step beyond this many typical delays just before a rush.
+const LONGEST_STEP: f64 = 8.0;
+/// Unless workers get through fewer events than this in a step, and undo almost none.
+const SPARSE_EVENTS: f64 = 100.0;
+/// The window is this many rounds of GVT's progress, within these bounds in steps.
+const WINDOW_ROUNDS: f64 = 8.0;
+const WINDOW_STEPS: (f64, f64) = (8.0, 128.0);
+
+pub struct PaceController {
+    step: f64,
+    is_fixed: bool,
+    typical_delay: f64,
+    workers: f64,
+    steps_per_round: f64,
+    trial: Counters,
+    trial_span: f64,
+    trial_began: Duration,
+}
+
+impl PaceController {
+    pub fn new(now: Duration, outline: &Outline, settings: &Settings, workers: u32) -> Self {
+        let fixed = settings.step.or((settings.pacing == Pacing::LockStep).then_some(outline.lookahead));
+        Self {
+            step: fixed.unwrap_or(outline.typical_delay).max(1) as f64,
+            is_fixed: fixed.is_some(),
+            typical_delay: outline.typical_delay.max(1) as f64,
+            workers: workers.into(),
+            steps_per_round: 0.0,
+            trial: Counters::default(),
+            trial_span: 0.0,
+            trial_began: now,
+        }
+    }
+
+    pub fn pace(&self) -> Pace {
+        let window = (WINDOW_STEPS.0 + WINDOW_ROUNDS * self.steps_per_round).min(WINDOW_STEPS.1);
+        Pace { step: self.step as Time, window: window as u32 }
+    }
+
+    /// Takes what a round reported, and how far GVT advanced in it.
+    pub fn observe(&mut self, now: Duration, counters: Counters, span: Time) {
+        let steps = (span as f64 / self.step).min(WINDOW_STEPS.1);
+        self.steps_per_round += (steps - self.steps_per_round) / 8.0;
+        self.trial += counters;
+        self.trial_span += span as f64;
+        if self.is_fixed || now < self.trial_began + TRIAL_TIME || self.trial.events_executed < TRIAL_EVENTS {
+            return;
+        }
+        let executed = self.trial.events_executed as f64;
+        let waste = self.trial.events_undone as f64 / executed;
+        let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE);
+        let events_per_step = executed / self.workers / (self.trial_span / self.step).max(1.0);
+        let is_sparse = events_per_step < SPARSE_EVENTS && waste < LEAST_WASTE;
+        let is_too_long = self.step > LONGEST_STEP * self.typical_delay;
+        self.step *= match waste / allowed {
+            excess if excess > 3.0 => 0.6,
+            excess if excess > 1.4 => 0.85,
+            _ if is_sparse => 1.5,
+            _ if is_too_long => 0.85,
+            excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,
+            _ => 1.0,
+        };
+        self.step = self.step.clamp(1.0, (Time::MAX >> 16) as f64);
+        (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
+    }
+}
