@@ -1,0 +1,160 @@
+//! The agent's worker processes.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::Stdio;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use tidewarp_protocol::{AgentInput, Assignment, Order};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::net::unix::OwnedWriteHalf;
+use tokio::process::{Child, ChildStderr, Command};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use super::Handle;
+use super::driver::Event;
+use crate::framing::{self, LARGEST_FRAME};
+use crate::process::EXECUTABLE;
+use crate::worker::Setup;
+
+/// Left alone, glibc raises both thresholds as far as 32 MiB after a large block is freed, and then keeps such
+/// blocks resident. A worker's resident memory has to follow what it uses.
+const ALLOCATOR_SETTINGS: [(&str, &str); 2] =
+    [("MALLOC_MMAP_THRESHOLD_", "1048576"), ("MALLOC_TRIM_THRESHOLD_", "2097152")];
+/// A worker moves this much of its saved state for each slice of work. The system may allow less.
+const SOCKET_BYTES: usize = 4 << 20;
+const LAST_WORDS_BYTES: usize = 2048;
+
+type Birth = oneshot::Sender<io::Result<(Child, UnixStream)>>;
+
+/// The ids of the workers that are running.
+#[derive(Clone, Default)]
+pub(crate) struct Pids(Arc<Mutex<BTreeSet<u32>>>);
+
+impl Pids {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+        self.0.lock().expect("nothing panics while holding the lock")
+    }
+}
+
+pub(super) struct Workers {
+    agent: Handle,
+    setup: Bytes,
+    births: std::sync::mpsc::Sender<Birth>,
+    /// Rises when all are stopped, so that their last words can be told from their successors' first.
+    pub generation: u64,
+    orders: Vec<mpsc::UnboundedSender<Bytes>>,
+    /// Dropping a task kills its process.
+    tasks: JoinSet<()>,
+}
+
+impl Workers {
+    pub(super) fn new(agent: Handle, setup: &Setup) -> io::Result<Self> {
+        let (births, wanted) = std::sync::mpsc::channel::<Birth>();
+        let runtime = tokio::runtime::Handle::current();
+        // A worker dies with the thread that started it, so that thread must last as long as the agent.
+        std::thread::Builder::new().name("spawner".into()).spawn(move || {
+            let _runtime = runtime.enter();
+            for birth in wanted.iter().filter(|birth| !birth.is_closed()) {
+                birth.send(spawn()).ok();
+            }
+        })?;
+        let setup = framing::encode(setup).into();
+        Ok(Self { agent, setup, births, generation: 0, orders: Vec::new(), tasks: JoinSet::new() })
+    }
+
+    pub(super) fn start(&mut self, assignment: Box<Assignment>) {
+        let (birth, born) = oneshot::channel();
+        self.births.send(birth).ok();
+        let (orders, queue) = mpsc::unbounded_channel();
+        self.orders.push(orders);
+        let (agent, setup, generation) = (self.agent.clone(), self.setup.clone(), self.generation);
+        self.tasks.spawn(async move {
+            let (epoch, worker) = (assignment.epoch, assignment.worker);
+            let tell = |input| agent.post(Event::FromWorker { generation, input });
+            let life = async {
+                let (mut child, socket) = born.await.map_err(io::Error::other)??;
+                agent.worker_pids.lock().extend(child.id());
+                let (pid, errors) = (child.id(), child.stderr.take());
+                let (reader, writer) = socket.into_split();
+                let listen = async {
+                    let mut reader = BufReader::new(reader);
+                    while let Ok(notice) = framing::receive(&mut reader, LARGEST_FRAME).await {
+                        tell(AgentInput::Notice { epoch, worker, notice }).await;
+                    }
+                };
+                let hear_out = async { tokio::join!(listen, last_words(errors)).1 };
+                tokio::pin!(hear_out);
+                let last_words = tokio::select! {
+                    words = &mut hear_out => words,
+                    _ = instruct(writer, setup, assignment, queue) => hear_out.await,
+                };
+                let status = child.wait().await?;
+                agent.worker_pids.lock().retain(|&other| Some(other) != pid);
+                io::Result::Ok(if last_words.is_empty() { status.to_string() } else { last_words })
+            };
+            let reason = life.await.unwrap_or_else(|error| format!("it could not be started: {error}"));
+            tracing::warn!(epoch, worker, reason, "worker ended");
+            tell(AgentInput::WorkerExited { epoch, worker, reason }).await;
+        });
+    }
+
+    /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
+    pub(super) fn order(&self, order: &Order) {
+        let frame = Bytes::from(framing::encode(order));
+        for orders in &self.orders {
+            orders.send(frame.clone()).ok();
+        }
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.generation += 1;
+        self.tasks = JoinSet::new();
+        self.orders.clear();
+        self.agent.worker_pids.lock().clear();
+    }
+}
+
+fn spawn() -> io::Result<(Child, UnixStream)> {
+    let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+    socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
+    ours.set_nonblocking(true)?;
+    let child = Command::new(EXECUTABLE)
+        .arg0(std::env::args_os().next().unwrap_or_default())
+        .arg("worker")
+        .envs(ALLOCATOR_SETTINGS)
+        .stdin(OwnedFd::from(theirs))
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()?;
+    Ok((child, UnixStream::from_std(ours)?))
+}
+
+async fn instruct(
+    mut writer: OwnedWriteHalf,
+    setup: Bytes,
+    assignment: Box<Assignment>,
+    mut orders: mpsc::UnboundedReceiver<Bytes>,
+) -> io::Result<()> {
+    writer.write_all(&setup).await?;
+    writer.write_all(&framing::encode_politely(assignment).await?).await?;
+    while let Some(order) = orders.recv().await {
+        writer.write_all(&order).await?;
+    }
+    Ok(())
+}
+
+/// The end of what a worker wrote to its standard error.
+async fn last_words(errors: Option<ChildStderr>) -> String {
+    let mut words = Vec::new();
+    if let Some(mut errors) = errors {
+        while errors.read_buf(&mut words).await.is_ok_and(|count| count > 0) {
+            words.drain(..words.len().saturating_sub(LAST_WORDS_BYTES));
+        }
+    }
+    String::from_utf8_lossy(&words).trim().into()
+}

@@ -1,0 +1,77 @@
+//! Prometheus metrics, gathered when they are asked for.
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tidewarp_protocol::Overview;
+
+use super::{Failure, Shared};
+use crate::process;
+
+pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Failure> {
+    let (agent, mut registry) = (&api.context.agent, Registry::with_prefix("tidewarp"));
+    let coordinates = api.coordinator().await.as_ref() == Some(&api.context.identity.address);
+    gauge(&mut registry, "coordinator", "Whether this agent coordinates the cluster", coordinates.into());
+    gauge(
+        &mut registry,
+        "workers",
+        "Worker processes under this agent",
+        agent.worker_pids.lock().len() as u64,
+    );
+    gauge(&mut registry, "agent_resident_bytes", "This agent's resident memory", process::resident_bytes().0);
+    gauge(&mut registry, "stream_cache_bytes", "Rows encoded for readers", api.encoded_parts.weighted_size());
+    registry.register("open_streams", "Readers of tables", api.open_streams.clone());
+    registry.register(
+        "agent_cpu_seconds",
+        "CPU time of this agent",
+        ConstCounter::new(process::cpu_ns() as f64 / 1e9),
+    );
+    registry.register(
+        "link_messages_received",
+        "Messages from other agents",
+        agent.traffic.messages_received.clone(),
+    );
+    registry.register("link_bytes_sent", "Bytes sent to other agents", agent.traffic.bytes_sent.clone());
+    registry.register(
+        "link_breaks",
+        "Times that a link to an agent failed",
+        agent.traffic.links_broken.clone(),
+    );
+
+    if let Some(overview) = agent.inspect(|agent, now| agent.overview(now)).await {
+        let published = agent.published.borrow().clone().filter(|manifest| manifest.run == overview.run);
+        let of_run = registry
+            .sub_registry_with_prefix("run")
+            .sub_registry_with_label(("run".into(), overview.run.to_string().into()));
+        if let Some(manifest) = published {
+            gauge(of_run, "published_gvt", "The published GVT, in the model's ticks", manifest.gvt);
+        }
+        describe_run(of_run, &overview);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(Failure::unsure)?;
+    Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+fn describe_run(registry: &mut Registry, overview: &Overview) {
+    let statistics = &overview.statistics;
+    gauge(registry, "gvt", "The live GVT, in the model's ticks", overview.gvt);
+    gauge(registry, "epoch", "The cluster's epoch", overview.epoch);
+    gauge(registry, "events_committed", "Events before the live GVT", overview.events_committed);
+    gauge(registry, "workers", "Workers in the run", statistics.workers.into());
+    gauge(registry, "machines", "Machines in the run", statistics.machines.into());
+    registry.register("checkpoints", "Checkpoints published", ConstCounter::new(statistics.checkpoints));
+    registry.register("recoveries", "Returns to a checkpoint", ConstCounter::new(statistics.recoveries));
+    registry.register("gvt_rounds", "Rounds of GVT", ConstCounter::new(statistics.gvt_rounds));
+    // These are gauges because a new coordinator goes back to the amounts of the last checkpoint.
+    for (name, amount) in serde_json::json!(statistics.counters).as_object().into_iter().flatten() {
+        gauge(registry, name, "Over all workers, since the run began", amount.as_u64().unwrap_or(0));
+    }
+}
+
+fn gauge(registry: &mut Registry, name: &str, help: &str, value: u64) {
+    registry.register(name, help, ConstGauge::new(value));
+}

@@ -1,0 +1,111 @@
+//! One client's connection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio_rustls::TlsAcceptor;
+
+use super::{Api, Context};
+use crate::agent::Guest;
+
+/// Bounds a request's head, and so what a client without the token can make us hold.
+const BUFFER_BYTES: usize = 32 << 10;
+const LONGEST_FAREWELL: Duration = Duration::from_secs(4);
+
+/// A request's way back to its connection.
+#[derive(Clone)]
+pub(super) struct Visit {
+    guest: Arc<Guest>,
+    demoted: Arc<Notify>,
+}
+
+impl Visit {
+    pub(super) fn admit(&self) {
+        self.guest.admit();
+    }
+
+    /// Moves the connection for good, with its copying and encryption, to threads that give way to the run.
+    pub(super) fn demote(&self) {
+        self.demoted.notify_one();
+    }
+}
+
+pub(crate) struct Server {
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    api: Arc<Api>,
+}
+
+impl Server {
+    pub(crate) fn new(context: Context) -> Self {
+        let tls = (!context.local).then(|| context.credentials.api_server().into());
+        let api = Arc::new(Api::new(context));
+        Self { router: super::router(api.clone()), tls, api }
+    }
+
+    /// Gives readers a moment to get their last rows. A local run's agents all end together, so there each also
+    /// waits for the others' readers, who may need its parts.
+    pub(crate) async fn let_streams_end(&self) {
+        let Api { context, open_streams, .. } = &*self.api;
+        let others = if context.local { context.identity.hosts.clone() } else { Vec::new() };
+        let has_readers = |body: bytes::Bytes| {
+            let agent: serde_json::Value = serde_json::from_slice(&body).ok()?;
+            (agent["open_streams"] != 0).then_some(())
+        };
+        let wait = async {
+            while open_streams.get() > 0
+                || self.api.fetch_from_any(others.clone(), "/agent", has_readers).await.is_some()
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(LONGEST_FAREWELL, wait).await.ok();
+    }
+
+    pub(crate) async fn serve(&self, socket: TcpStream, guest: Arc<Guest>) -> io::Result<()> {
+        // Finds clients that vanished. One that is merely slow answers, and may stay.
+        socket2::SockRef::from(&socket).set_keepalive(true)?;
+        match &self.tls {
+            Some(tls) => self.converse(tls.accept(socket).await?, guest).await,
+            None => self.converse(socket, guest).await,
+        }
+    }
+
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        guest: Arc<Guest>,
+    ) -> io::Result<()> {
+        let demoted = Arc::new(Notify::new());
+        let (router, visit) =
+            (TowerToHyperService::new(self.router.clone()), Visit { guest, demoted: demoted.clone() });
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(visit.clone());
+            router.call(request)
+        });
+        let mut http = hyper::server::conn::http1::Builder::new();
+        let mut connection =
+            Box::pin(http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            () = demoted.notified() => {
+                let open_streams = self.api.open_streams.clone();
+                open_streams.inc();
+                self.api.context.background.spawn(async move {
+                    connection.await.ok();
+                    open_streams.dec();
+                });
+            }
+            ended = &mut connection => ended.map_err(io::Error::other)?,
+        }
+        Ok(())
+    }
+}

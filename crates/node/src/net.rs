@@ -1,0 +1,46 @@
+//! Addresses and sockets.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use socket2::{Domain, SockRef, Socket, Type};
+
+/// Hundreds of peers may dial at the same moment. The system lowers this to its own limit.
+const BACKLOG: i32 = 4096;
+
+/// A listener that does not block.
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket.into())
+}
+
+/// Sends each write at once, and breaks the connection when one goes unacknowledged for `patience`. That finds a
+/// dead peer at no cost in packets.
+pub(crate) fn tune(socket: &impl AsFd, patience: Duration) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_user_timeout(Some(patience))
+}
+
+/// Looks up `host:port`, and may block. Every machine prefers IPv4, so that diallers and listeners agree.
+pub(crate) fn resolve(address: &str) -> io::Result<SocketAddr> {
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound.into())
+}
+
+/// Dials `host:port` without blocking.
+pub(crate) async fn connect(address: &str, patience: Duration) -> io::Result<tokio::net::TcpStream> {
+    let dial = async {
+        let candidates = tokio::net::lookup_host(address).await?;
+        let address = candidates.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
+        tokio::net::TcpStream::connect(address).await
+    };
+    let socket = tokio::time::timeout(patience, dial).await??;
+    tune(&socket, patience)?;
+    Ok(socket)
+}

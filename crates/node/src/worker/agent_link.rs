@@ -1,0 +1,85 @@
+//! The worker's end of the socket to its agent.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::net::UnixStream;
+
+use bytes::{Buf, Bytes};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::AGENT;
+use crate::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+
+pub(super) struct AgentLink {
+    socket: UnixStream,
+    splitter: Splitter,
+    unsent: VecDeque<Bytes>,
+    /// A local socket says that it is writable whenever its peer reads, so that is asked only when it matters.
+    awaits_room: bool,
+}
+
+impl AgentLink {
+    pub(super) fn inherit() -> io::Result<Self> {
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        socket.peer_addr().map_err(|_| io::Error::other("only an agent can start a worker"))?;
+        Ok(Self { socket, splitter: Splitter::default(), unsent: VecDeque::new(), awaits_room: false })
+    }
+
+    /// Blocks, and so is for use before [`Self::register`].
+    pub(super) fn wait_for<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut header = [0; HEADER_BYTES];
+        self.socket.read_exact(&mut header)?;
+        let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];
+        self.socket.read_exact(&mut frame)?;
+        framing::decode(&frame)
+    }
+
+    pub(super) fn register(&mut self, registry: &Registry) -> io::Result<()> {
+        self.socket.set_nonblocking(true)?;
+        registry.register(&mut SourceFd(&self.socket.as_raw_fd()), AGENT, Interest::READABLE)
+    }
+
+    pub(super) fn buffered_bytes(&self) -> usize {
+        self.splitter.buffered_bytes() + self.unsent.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        buffer: &mut [u8],
+        mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // The end of the stream needs no care: this process is killed when the agent's ends.
+        super::drain(&mut self.socket, buffer, false, |mut bytes| {
+            while !bytes.is_empty() {
+                self.splitter.advance(&mut bytes, LARGEST_FRAME, &mut deliver)?;
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn queue(&mut self, value: &impl Serialize) {
+        self.unsent.push_back(framing::encode(value).into());
+    }
+
+    pub(super) fn flush(&mut self, registry: &Registry) -> io::Result<()> {
+        while let Some(bytes) = self.unsent.front_mut() {
+            match self.socket.write(bytes) {
+                Ok(count) if count == bytes.len() => drop(self.unsent.pop_front()),
+                Ok(count) => bytes.advance(count),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        if self.awaits_room == self.unsent.is_empty() {
+            self.awaits_room = !self.awaits_room;
+            let interest =
+                if self.awaits_room { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
+            registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), AGENT, interest)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+
+use super::*;
+
+struct End {
+    poll: Poll,
+    channels: Channels,
+    port: u16,
+    frames: Vec<(WorkerId, Vec<u8>)>,
+    broken: Vec<WorkerId>,
+}
+
+impl End {
+    fn new(credentials: &Credentials, epoch: u64, me: WorkerId) -> Self {
+        let poll = Poll::new().unwrap();
+        let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let channels = Channels::new(poll.registry(), listener, credentials, epoch, me).unwrap();
+        Self { poll, channels, port, frames: Vec::new(), broken: Vec::new() }
+    }
+
+    fn send(&mut self, to: WorkerId, port: u16, frame: &[u8]) {
+        self.channels.send(to, frame.to_vec(), || Some(("127.0.0.1:1".into(), port))).unwrap();
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(64);
+        self.poll.poll(&mut events, Some(Duration::from_micros(1))).unwrap();
+        for event in &events {
+            if event.token() == LISTENER {
+                self.channels.accept();
+                continue;
+            }
+            self.channels.handle(event, &mut [0; 50_000], |arrival| match arrival {
+                Arrival::Frame { from, bytes } => self.frames.push((from, bytes.to_vec())),
+                Arrival::Broken(peer) => self.broken.push(peer),
+            });
+        }
+    }
+}
+
+fn credentials() -> Credentials {
+    Credentials::generate(&["127.0.0.1"]).unwrap()
+}
+
+fn run_until<const N: usize>(ends: &mut [End; N], done: impl Fn(&[End; N]) -> bool) {
+    let began = Instant::now();
+    while !done(ends) {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never happened");
+        ends.iter_mut().for_each(End::turn);
+    }
+}
+
+#[test]
+fn two_workers_end_up_on_one_connection_whoever_dials_when() {
+    let credentials = credentials();
+    let frames = [vec![1; 10], vec![], vec![2; 3 << 20], vec![3; 20_000]];
+    for (first, head_start) in (0..2).flat_map(|first| (0..6).map(move |turns| (first, turns))) {
+        let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+        for me in [first, 1 - first] {
+            let port = ends[1 - me].port;
+            frames.iter().for_each(|frame| ends[me].send(1 - me as WorkerId, port, frame));
+            (0..head_start).for_each(|turn| ends[(me + turn) % 2].turn());
+        }
+        let settled = |end: &End| end.frames.len() == frames.len() && end.channels.connections.len() == 1;
+        run_until(&mut ends, |ends| ends.iter().all(settled));
+        for (end, peer) in ends.iter().zip([1, 0]) {
+            assert!(end.frames == frames.clone().map(|frame| (peer, frame)));
+            assert_eq!((end.broken.len(), end.channels.buffered_bytes()), (0, 0));
+        }
+    }
+}
+
+#[test]
+fn nothing_is_taken_from_another_epoch_or_cluster_or_for_another_worker() {
+    let ours = credentials();
+    for (theirs, epoch, to) in [(&ours, 1, 1), (&credentials(), 2, 1), (&ours, 2, 5)] {
+        let mut ends = [End::new(theirs, epoch, 0), End::new(&ours, 2, 1)];
+        let port = ends[1].port;
+        ends[0].send(to, port, b"frame");
+        run_until(&mut ends, |ends| ends[0].broken == [to]);
+        assert!(ends[1].frames.is_empty() && ends[1].broken.is_empty());
+    }
+}
+
+#[test]
+fn a_peer_that_dies_is_reported_after_its_last_frame() {
+    let credentials = credentials();
+    let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+    let port = ends[1].port;
+    ends[0].send(1, port, b"first");
+    run_until(&mut ends, |ends| ends[1].frames.len() == 1);
+    let [mut dying, survivor] = ends;
+    dying.send(1, port, b"last");
+    drop(dying);
+    let mut ends = [survivor];
+    run_until(&mut ends, |[end]| end.broken == [0]);
+    assert_eq!(ends[0].frames.len(), 2);
+}
+
+#[test]
+fn strangers_are_bounded_and_do_not_keep_a_peer_out() {
+    crate::process::allow_many_files().unwrap();
+    let credentials = credentials();
+    let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+    let port = ends[1].port;
+    let intrude = |number: usize| {
+        let mut socket = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+        let openings: [&[u8]; 4] = [b"", b"\x16\x03\x01\x3f\xff", b"\x16", b"GET / HTTP/1.1\r\n\r\n"];
+        socket.write_all(openings[number % 4]).unwrap();
+        ends[1].channels.accept();
+        socket
+    };
+    let _strangers: Vec<_> = (0..2 * MOST_STRANGERS).map(intrude).collect();
+    ends[0].send(1, port, b"frame");
+    run_until(&mut ends, |ends| ends[1].frames.len() == 1);
+    assert!(ends[1].channels.connections.len() <= MOST_STRANGERS + 1);
+    assert!(ends.iter().all(|end| end.broken.is_empty()));
+}

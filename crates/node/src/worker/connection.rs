@@ -1,0 +1,105 @@
+//! Frames over TLS over a socket that never blocks.
+
+use std::io::{self, BufRead, IoSlice, Write};
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use crate::framing::{self, HEADER_BYTES, LARGEST_FRAME, LARGEST_GREETING, Splitter};
+use crate::net;
+
+/// Frames are never sent again, so a break costs an epoch. This outlasts four retransmissions.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Several times what an honest handshake takes.
+const MOST_HANDSHAKE_BYTES: usize = 8 << 10;
+
+pub(super) struct Connection {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    splitter: Splitter,
+    /// Whether the first frame has come.
+    greeted: bool,
+    handshake_bytes: usize,
+    unsent_bytes: usize,
+}
+
+impl Connection {
+    pub(super) fn new(
+        mut socket: TcpStream,
+        mut tls: rustls::Connection,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        net::tune(&socket, PATIENCE)?;
+        // TCP says that it is writable only after a write was refused, so always asking costs no wake-ups.
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        // The worker counts what waits here against its own budget.
+        tls.set_buffer_limit(None);
+        Ok(Self {
+            socket,
+            tls,
+            splitter: Splitter::default(),
+            greeted: false,
+            handshake_bytes: 0,
+            unsent_bytes: 0,
+        })
+    }
+
+    pub(super) fn buffered_bytes(&self) -> usize {
+        self.unsent_bytes + self.splitter.buffered_bytes()
+    }
+
+    /// Header and frame share a TLS record, and so a packet.
+    pub(super) fn queue(&mut self, frame: &[u8]) -> io::Result<()> {
+        let header = framing::header(frame.len());
+        let count = self.tls.writer().write_vectored(&[IoSlice::new(&header), IoSlice::new(frame)])?;
+        self.unsent_bytes += count;
+        if count == HEADER_BYTES + frame.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
+    }
+
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                count => self.unsent_bytes = self.unsent_bytes.saturating_sub(count?),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        buffer: &mut [u8],
+        closed: bool,
+        mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // Left to itself, rustls would read the socket 4 KiB at a time.
+        super::drain(&mut self.socket, buffer, closed, |mut encrypted| {
+            while !encrypted.is_empty() {
+                let count = self.tls.read_tls(&mut encrypted)?;
+                self.handshake_bytes += if self.greeted { 0 } else { count };
+                if count == 0 || self.handshake_bytes > MOST_HANDSHAKE_BYTES {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                let mut left =
+                    self.tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+                let mut reader = self.tls.reader();
+                while left > 0 {
+                    let mut plain = reader.fill_buf()?;
+                    let count = plain.len();
+                    while !plain.is_empty() {
+                        let limit = if self.greeted { LARGEST_FRAME } else { LARGEST_GREETING };
+                        self.splitter.advance(&mut plain, limit, |frame| {
+                            self.greeted = true;
+                            deliver(frame)
+                        })?;
+                    }
+                    reader.consume(count);
+                    left -= count;
+                }
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,127 @@
+//! What Linux gave this worker's thread, from which the balancer works out capacity.
+
+use std::fs;
+use std::hint::black_box;
+use std::time::Instant;
+
+use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::time::{ClockId, clock_gettime};
+use tidewarp_balance::HostSample;
+use tidewarp_model::hash::mix;
+
+/// The unit of times in `/proc`, which Linux keeps at a hundredth of a second for all programs.
+const TICK_NS: u64 = 10_000_000;
+
+/// Samples the thread that made it, and must stay on that thread.
+pub struct HostSampler {
+    started: Instant,
+    /// The cores that the worker was started on. As far as it is concerned, they are the machine.
+    cores: CpuSet,
+    previous: HostSample,
+}
+
+impl HostSampler {
+    pub fn new() -> Self {
+        let cores = sched_getaffinity(None).unwrap_or_else(|_| CpuSet::new());
+        let mut sampler = Self { started: Instant::now(), cores, previous: HostSample::default() };
+        sampler.sample();
+        sampler
+    }
+
+    /// The amounts since the previous sample. What the system does not tell counts as nothing.
+    pub fn sample(&mut self) -> HostSample {
+        let now = HostSample {
+            wall_ns: self.started.elapsed().as_nanos() as u64,
+            cpu_ns: thread_cpu_ns(),
+            system_ns: system_ticks(&read("/proc/thread-self/stat")).unwrap_or(0) * TICK_NS,
+            run_queue_ns: number(&read("/proc/thread-self/schedstat"), 1).unwrap_or(0),
+            machine_idle_ns: idle_ticks(&read("/proc/stat"), &self.cores) * TICK_NS,
+            cores: self.cores.count(),
+            speed: speed(),
+        };
+        let before = std::mem::replace(&mut self.previous, now);
+        HostSample {
+            wall_ns: now.wall_ns - before.wall_ns,
+            cpu_ns: now.cpu_ns - before.cpu_ns,
+            system_ns: now.system_ns.saturating_sub(before.system_ns),
+            run_queue_ns: now.run_queue_ns.saturating_sub(before.run_queue_ns),
+            machine_idle_ns: now.machine_idle_ns.saturating_sub(before.machine_idle_ns),
+            ..now
+        }
+    }
+}
+
+fn read(path: &str) -> String {
+    fs::read_to_string(path).unwrap_or_default()
+}
+
+fn number(words: &str, index: usize) -> Option<u64> {
+    words.split_ascii_whitespace().nth(index)?.parse().ok()
+}
+
+fn thread_cpu_ns() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+fn system_ticks(stat: &str) -> Option<u64> {
+    // The thread's name comes first, in brackets, and may hold anything.
+    number(stat.rsplit_once(')')?.1, 12)
+}
+
+/// Idle time, with or without a disk to wait for, summed over some cores.
+fn idle_ticks(stat: &str, cores: &CpuSet) -> u64 {
+    let of_core = |line: &str| {
+        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
+        core.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
+        Some(number(times, 3)? + number(times, 4)?)
+    };
+    stat.lines().filter_map(of_core).sum()
+}
+
+/// Steps a nanosecond of a loop that, like a handler, mixes arithmetic, loads and branches.
+fn speed() -> f32 {
+    const STEPS: u64 = 4096;
+    let mut table = [0; 512];
+    let mut trials = [0, 1, 2].map(|trial| {
+        let started = Instant::now();
+        for step in 0..STEPS {
+            let hash = mix(black_box(trial * STEPS + step));
+            let slot = &mut table[hash as usize % 512];
+            if hash >> 61 == 0 {
+                *slot = black_box(mix(*slot));
+            }
+            *slot ^= hash;
+        }
+        started.elapsed().as_nanos()
+    });
+    // The median, in case one trial was interrupted.
+    trials.sort_unstable();
+    STEPS as f32 / trials[1].max(1) as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_the_right_fields() {
+        assert_eq!(system_ticks("7 (a) b) R 1 7 7 0 -1 4 90 0 0 0 11 22 0 0 20"), Some(22));
+        let mut cores = CpuSet::new();
+        cores.set(1);
+        assert_eq!(
+            idle_ticks("cpu  1 1 1 900 90\ncpu0 1 1 1 800 80\ncpu1 1 1 1 100 10\nintr 5", &cores),
+            110
+        );
+    }
+
+    #[test]
+    fn a_sample_covers_the_time_since_the_last() {
+        let mut sampler = HostSampler::new();
+        let started = thread_cpu_ns();
+        while thread_cpu_ns() < started + 50_000_000 {}
+        let (busy, brief) = (sampler.sample(), sampler.sample());
+        assert!(busy.cpu_ns >= 50_000_000 && brief.cpu_ns < busy.cpu_ns);
+        assert!(busy.cores > 0 && busy.speed > 0.0);
+    }
+}
