@@ -118,6 +118,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let server = Arc::new(Server::new(context));
     transfer.block_on(async {
         tokio::spawn(door::keep(tokio::net::TcpListener::from_std(listener)?, links.clone(), server.clone()));
+        // With a handler, a write past a limit on file size fails like one to a full disk, and does not kill.
+        drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
         let mut terminated = signal(SignalKind::terminate())?;
         tokio::spawn(async move {
             terminated.recv().await;
