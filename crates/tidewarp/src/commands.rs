@@ -34,6 +34,11 @@ enum Command {
     Verify(verify::Options),
     /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
     Import(import::Options),
+    /// Makes this machine part of a cluster. The same line works on every machine
+    Agent(tidewarp_node::AgentOptions),
+    /// What an agent starts
+    #[command(hide = true)]
+    Worker,
 }
 
 impl CommandLine {
@@ -44,6 +49,8 @@ impl CommandLine {
             Command::Credentials(options) => credentials::credentials(&options),
             Command::Verify(options) => verify::verify(options, &models),
             Command::Import(options) => import::import(&options),
+            Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),
+            Command::Worker => tidewarp_node::run_worker(models.into_catalog()),
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The models that a program knows, behind one interface that hides their types.
 
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use clap::Parser;
+use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_model::{Model, Outline, Scenario, ScenarioError};
 use tidewarp_oracle::{Fault, Oracle, Sequential};
 
@@ -43,6 +45,14 @@ impl Models {
         model.map_err(Exit::BadInput.mark())
     }
 
+    /// The models as agents and workers need them.
+    pub(crate) fn into_catalog(self) -> Catalog {
+        Arc::new(move |scenario| match self.build(scenario) {
+            Ok(model) => Ok(model.into_simulation()),
+            Err(error) => Err(ScenarioError(error.to_string())),
+        })
+    }
+
     fn unknown_model(&self, setting: &tidewarp_model::Setting) -> ScenarioError {
         let mut names: Vec<_> = self.known.iter().map(|known| (known.name, ())).collect();
         names.dedup();
@@ -56,6 +66,7 @@ impl Models {
 pub(crate) trait AnyModel {
     fn outline(&self) -> Outline;
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
+    fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation>;
 }
 
 impl<M: Model> AnyModel for M {
@@ -65,5 +76,9 @@ impl<M: Model> AnyModel for M {
 
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault> {
         Ok(Box::new(Oracle::new(self)?))
+    }
+
+    fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation> {
+        Arc::new(*self)
     }
 }
