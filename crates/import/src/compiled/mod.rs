@@ -15,7 +15,7 @@ pub use read::Compiled;
 pub use write::compile;
 
 /// The last byte is the version of the layout.
-const MAGIC: [u8; 8] = *b"TWROADS1";
+const MAGIC: [u8; 8] = *b"TWROADS2";
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -28,7 +28,8 @@ enum Section {
     /// For each trip, by origin and time, two varints: the time since the origin's previous departure, and
     /// where its route starts among the origin's.
     Departures,
-    /// For each distinct route, by origin, varints: its destination, each exit plus one, and a zero.
+    /// For each distinct route, by origin, its destination as a varint; then each exit plus one, and a
+    /// zero, in [`step_bits`] each.
     Routes,
     /// The user's link ids, compressed. Workers read them only to find the links of incidents.
     LinkIds,
@@ -72,6 +73,12 @@ pub struct LinkRecord {
     /// Vehicles an hour, for the whole population.
     pub capacity: f32,
     pub lanes: f32,
+}
+
+/// The bits that a step of a route takes at an intersection with this many exits.
+#[inline]
+fn step_bits(exits: u32) -> u32 {
+    u32::BITS - exits.leading_zeros()
 }
 
 fn put_varint(bytes: &mut Vec<u8>, mut value: u32) {

@@ -9,7 +9,7 @@ use tidewarp_model::{LpId, Time};
 use tidewarp_traffic::{Departure, MAX_DEGREE, Route};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, Section, take_varint};
+use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, Section, step_bits, take_varint};
 use crate::labels::StoredLabels;
 
 /// LZ4 cannot shrink anything by more, so a larger claimed size is a lie.
@@ -123,18 +123,21 @@ impl Compiled {
             time = time.checked_add(take_varint(stream, &mut position)?)?;
             let mut route = own.routes.checked_add(take_varint(stream, &mut position)?)?;
             let destination = take_varint(self.section(Section::Routes), &mut route)?;
-            let route = [route, destination.min(self.intersections() - 1)];
+            let route = [route.checked_mul(8)?, destination.min(self.intersections() - 1)];
             Some(Departure { time: Time::from(time), trip, route })
         })
     }
 
-    /// Takes a step of a route, which is a position in the routes and a destination. An exit that the
+    /// Takes a step of a route, which is a bit's position in the routes and a destination. An exit that the
     /// intersection does not have ends the trip.
     #[inline]
     pub fn next_exit(&self, at: LpId, [position, _]: &mut Route) -> Option<u16> {
-        let exit = take_varint(self.section(Section::Routes), position)?.checked_sub(1)?;
         let exits = self.intersection(at + 1).first_exit - self.intersection(at).first_exit;
-        (exit < exits).then_some(exit as u16)
+        let rest = self.section(Section::Routes).get(*position as usize / 8..)?;
+        let word = rest.iter().take(3).rev().fold(0, |word, &byte| word << 8 | u32::from(byte));
+        let step = (word >> (*position % 8)) % (1 << step_bits(exits));
+        *position = position.checked_add(step_bits(exits))?;
+        (1..=exits).contains(&step).then(|| step as u16 - 1)
     }
 
     pub fn link_ids(&self) -> Result<Vec<String>, &'static str> {

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tidewarp_traffic::MAX_DEGREE;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, put_varint};
+use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, put_varint, step_bits};
 use crate::demand::{Demand, Trip};
 use crate::labels::{IntersectionLabel, StoredLabels};
 use crate::layout::Layout;
@@ -22,7 +22,6 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let mut streams = Streams::default();
     let mut intersections = Vec::new();
     let mut next = IntersectionRecord::default();
-    let offset = |bytes: &[u8]| u32::try_from(bytes.len()).map_err(|_| "the routes pass 4 GiB".to_owned());
     for &node in &graph.layout.order {
         intersections
             .push(IntersectionRecord { location: graph.layout.locations[node].map(|x| x as f32), ..next });
@@ -32,7 +31,11 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         next.first_link += u32::from(graph.entering[node]);
         next.first_exit += u32::from(graph.leaving[node]);
         next.first_trip += own.len() as u32;
-        (next.departures, next.routes) = (offset(&streams.departures)?, offset(&streams.routes)?);
+        // A vehicle counts its way through the routes in bits, and has 32 to count with.
+        if streams.routes.len() > u32::MAX as usize / 8 || streams.departures.len() > u32::MAX as usize {
+            return Err("the routes pass 512 MiB".into());
+        }
+        (next.departures, next.routes) = (streams.departures.len() as u32, streams.routes.len() as u32);
     }
     intersections.push(next);
 
@@ -125,12 +128,7 @@ impl Streams {
             let links = &demand.routes[trip.route.expect("trips without a route were skipped")];
             let start = *written.entry(links).or_insert_with(|| {
                 let start = self.routes.len() - base;
-                let destination =
-                    links.last().map_or(graph.lps[trip.journey.origin], |&last| graph.records[last].to);
-                let exits = links.iter().map(|&link| u32::from(graph.records[link].exit) + 1);
-                for value in [destination].into_iter().chain(exits).chain([0]) {
-                    put_varint(&mut self.routes, value);
-                }
+                put_route(&mut self.routes, graph.lps[trip.journey.origin], links, graph);
                 start
             });
             put_varint(&mut self.departures, (trip.depart - previous) as u32);
@@ -138,6 +136,22 @@ impl Streams {
             previous = trip.depart;
         }
     }
+}
+
+fn put_route(bytes: &mut Vec<u8>, origin: u32, links: &[usize], graph: &Graph) {
+    let links = links.iter().map(|&link| graph.records[link]);
+    let destination = links.clone().next_back().map_or(origin, |last| last.to);
+    put_varint(bytes, destination);
+    let (mut pending, mut bits) = (0_u32, 0);
+    for (at, step) in links.map(|link| (link.from, link.exit + 1)).chain([(destination, 0)]) {
+        pending |= u32::from(step) << bits;
+        bits += step_bits(graph.leaving[graph.layout.order[at as usize]].into());
+        while bits >= 8 {
+            bytes.push(pending as u8);
+            (pending, bits) = (pending >> 8, bits - 8);
+        }
+    }
+    bytes.extend((bits > 0).then_some(pending as u8));
 }
 
 fn compress(value: &impl Serialize) -> Vec<u8> {

@@ -167,3 +167,15 @@ fn files_from_spreadsheets_are_read() {
         .with("link.csv", b"link_id,from_node_id,to_node_id,length\nStra\xdfe, A , D ,1\n");
     assert_eq!(files.gzipped().import(&[]).routes(), ["Straße"]);
 }
+
+#[test]
+fn a_hub_with_hundreds_of_exits_sends_each_trip_down_its_own() {
+    let each = |row: fn(u32) -> String| (1..=700).map(row).collect::<String>();
+    let links = each(|spoke| format!("{spoke},0,{spoke},false,0.1\n"));
+    let files = town_with_demand(&each(|spoke| format!("{spoke},{},1\n", 701 - spoke)))
+        .with("node.csv", format!("node_id\n0\n{}", each(|spoke| format!("{spoke}\n"))))
+        .with("link.csv", format!("link_id,from_node_id,to_node_id,directed,length\n{links}"));
+    let trips = files.import(&[]).run("");
+    assert_eq!(trips.len(), 700);
+    assert!(trips.iter().all(|trip| trip.route == format!("{} {}", trip.origin, trip.destination)));
+}

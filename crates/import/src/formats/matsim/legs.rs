@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 
+use fast_paths::PathCalculator;
 use rstar::RTree;
 use rstar::primitives::{GeomWithData, Line};
 use tidewarp_model::Time;
@@ -25,7 +26,7 @@ pub struct Legs<'a> {
     left_out: HashMap<&'a str, Option<Point>>,
     /// These two are built when first needed.
     map: Option<RTree<GeomWithData<Line<Point>, usize>>>,
-    router: Option<Router<'a>>,
+    router: Option<(Router<'a>, PathCalculator)>,
 }
 
 impl<'a> Legs<'a> {
@@ -100,8 +101,12 @@ impl<'a> Legs<'a> {
         let travel = match &given {
             Some(links) => roads.free_flow_ms(links),
             None => {
-                let router = self.router.get_or_insert_with(|| Router::free_flow(roads));
-                roads.free_flow_ms(&router.route(journey).unwrap_or_default())
+                let (router, calculator) = self.router.get_or_insert_with(|| {
+                    let router = Router::free_flow(roads);
+                    let calculator = router.calculator();
+                    (router, calculator)
+                });
+                roads.free_flow_ms(&router.route(calculator, journey).unwrap_or_default())
             }
         };
         let route = given.map(|links| self.demand.add_route(links));
