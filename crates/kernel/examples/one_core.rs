@@ -1,0 +1,54 @@
+//! The kernel alone on one core, with no sockets, saving or output: for profiling its inner loop.
+//!
+//!     cargo run --release -p tidewarp-kernel --example one_core -- SCENARIO STEP [KEY=VALUE...]
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewarp_kernel::{Simulation, Sweep};
+use tidewarp_model::{Model, Scenario};
+use tidewarp_phold::Phold;
+use tidewarp_traffic::SyntheticTraffic;
+
+/// About how far GVT lags in a real run, and how often it is cut.
+const LAG_STEPS: u64 = 3;
+const CUT_STEPS: u64 = 150;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = std::env::args().collect();
+    let [_, path, step, overrides @ ..] = &arguments[..] else {
+        return Err("give a scenario and a step".into());
+    };
+    let (scenario, step) = (Scenario::load(path.as_ref(), overrides)?, step.parse::<u64>()?);
+    let simulation: Arc<dyn Simulation> = match Phold::accepts(&scenario) {
+        true => Arc::new(Phold::from_scenario(&scenario)?),
+        false => Arc::new(SyntheticTraffic::from_scenario(&scenario)?),
+    };
+    let (outline, began) = (simulation.outline(), Instant::now());
+    let mut kernel = simulation.kernel(0, vec![0; outline.tiles() as usize]);
+    (0..outline.tiles()).for_each(|tile| kernel.create(tile));
+    let (built, mut cutting) = (began.elapsed(), Duration::ZERO);
+    for (steps, from) in (1..).zip((outline.start..outline.end).step_by(step as usize)) {
+        kernel.sweep(Sweep { horizon: (from + step).min(outline.end), step }, Duration::MAX, &mut || {
+            began.elapsed()
+        });
+        let gvt = from.saturating_sub(LAG_STEPS * step);
+        if steps % CUT_STEPS == 0 {
+            let before = Instant::now();
+            kernel.cut(gvt);
+            cutting += before.elapsed();
+        }
+        kernel.commit(gvt);
+    }
+    let (running, activity) = (began.elapsed() - built - cutting, kernel.take_activity());
+    let sums = kernel.cut(outline.end + 1).sums;
+    println!(
+        "{} events, digest {:016x}, {:.1} ns each, efficiency {:.3}; building {built:.2?}, cutting {cutting:.2?}",
+        sums.events,
+        sums.event_digest,
+        running.as_nanos() as f64 / sums.events as f64,
+        sums.events as f64 / activity.executed as f64,
+    );
+    Ok(())
+}
