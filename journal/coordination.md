@@ -48,6 +48,9 @@ them, because an empty disk forgets its promises. What remains rests only on whi
    so it can answer neither a linearizable read nor a write.
 6. **A declaration** of dead hosts takes effect only when every other host has heard it. One declaration alone would be
    safe without that, which is why the simulation first missed its absence; a second one is not.
+7. **Hosts that were declared dead, and came back, formed their old etcd again** before the news reached them (seed 2513).
+   I had given the news 400 ms. A voter that starts now waits until it has heard from every host, or from a serving member,
+   or for 2 s.
 
 ### Timing
 
@@ -66,12 +69,12 @@ a member's disk again; the record is as durable as a majority's memory, and the 
 
 First formation took 5.1 and 5.4 s for five hosts. I suspected elections. In fact a starting etcd asks each peer whether
 the cluster exists, and waits a second on each that has bound its port and is asking too. With starts 200 ms apart it takes
-1.3 to 2.4 s, and 1.1 to 2.1 s for three. A restarted host has a healthy member again in 0.5 to 0.8 s.
+1.3 to 2.4 s, and 1.1 to 2.1 s for three; up to 2 s more if a listed host starts late (trap 7). A restarted host has a healthy member again in 0.5 to 0.8 s.
 
 ### Tests
 
 The simulation runs the real supervisors over a model of etcd, with crashes, wiped disks, pauses, partitions, and messages
-up to 8 s late: 3,000 seeds in `cargo test`, and 30,000 once. Four planted bugs: founding with a minority and reusing an
+up to 8 s late: 3,000 seeds in `cargo test`, and 90,000 once. Four planted bugs: founding with a minority and reusing an
 identity were caught at once. Replacing without the claim, and ignoring unacknowledged declarations, were not, until I added
 a check on the size of quorums and a second declaration. Other tests use real processes and the real etcd, under clients
 whose history is checked for linearizability.

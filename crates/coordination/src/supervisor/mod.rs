@@ -33,7 +33,10 @@ pub const TICK: Duration = Duration::from_millis(100);
 const FRESH: Duration = Duration::from_millis(1500);
 /// How often one host, in rotation, is asked whether there has been a declaration.
 const GOSSIP: Duration = Duration::from_secs(1);
-/// Time for hosts that are up to be heard, before going on without them.
+/// How long a voter that has just started waits to hear from every host. It may have been declared
+/// dead while it was away.
+const INTRODUCTION: Duration = Duration::from_secs(2);
+/// Time for more offers to come in, or for an earlier host to propose.
 const GRACE: Duration = Duration::from_millis(400);
 /// The gap between founders' starts. An etcd that starts waits a second on each peer that is
 /// starting too, and not at all on one that is yet to start or has done so.
@@ -61,6 +64,7 @@ pub enum Action {
 }
 
 enum Phase {
+    Introducing { unheard: BTreeSet<HostId>, until: Duration },
     Resting { until: Duration },
     Offering { identity: Identity, majority_since: Option<Duration> },
     Joining { identity: Identity, via: HostId, since: Duration, consulting: bool },
@@ -95,14 +99,14 @@ impl Supervisor {
     /// No member from an earlier life of this host may be running. A machine that is not in the
     /// list passes `hosts` as `me`. `seed` must never repeat.
     pub fn new(now: Duration, me: HostId, hosts: usize, council: Council, seed: u64) -> Self {
-        // A voter may have been declared dead while it was away, so it first asks everyone.
-        let first_questions = (0..hosts).filter(|&host| host != me && council.voters().contains(&me));
+        let is_voter = council.voters().contains(&me);
+        let others = (0..hosts).filter(|&host| is_voter && host != me);
         Self {
             me,
             hosts,
-            actions: first_questions.map(Action::Ask).collect(),
+            actions: others.clone().map(Action::Ask).collect(),
             council,
-            phase: Phase::Resting { until: if hosts == 1 { now } else { now + GRACE } },
+            phase: Phase::Introducing { unheard: others.collect(), until: now + INTRODUCTION },
             heard: BTreeMap::new(),
             false_starts: 0,
             next_gossip: now,
@@ -121,7 +125,7 @@ impl Supervisor {
 
     pub fn report(&self, now: Duration) -> Report {
         let standing = match &self.phase {
-            Phase::Resting { .. } | Phase::Joining { .. } => Standing::Aside,
+            Phase::Introducing { .. } | Phase::Resting { .. } | Phase::Joining { .. } => Standing::Aside,
             Phase::Offering { identity, .. } => Standing::Offering(*identity),
             Phase::Founding { founders, .. } => {
                 Standing::Member { serving: false, founders: founders.clone() }
@@ -167,6 +171,9 @@ impl Supervisor {
         {
             let at = now + STAGGER * self.council.voters().range(..self.me).count() as u32;
             self.phase = Phase::Founding { identity: *identity, founders: founders.clone(), at };
+        }
+        if let Phase::Introducing { unheard, .. } = &mut self.phase {
+            unheard.remove(&report.from);
         }
         if report.from != self.me && self.council.voters().contains(&report.from) {
             self.heard.insert(report.from, (now, report.standing));
@@ -223,6 +230,11 @@ impl Supervisor {
     }
 
     fn advance(&mut self, now: Duration) {
+        if let Phase::Introducing { unheard, until } = &self.phase
+            && (unheard.is_empty() || now >= *until || !self.serving_hosts().is_empty())
+        {
+            self.phase = Phase::Resting { until: now };
+        }
         match &mut self.phase {
             Phase::Resting { until } if now >= *until && self.council.awaited().is_empty() => {
                 self.phase = Phase::Offering { identity: self.draw_identity(self.me), majority_since: None };
@@ -238,7 +250,7 @@ impl Supervisor {
                 self.start(identity, founders, true);
             }
             Phase::Running(_) => self.retire_if_useless(now),
-            Phase::Resting { .. } | Phase::Joining { .. } | Phase::Founding { .. } => {}
+            _ => {}
         }
     }
 
