@@ -1,0 +1,146 @@
+//! The API as strangers, careless clients and other tools meet it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+use tidewarp_model::hash::mix;
+
+use crate::job::{Job, SCENARIO, settings};
+use crate::rig::{Cluster, eventually};
+
+fn read_with_pyarrow(cluster: &Cluster, job: &Job, from: usize) -> (Vec<u64>, Value) {
+    let url = format!("https://{}{}/tables/events?from={from}", cluster.api.addresses[1], job.path);
+    let mut python = Command::new("python3");
+    let output = python
+        .args(["-c", include_str!("read_stream.py"), &url])
+        .arg(cluster.path("credentials"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let mut seen: Value = serde_json::from_slice(&output.stdout).unwrap();
+    (serde_json::from_value(seen["words"].take()).unwrap(), seen)
+}
+
+#[test]
+fn pyarrow_tells_a_stopped_run_from_a_finished_one() {
+    let cluster = Cluster::start(3);
+    let (mut job, _hold) = Job::held(&cluster, &settings());
+    job.order(&cluster, "cancel", json!({ "reason": "lunch" }));
+    let (words, seen) = read_with_pyarrow(&cluster, &job, 0);
+    let saved = job.manifest(&cluster).digests()[0].rows as usize;
+    assert!(words == job.oracle_rows[..3 * saved]);
+    assert_eq!((&seen["stopped"], &seen["end"]), (&json!("lunch"), &json!("cut")));
+    let again = cluster.api.request(Method::GET, 2, &format!("{}/tables/events?from={saved}", job.path));
+    assert_eq!(again.send().unwrap().status(), StatusCode::GONE);
+
+    job.order(&cluster, "resume", json!({}));
+    job.finish(&cluster);
+    let (words, seen) = read_with_pyarrow(&cluster, &job, 100_001);
+    assert!(words == job.oracle_rows[300_003..]);
+    assert_eq!((&seen["stopped"], &seen["end"]), (&Value::Null, &json!("clean")));
+}
+
+#[test]
+fn every_agent_answers_every_question_and_only_with_the_token() {
+    let cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    let (api, run) = (&cluster.api, job.path.clone());
+    let piece = format!("/pieces/{}", hold.manifest.parts[0][0].piece.id);
+    let paths = ["", "/manifest", "/overview", "/timeline", "/tables/events/parts"]
+        .map(|path| format!("{run}{path}"));
+    for (machine, path) in
+        (0..3).flat_map(|machine| paths.iter().chain([&piece]).map(move |path| (machine, path)))
+    {
+        eventually(path, || api.get(machine, path));
+        for request in [
+            api.without_token(Method::GET, machine, path),
+            api.without_token(Method::GET, machine, path).bearer_auth("0"),
+        ] {
+            assert_eq!(request.send().unwrap().status(), StatusCode::UNAUTHORIZED);
+        }
+    }
+    let metrics = String::from_utf8(api.get(cluster.coordinator(), "/metrics").unwrap()).unwrap();
+    assert!(
+        metrics.contains("tidewarp_coordinator 1") && metrics.contains("tidewarp_run_published_gvt{run="),
+        "{metrics}"
+    );
+
+    let follower = cluster.follower();
+    let submit = |text: &str| {
+        let scenario = json!({ "model": "phold", "file": "f", "text": text, "overrides": [], "files": {} });
+        let request =
+            api.request(Method::PUT, follower, "/runs/1").header("Content-Type", "application/json");
+        request.body(json!({ "scenario": scenario }).to_string()).send().unwrap().status()
+    };
+    let status = |method, path: &str| api.request(method, follower, path).send().unwrap().status();
+    assert_eq!(submit(SCENARIO), StatusCode::CONFLICT);
+    assert_eq!(status(Method::PUT, "/runs/1"), StatusCode::BAD_REQUEST);
+    assert_eq!(status(Method::GET, &format!("{run}/tables/events?from=-1")), StatusCode::BAD_REQUEST);
+    for path in
+        ["/runs/2", "/runs/x", "/pieces/..%2f..%2fcredentials%2ftoken", &format!("{run}/tables/trips")]
+    {
+        assert_eq!(status(Method::GET, path), StatusCode::NOT_FOUND, "{path}");
+    }
+
+    hold.release();
+    job.finish(&cluster);
+    assert_eq!(submit("model = 'phold'\nseed = 'one'"), StatusCode::BAD_REQUEST);
+    let listing = api.json(follower, &format!("{run}/tables/events/parts")).unwrap();
+    let rows = listing["parts"].as_array().unwrap().iter().fold(0, |rows, part| {
+        assert_eq!((&part["first_row"], part["urls"].as_array().unwrap().len()), (&json!(rows), 2));
+        rows + part["rows"].as_u64().unwrap()
+    });
+    assert_eq!(3 * rows, job.oracle_rows.len() as u64);
+}
+
+/// Agents', workers' and etcd's alike.
+fn listening_addresses(cluster: &Cluster) -> Vec<String> {
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let listening = table.lines().filter_map(|line| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let (ip, port) = fields[1].split_once(':').filter(|_| fields[3] == "0A")?;
+        let ip = std::net::Ipv4Addr::from(u32::from_str_radix(ip, 16).ok()?.to_ne_bytes());
+        let is_ours = cluster.api.addresses.contains(&format!("{ip}:7400"));
+        is_ours.then_some(format!("{ip}:{}", u16::from_str_radix(port, 16).ok()?))
+    });
+    listening.collect()
+}
+
+#[test]
+fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
+    let cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    let addresses = listening_addresses(&cluster);
+    assert!(addresses.len() >= 3 * 5, "{addresses:?}");
+    hold.release();
+    let noise: Vec<u8> = (0..1 << 17).flat_map(|word| mix(word).to_le_bytes()).collect();
+    let openings: [&[u8]; 6] = [
+        b"",
+        b"\xf0",
+        b"\xf1\x16\x03\x01\xff\xff",
+        b"\x16\x03\x01\x3f\xff",
+        b"GET / HTTP/1.1\r\n",
+        &[0xff; 8],
+    ];
+    let mut silent = Vec::new();
+    for (address, opening) in addresses.iter().flat_map(|address| openings.map(|opening| (address, opening)))
+    {
+        let open =
+            || TcpStream::connect(address).and_then(|mut socket| socket.write_all(opening).map(|()| socket));
+        silent.extend(open());
+        // The far end may hang up at any point, and must in the end.
+        if let Ok(mut socket) = open() {
+            socket.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+            socket.write_all(&noise).ok();
+            let end = socket.read_to_end(&mut Vec::new());
+            assert!(
+                !end.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock),
+                "{address} kept listening"
+            );
+        }
+    }
+    assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
+}

@@ -1,0 +1,135 @@
+//! Processes and machines that die, pause and join.
+
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal};
+use tidewarp_store::{Outcome, Settings};
+
+use crate::job::{Job, SLOW, settings};
+use crate::rig::{Cluster, eventually, signal};
+
+fn is_dead(pid: Pid) -> bool {
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()));
+    stat.map_or(true, |stat| stat.contains(") Z "))
+}
+
+#[test]
+fn a_worker_is_killed_and_then_an_agent() {
+    let mut cluster = Cluster::start(3);
+    let (mut job, first) = Job::held(&cluster, &settings());
+    signal(first.workers[1], Signal::KILL);
+    eventually("a recovery", || {
+        (job.manifest(&cluster).stamp.epoch > first.manifest.stamp.epoch).then_some(())
+    });
+
+    let second = job.hold_after(&cluster, job.manifest(&cluster).gvt);
+    let victim = cluster.follower();
+    let orphans = cluster.workers(victim);
+    cluster.kill(victim);
+    eventually("frozen workers to die with their agent", || {
+        orphans.iter().all(|&pid| is_dead(pid)).then_some(())
+    });
+    let manifest = job.finish_recovered(&cluster, &second);
+    assert!(!orphans.is_empty() && manifest.statistics.recoveries >= 2);
+    for held in manifest.pieces() {
+        let survivors = held.holders.iter().filter(|&holder| cluster.api.machine_at(holder) != victim);
+        assert_eq!(survivors.count(), 2, "{} was not copied again", held.id);
+    }
+}
+
+#[test]
+fn the_coordinator_is_killed() {
+    let mut cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    cluster.kill(cluster.coordinator());
+    job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn the_coordinator_sleeps_until_it_is_replaced_and_never_answers_from_the_past() {
+    let cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    let (sleeper, witness) = (cluster.coordinator(), cluster.follower());
+    let published = |machine| cluster.api.json(machine, &job.path)?["published_gvt"].as_u64();
+    cluster.signal_machine(sleeper, Signal::STOP);
+    let newer =
+        eventually("progress without it", || published(witness).filter(|&gvt| gvt > 2 * hold.manifest.gvt));
+    cluster.signal_machine(sleeper, Signal::CONT);
+    assert!(eventually("its first answer", || published(sleeper)) >= newer);
+    job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn a_silent_worker_is_replaced() {
+    let cluster = Cluster::start(3);
+    let (mut job, hold) =
+        Job::held(&cluster, &Settings { worker_timeout: Duration::from_secs(2), ..settings() });
+    hold.workers[1..].iter().for_each(|&worker| signal(worker, Signal::CONT));
+    job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn a_new_machine_joins_and_gets_work() {
+    let mut cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    cluster.boot(3);
+    cluster.wait_until_healthy(3);
+    // Frozen workers cannot finish, so the run lasts however long the coordinator likes to wait before a join.
+    eventually("work on the new machine", || {
+        hold.release();
+        std::thread::sleep(Duration::from_millis(2));
+        hold.workers.iter().for_each(|&worker| signal(worker, Signal::STOP));
+        std::thread::sleep(Duration::from_millis(30));
+        cluster.workers(3).pop()
+    });
+    assert_eq!(job.finish_recovered(&cluster, &hold).statistics.machines, 4);
+}
+
+#[test]
+fn every_machine_is_killed_at_once() {
+    let mut cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    (0..3).for_each(|machine| cluster.signal_machine(machine, Signal::KILL));
+    (0..3).for_each(|machine| cluster.kill(machine));
+    (0..3).for_each(|machine| cluster.boot(machine));
+    assert!(job.manifest(&cluster).gvt >= hold.manifest.gvt);
+    job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn the_operator_declares_most_of_etcd_dead() {
+    let mut cluster = Cluster::start(5);
+    let (mut job, hold) = Job::held(&cluster, &Settings { copies: 4, ..settings() });
+    (0..3).for_each(|machine| cluster.kill(machine));
+    assert_eq!(cluster.api.get(3, &job.path), None, "an agent answered without a quorum");
+    let settings = Settings { copies: 2, ..settings() };
+    job.order(
+        &cluster,
+        "resume",
+        serde_json::json!({ "dead": cluster.api.addresses[..3], "settings": settings }),
+    );
+    job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers() {
+    let cluster = Cluster::start(3);
+    let mut first = Job::submit(&cluster, &[SLOW], &settings());
+    let hold = first.hold_after(&cluster, 0);
+    first.order(&cluster, "cancel", serde_json::json!({ "reason": "lunch" }));
+    assert_eq!(first.manifest(&cluster).outcome, Outcome::Stopped { reason: "lunch".into() });
+
+    let second = Job::submit(&cluster, &["seed=6"], &settings()).finish(&cluster);
+    assert_eq!(second.statistics.recoveries, 0);
+
+    first.order(
+        &cluster,
+        "resume",
+        serde_json::json!({ "settings": Settings { workers: Some(5), ..settings() } }),
+    );
+    assert_eq!(first.finish_recovered(&cluster, &hold).statistics.workers, 5);
+    assert_eq!(cluster.api.json(1, "/runs").unwrap().as_array().unwrap().len(), 2);
+    eventually("the workers to go", || {
+        (0..3).all(|machine| cluster.workers(machine).is_empty()).then_some(())
+    });
+}

@@ -1,0 +1,9 @@
+//! Real agents, workers and etcd members on loopback, under the failures that one machine can show.
+//!
+//! They need etcd: run `scripts/fetch-etcd.sh` once.
+
+mod api;
+mod disks;
+mod failures;
+mod job;
+mod rig;

@@ -1,0 +1,181 @@
+//! A cluster of agents, each on a loopback address and a folder of its own.
+
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use reqwest::Method;
+use reqwest::blocking::{Client, RequestBuilder};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewarp_security::Credentials;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewarp");
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(began.elapsed() < PATIENCE, "waited in vain for {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn signal(pid: Pid, signal: Signal) {
+    // It may just have been replaced.
+    kill_process(pid, signal).ok();
+}
+
+/// A client of every agent, including one more than the hosts, for a machine that joins.
+#[derive(Clone)]
+pub struct Api {
+    http: Client,
+    pub token: String,
+    pub addresses: Vec<String>,
+}
+
+impl Api {
+    pub fn without_token(&self, method: Method, machine: usize, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("https://{}{path}", self.addresses[machine]))
+    }
+
+    pub fn request(&self, method: Method, machine: usize, path: &str) -> RequestBuilder {
+        self.without_token(method, machine, path).bearer_auth(&self.token)
+    }
+
+    pub fn get(&self, machine: usize, path: &str) -> Option<Vec<u8>> {
+        let response = self.request(Method::GET, machine, path).send().ok()?.error_for_status().ok()?;
+        response.bytes().ok().map(Into::into)
+    }
+
+    pub fn json(&self, machine: usize, path: &str) -> Option<Value> {
+        serde_json::from_slice(&self.get(machine, path)?).ok()
+    }
+
+    pub fn machine_at(&self, address: &str) -> usize {
+        self.addresses.iter().position(|other| other == address).expect("one of the machines")
+    }
+}
+
+pub struct Cluster {
+    pub api: Api,
+    hosts: usize,
+    agents: Vec<Option<Child>>,
+    pub folder: TempDir,
+}
+
+impl Cluster {
+    pub fn start(hosts: usize) -> Self {
+        // A network of its own within 127/8 keeps parallel tests, and their fixed ports, apart.
+        let [a, b, c, ..] = RandomState::new().hash_one(()).to_le_bytes();
+        let address = |machine| format!("127.{}.{b}.{}:7400", a | 1, usize::from(c & 0xf0) + machine + 1);
+        let folder = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(&folder.path().join("credentials"), &["localhost"]).unwrap();
+        let tls = Arc::unwrap_or_clone(credentials.client().unwrap().api_client());
+        let http = Client::builder().no_proxy().use_preconfigured_tls(tls).timeout(Duration::from_secs(3));
+        let api = Api {
+            http: http.build().unwrap(),
+            token: credentials.token().reveal().into(),
+            addresses: (0..=hosts).map(address).collect(),
+        };
+        let mut cluster = Self { api, hosts, agents: (0..=hosts).map(|_| None).collect(), folder };
+        (0..hosts).for_each(|machine| cluster.boot(machine));
+        (0..hosts).for_each(|machine| cluster.wait_until_healthy(machine));
+        cluster
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn data(&self, machine: usize) -> PathBuf {
+        self.path(&format!("data-{machine}"))
+    }
+
+    pub fn command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.arg(subcommand).env("TIDEWARP_CREDENTIALS", self.path("credentials"));
+        command
+    }
+
+    pub fn boot(&mut self, machine: usize) {
+        let log = File::options().create(true).append(true).open(self.path(&format!("{machine}.log")));
+        let agent = self
+            .command("agent")
+            .args(["--hosts", &self.api.addresses[..self.hosts].join(",")])
+            .args(["--address", &self.api.addresses[machine], "--cores", "1"])
+            .args(["--parent", &std::process::id().to_string()])
+            .arg("--data")
+            .arg(self.data(machine))
+            .stderr(log.unwrap())
+            .process_group(0)
+            .spawn();
+        assert!(self.agents[machine].replace(agent.unwrap()).is_none());
+    }
+
+    pub fn wait_until_healthy(&mut self, machine: usize) {
+        eventually("an agent to know its coordinator", || {
+            let ended = self.agents[machine].as_mut().unwrap().try_wait().unwrap();
+            assert_eq!(ended, None, "agent {machine} ended");
+            self.api.get(machine, "/health")
+        });
+    }
+
+    pub fn agent_pid(&self, machine: usize) -> Pid {
+        Pid::from_child(self.agents[machine].as_ref().unwrap())
+    }
+
+    /// Kills only the agent. Its workers and its etcd member have to follow by themselves.
+    pub fn kill(&mut self, machine: usize) {
+        let mut agent = self.agents[machine].take().unwrap();
+        agent.kill().unwrap();
+        agent.wait().unwrap();
+    }
+
+    /// Signals the agent and its workers.
+    pub fn signal_machine(&self, machine: usize, signal: Signal) {
+        kill_process_group(self.agent_pid(machine), signal).unwrap();
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.agents.len()).filter(|&machine| self.agents[machine].is_some()).collect()
+    }
+
+    fn agent(&self, machine: usize) -> Value {
+        eventually("an agent's answer", || self.api.json(machine, "/agent"))
+    }
+
+    pub fn workers(&self, machine: usize) -> Vec<Pid> {
+        let pids: Vec<i32> = serde_json::from_value(self.agent(machine)["worker_pids"].take()).unwrap();
+        pids.into_iter().filter_map(Pid::from_raw).collect()
+    }
+
+    pub fn coordinator(&self) -> usize {
+        let name = || self.agent(self.running()[0])["coordinator"].as_str().map(String::from);
+        self.api.machine_at(&eventually("a coordinator", name))
+    }
+
+    pub fn follower(&self) -> usize {
+        (self.coordinator() + 1) % self.hosts
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.running().into_iter().for_each(|machine| self.kill(machine));
+        for machine in (0..=self.hosts).filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.path(&format!("{machine}.log"))).unwrap_or_default();
+            eprintln!("--- agent {machine}, {}\n{log}", self.api.addresses[machine]);
+        }
+    }
+}
