@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,6 +15,8 @@ use tidewarp_model::Table;
 use crate::Error;
 
 const DRAFT_PREFIX: &str = ".draft-";
+/// Outlasts a reader's look at the lock, and the death of a command that was killed just now.
+const LOCK_PATIENCE: Duration = Duration::from_millis(400);
 
 /// Either of these shows that a folder holds a run.
 const RUN_FILES: [&str; 2] = [Folder::REQUEST, Folder::SUMMARY];
@@ -37,6 +40,12 @@ impl Folder {
 
     pub fn path(&self) -> &Path {
         &self.0
+    }
+
+    /// Whether a command is writing to it.
+    pub fn is_in_use(&self) -> Result<bool, Error> {
+        let is_free = File::open(&self.0).and_then(|folder| is_granted(folder.try_lock_shared()));
+        Ok(!is_free.map_err(Error::at(&self.0))?)
     }
 
     /// A file's contents, if it exists.
@@ -97,10 +106,13 @@ impl Writer {
     /// Takes a folder as it is, and clears away what a killed command left half written.
     pub fn reopen(path: &Path) -> Result<Self, Error> {
         let lock = File::open(path).map_err(Error::at(path))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::InUse(path.into()),
-            TryLockError::Error(cause) => Error::at(path)(cause),
-        })?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while !is_granted(lock.try_lock()).map_err(Error::at(path))? {
+            if Instant::now() > deadline {
+                return Err(Error::InUse(path.into()));
+            }
+            std::thread::sleep(LOCK_PATIENCE / 20);
+        }
         for file in list(path).map_err(Error::at(path))? {
             if file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(DRAFT_PREFIX)) {
                 fs::remove_file(&file).map_err(Error::at(&file))?;
@@ -187,6 +199,14 @@ impl Deref for Writer {
 
 /// A finished file under a hidden name. Dropping it deletes the file.
 pub struct Draft(TempPath);
+
+fn is_granted(lock: Result<(), TryLockError>) -> io::Result<bool> {
+    match lock {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(cause)) => Err(cause),
+    }
+}
 
 fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     unless_absent(fs::read_dir(folder))?.into_iter().flatten().map(|entry| Ok(entry?.path())).collect()

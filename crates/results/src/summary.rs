@@ -1,6 +1,7 @@
 //! `summary.json`: how a run ended, what it came to and what it cost.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -68,6 +69,14 @@ impl Folder {
     /// There is none while a run goes on, or after it was killed.
     pub fn summary(&self) -> Result<Option<Summary>, Error> {
         self.read_json(Self::SUMMARY)
+    }
+
+    /// Whether each table's parts can be opened, and have so many rows between them.
+    pub fn holds_rows(&self, rows: &BTreeMap<String, u64>) -> bool {
+        let in_part = |path: &PathBuf| tidewarp_rows::count_rows(std::fs::read(path).ok()?.into()).ok();
+        rows.iter().all(|(table, &rows)| {
+            self.parts(table).is_ok_and(|parts| parts.iter().map(in_part).sum::<Option<u64>>() == Some(rows))
+        })
     }
 }
 

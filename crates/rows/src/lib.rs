@@ -17,7 +17,7 @@ use tidewarp_model::{LpId, Time};
 pub use block::{Block, MOST_ROWS_IN_A_BLOCK, encode_blocks};
 pub use digest::{RowDigest, run_digest};
 pub use part::{Part, assemble, encode_part, schema};
-pub use read::{batch_words, read_batches, read_words};
+pub use read::{batch_words, count_rows, read_batches, read_words};
 
 /// What a table is ordered by. Rows with equal keys stay in their order of emission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -27,6 +27,12 @@ pub fn read_batches(
     }))
 }
 
+/// How many rows a part says that it has.
+pub fn count_rows(parquet: Bytes) -> Result<u64, RowsError> {
+    let reader = guarded(|| ParquetRecordBatchReaderBuilder::try_new(parquet))?;
+    u64::try_from(reader.metadata().file_metadata().num_rows()).map_err(RowsError::parquet)
+}
+
 /// A part's rows as words, one row after another.
 pub fn read_words(table: &Table, parquet: Bytes) -> Result<Vec<u64>, RowsError> {
     let mut words = Vec::new();

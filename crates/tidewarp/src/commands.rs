@@ -1,9 +1,13 @@
 //! The command line. Each subcommand has a file of its own.
 
 mod credentials;
+mod cancel;
+mod follow;
 mod import;
 mod resume;
 mod run;
+mod salvage;
+mod status;
 mod verify;
 
 use clap::{Parser, Subcommand};
@@ -30,6 +34,14 @@ enum Command {
     Resume(resume::Options),
     /// Makes the keys and the token of a new cluster
     Credentials(credentials::Options),
+    /// Shows how far a run has come
+    Status(status::Options),
+    /// Prints a table's saved rows from any position, and waits for more
+    Follow(follow::Options),
+    /// Stops a run. What is saved stays, and `resume` can carry on from there
+    Cancel(cancel::Options),
+    /// Reads saved results straight from surviving disks, with no cluster, and lists what is missing
+    Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
     Verify(verify::Options),
     /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
@@ -47,6 +59,10 @@ impl CommandLine {
             Command::Run(options) => run::run(options, &models),
             Command::Resume(options) => resume::resume(options, &models),
             Command::Credentials(options) => credentials::credentials(&options),
+            Command::Status(options) => status::status(&options, &models),
+            Command::Follow(options) => follow::follow(&options, &models),
+            Command::Cancel(options) => cancel::cancel(&options),
+            Command::Salvage(options) => salvage::salvage(&options),
             Command::Verify(options) => verify::verify(options, &models),
             Command::Import(options) => import::import(&options),
             Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),

@@ -25,6 +25,16 @@ impl Exit {
     }
 }
 
+/// Gives an error of the client its exit code.
+pub fn from_client(error: tidewarp_client::Error) -> anyhow::Error {
+    use tidewarp_client::Error::{Local, NotFound, Refused, Stopped, Unanswered};
+    match error {
+        Refused(message) | NotFound(message) => Exit::BadInput.because(message),
+        Stopped(message) | Unanswered(message) => Exit::Stopped.because(message),
+        Local(_) => error.into(),
+    }
+}
+
 #[derive(Debug)]
 struct Marked(Exit, String);
 

@@ -3,11 +3,14 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
 
 pub const REASON: &str = "interrupted; `tidewarp resume` carries on";
+/// For a folder that nothing writes to, and that has no summary.
+pub const KILLED: &str = "its command was killed; `tidewarp resume` carries on";
 
 pub struct Interrupt(Arc<AtomicBool>);
 
@@ -23,5 +26,11 @@ impl Interrupt {
 
     pub fn is_raised(&self) -> bool {
         self.0.load(Ordering::Relaxed)
+    }
+
+    pub async fn raised(&self) {
+        while !self.is_raised() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
     }
 }

@@ -11,9 +11,11 @@
 //! ```
 
 mod commands;
+mod distributed;
 mod exit;
 mod interrupt;
 mod models;
+mod options;
 mod progress;
 mod request;
 mod sequential;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidewarp_model::{Outline, Time, format_clock};
+use tidewarp_protocol::Overview;
 
 const BAR_INTERVAL: Duration = Duration::from_millis(100);
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
@@ -20,6 +21,14 @@ pub struct Sample {
     pub committed: u64,
     /// The share of executed events that were not undone.
     pub efficiency: f64,
+}
+
+impl Sample {
+    pub fn of(overview: &Overview) -> Self {
+        let counters = &overview.statistics.counters;
+        let efficiency = 1.0 - counters.events_undone as f64 / counters.events_executed.max(1) as f64;
+        Self { gvt: overview.gvt, committed: overview.events_committed, efficiency }
+    }
 }
 
 pub struct Progress {
@@ -56,6 +65,14 @@ impl Progress {
         } else if now - self.shown_at >= LINE_INTERVAL {
             self.shown_at = now;
             note(line);
+        }
+    }
+
+    /// Prints a line that stays above the bar.
+    pub fn note(&self, text: impl Display) {
+        match &self.bar {
+            Some(bar) => bar.suspend(|| note(text)),
+            None => note(text),
         }
     }
 

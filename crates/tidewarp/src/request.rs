@@ -1,10 +1,13 @@
 //! What a run was asked to do. It is kept with the results, so that `resume` and `verify` need only the folder.
 
+use std::path::PathBuf;
+
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tidewarp_import::Labels;
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
+use tidewarp_store::{RunId, Settings};
 
 use crate::exit::Exit;
 
@@ -21,6 +24,17 @@ pub struct Request {
 #[serde(rename_all = "lowercase")]
 pub enum Engine {
     Sequential,
+    /// Agents on this machine, which last as long as the command.
+    Local { machines: u32, job: Job },
+    Cluster { urls: Vec<String>, credentials: PathBuf, job: Job },
+    /// The results were read from disks, and there is no run to go back to.
+    Salvaged,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub run: RunId,
+    pub settings: Settings,
 }
 
 impl Request {

@@ -22,11 +22,8 @@ impl Stopwatch {
         Self { began: Instant::now(), earlier_s: 0.0 }
     }
 
-    /// Takes over from a stopped run's summary, which is removed since it is about to become untrue.
-    pub fn take_over(folder: &Writer) -> anyhow::Result<Self> {
-        let earlier_s = folder.summary()?.map_or(0.0, |summary| summary.wall_s);
-        folder.remove(Folder::SUMMARY)?;
-        Ok(Self { earlier_s, ..Self::start() })
+    pub fn after(earlier: &Summary) -> Self {
+        Self { earlier_s: earlier.wall_s, ..Self::start() }
     }
 
     pub fn seconds(&self) -> f64 {

@@ -1,20 +1,74 @@
 use std::path::PathBuf;
 
-use tidewarp_results::Writer;
+use tidewarp_results::{Folder, State, Writer};
 
+use crate::distributed::{Attendance, Start};
 use crate::exit::Exit;
-use crate::request::Request;
-use crate::wrap_up::Stopwatch;
+use crate::options::{Access, EngineOptions};
+use crate::request::{Engine, Request};
+use crate::wrap_up::{Stopwatch, closing_report};
 use crate::{Models, sequential};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The run's results folder
     dir: PathBuf,
+    /// Computes again any saved piece that has no copy left, and checks it against the saved digests
+    #[arg(long)]
+    recompute: bool,
+    /// Declares that these hosts' etcd members are gone for good, so that the rest may form a new etcd
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    dead: Vec<String>,
+    #[command(flatten)]
+    engine: EngineOptions,
+    #[command(flatten)]
+    access: Access,
 }
 
 pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
-    let model = models.build(&Request::load(&folder)?.scenario)?;
-    sequential::run(&*model, &folder, &Stopwatch::take_over(&folder)?)
+    let mut request = Request::load(&folder)?;
+    let model = models.build(&request.scenario)?;
+    let (outline, earlier) = (model.outline(), folder.summary()?.unwrap_or_default());
+    if earlier.state == State::Finished && folder.holds_rows(&earlier.rows) {
+        println!("{}", closing_report(&folder, &outline, &earlier));
+        return Ok(());
+    }
+    options.amend(&mut request.engine)?;
+    request.save(&folder)?;
+    // It is about to become untrue.
+    folder.remove(Folder::SUMMARY)?;
+    let stopwatch = Stopwatch::after(&earlier);
+    if matches!(request.engine, Engine::Sequential) {
+        return sequential::run(&*model, &folder, &stopwatch);
+    }
+    drop(model);
+    let start = Start::Resume { recompute: options.recompute, dead: options.dead, earlier: earlier.into() };
+    Attendance { request, outline, folder: folder.into(), start, stopwatch }.carry_out(&options.access)
+}
+
+impl Options {
+    fn amend(&self, engine: &mut Engine) -> anyhow::Result<()> {
+        let access = &self.access;
+        match engine {
+            Engine::Salvaged => return Err(Exit::BadInput.because("salvaged results cannot be resumed; resume the run's own folder")),
+            Engine::Sequential | Engine::Local { .. } if !access.cluster.is_empty() => {
+                return Err(Exit::BadInput.because("--cluster: this run's checkpoints are not on a cluster"));
+            }
+            Engine::Sequential => {}
+            Engine::Local { machines, job } => {
+                job.settings = self.engine.settings(&job.settings)?;
+                *machines = self.engine.machines(&job.settings, *machines)?;
+            }
+            Engine::Cluster { urls, credentials, job } => {
+                job.settings = self.engine.settings(&job.settings)?;
+                *credentials = access.credentials(Some(credentials))?;
+                if !access.cluster.is_empty() {
+                    urls.clone_from(&access.cluster);
+                }
+                access.cluster_agents(urls, credentials)?;
+            }
+        }
+        Ok(())
+    }
 }

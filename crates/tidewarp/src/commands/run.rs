@@ -1,10 +1,14 @@
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
 use tidewarp_model::Scenario;
 use tidewarp_results::Writer;
+use tidewarp_store::{RunId, Settings};
 
+use crate::distributed::{Attendance, Start};
 use crate::exit::Exit;
-use crate::request::{Engine, Request};
+use crate::options::{Access, EngineOptions};
+use crate::request::{Engine, Job, Request};
 use crate::wrap_up::Stopwatch;
 use crate::{Models, sequential};
 
@@ -19,15 +23,42 @@ pub struct Options {
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// Uses the reference engine, in one process
-    #[arg(long, required = true)]
+    #[arg(long, conflicts_with = "cluster")]
     sequential: bool,
+    #[command(flatten)]
+    engine: EngineOptions,
+    #[command(flatten)]
+    access: Access,
 }
 
 pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
     let stopwatch = Stopwatch::start();
     let scenario = Scenario::load(&options.scenario, &options.set).map_err(Exit::BadInput.mark())?;
     let model = models.build(&scenario)?;
-    let folder = Writer::create(&options.out, &model.outline().tables).map_err(Exit::BadInput.mark())?;
-    Request { engine: Engine::Sequential, scenario }.save(&folder)?;
-    sequential::run(&*model, &folder, &stopwatch)
+    let (request, outline) = (Request { engine: options.engine()?, scenario }, model.outline());
+    let folder = Writer::create(&options.out, &outline.tables).map_err(Exit::BadInput.mark())?;
+    request.save(&folder)?;
+    if options.sequential {
+        return sequential::run(&*model, &folder, &stopwatch);
+    }
+    drop(model);
+    Attendance { request, outline, folder: folder.into(), start: Start::Submit, stopwatch }.carry_out(&options.access)
+}
+
+impl Options {
+    fn engine(&self) -> anyhow::Result<Engine> {
+        let Self { engine, access, .. } = self;
+        let mut job = Job { run: RunId(RandomState::new().hash_one(())), settings: engine.settings(&Settings::default())? };
+        if self.sequential {
+            Ok(Engine::Sequential)
+        } else if access.cluster.is_empty() {
+            job.settings.workers.get_or_insert(std::thread::available_parallelism()?.get() as u32);
+            Ok(Engine::Local { machines: engine.machines(&job.settings, 0)?, job })
+        } else {
+            let credentials = access.credentials(None)?;
+            // Refuses bad URLs or credentials before the folder is taken.
+            access.cluster_agents(&access.cluster, &credentials)?;
+            Ok(Engine::Cluster { urls: access.cluster.clone(), credentials, job })
+        }
+    }
 }

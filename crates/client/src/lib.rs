@@ -1,0 +1,39 @@
+//! The user's side of the agents' API (`docs/http.md`).
+//!
+//! [`Agents`] gets each question answered by whichever agent can. A [`Run`] is the requests about one run,
+//! and a [`Watch`] keeps up with its published manifest. Results are immutable parts, listed in order and
+//! named by their hashes, so a client only copies, and can neither skip nor repeat a row by changing agents.
+
+mod agents;
+mod collect;
+mod run;
+mod watch;
+
+pub use agents::{Agents, Trust};
+pub use collect::collect;
+pub use run::{AgentStatus, Run, RunStatus};
+pub use watch::Watch;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    /// The request was turned down for good, and nothing was started.
+    #[error("{0}")]
+    Refused(String),
+    #[error("{0}")]
+    NotFound(String),
+    /// The run has stopped, or could not begin.
+    #[error("{0}")]
+    Stopped(String),
+    /// No agent gave an answer in time. Holds what went wrong with each.
+    #[error("{0}")]
+    Unanswered(String),
+    /// A fault on this side, such as a full disk.
+    #[error("{0}")]
+    Local(String),
+}
+
+impl Error {
+    fn local(error: impl std::fmt::Display) -> Self {
+        Self::Local(error.to_string())
+    }
+}

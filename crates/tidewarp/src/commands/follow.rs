@@ -1,0 +1,176 @@
+use std::io::{self, Stdout, Write};
+use std::pin::pin;
+use std::time::Duration;
+
+use arrow_array::RecordBatch;
+use arrow_ipc::writer::StreamWriter;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use tidewarp_client::{Run, Watch};
+use tidewarp_model::{Outline, Table};
+use tidewarp_results::Folder;
+use tidewarp_rows::{count_rows, read_batches, schema};
+
+use crate::distributed::block_on;
+use crate::exit::{Exit, from_client};
+use crate::options::{Place, Target};
+use crate::request::{Engine, Request};
+use crate::{Models, interrupt};
+
+const FOLDER_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The table to print [default: the first]
+    #[arg(long)]
+    table: Option<String>,
+    /// The first row to print, counting from 0
+    #[arg(long, value_name = "ROW", default_value_t = 0)]
+    from: u64,
+    #[arg(long, value_enum, default_value_t = Format::Csv)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    /// With a line of column names
+    Csv,
+    /// The Arrow IPC stream format
+    Arrow,
+}
+
+pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
+    let result = block_on(async {
+        // A local run's agents end with it, and its folder stays.
+        if let Some(folder) = options.target.folder()
+            && !matches!(Request::load(&folder)?.engine, Engine::Cluster { .. })
+        {
+            return follow_folder(&folder, options, models);
+        }
+        match options.target.find().await? {
+            Place::Agents(run) => follow_run(&run, options).await,
+            Place::Folder(folder) => follow_folder(&folder, options, models),
+        }
+    });
+    // A reader that has seen enough, such as `head`, is no failure.
+    let is_closed_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(|error| if error.downcast_ref().is_some_and(is_closed_pipe) { Ok(()) } else { Err(error) })
+}
+
+async fn follow_run(run: &Run, options: &Options) -> anyhow::Result<()> {
+    let watch = Watch::start(run).await.map_err(from_client)?;
+    let manifest = watch.manifest();
+    let table = options.table_in(&manifest.outline)?;
+    let mut printer = Printer::new(&manifest.outline.tables[table], options)?;
+    let mut parts = pin!(watch.parts(table));
+    while let Some((index, part)) = parts.next().await {
+        if !printer.skips(part.digest.rows) {
+            printer.print(watch.fetch(table, index).await.map_err(from_client)?)?;
+        }
+    }
+    watch.end().await.map_err(from_client)?;
+    printer.finish()
+}
+
+fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow::Result<()> {
+    let outline = models.build(&Request::load(folder)?.scenario)?.outline();
+    let table = &outline.tables[options.table_in(&outline)?];
+    let (mut printer, mut index) = (Printer::new(table, options)?, 0);
+    loop {
+        // Looked at before the parts are, so that the last of them are not missed.
+        let is_in_use = folder.is_in_use()?;
+        let summary = folder.summary()?;
+        while let Some(part) = folder.read_part(&table.name, index)?.map(Bytes::from) {
+            if !printer.skips(count_rows(part.clone())?) {
+                printer.print(part)?;
+            }
+            index += 1;
+        }
+        match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
+            None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
+            None => return Err(Exit::Stopped.because(interrupt::KILLED)),
+            Some((Some(reason), _)) => return Err(Exit::Stopped.because(reason)),
+            Some((None, rows)) if rows == Some(printer.position) => return printer.finish(),
+            Some(_) => return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name))),
+        }
+    }
+}
+
+impl Options {
+    fn table_in(&self, outline: &Outline) -> anyhow::Result<usize> {
+        let names: Vec<&str> = outline.tables.iter().map(|table| table.name.as_str()).collect();
+        let found = names.iter().position(|name| self.table.as_ref().is_none_or(|table| table == name));
+        found.ok_or_else(|| Exit::BadInput.because(format!("no such table; this run has {names:?}")))
+    }
+}
+
+/// Takes a table's parts in order, and prints the rows from a position on.
+struct Printer {
+    from: u64,
+    /// The rows passed so far, printed or not.
+    position: u64,
+    encoder: Encoder,
+    out: Stdout,
+}
+
+/// Encoding goes to memory first, since the libraries hide what kind of error a write met.
+enum Encoder {
+    Csv { has_header: bool },
+    Arrow(Box<StreamWriter<Vec<u8>>>),
+}
+
+impl Printer {
+    fn new(table: &Table, options: &Options) -> anyhow::Result<Self> {
+        let encoder = match options.format {
+            Format::Csv => Encoder::Csv { has_header: false },
+            Format::Arrow => Encoder::Arrow(StreamWriter::try_new(Vec::new(), &schema(table))?.into()),
+        };
+        let mut printer = Self { from: options.from, position: 0, encoder, out: io::stdout() };
+        printer.write(&RecordBatch::new_empty(schema(table)))?;
+        Ok(printer)
+    }
+
+    /// Passes over a part of so many rows, if none of them is wanted.
+    fn skips(&mut self, rows: u64) -> bool {
+        let is_unwanted = self.position + rows <= self.from;
+        self.position += if is_unwanted { rows } else { 0 };
+        is_unwanted
+    }
+
+    fn print(&mut self, part: Bytes) -> anyhow::Result<()> {
+        for batch in read_batches(part)? {
+            let batch = batch?;
+            let unwanted = batch.num_rows().min(self.from.saturating_sub(self.position) as usize);
+            self.position += batch.num_rows() as u64;
+            self.write(&batch.slice(unwanted, batch.num_rows() - unwanted))?;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
+        let bytes = match &mut self.encoder {
+            Encoder::Csv { has_header } => {
+                let needs_header = !std::mem::replace(has_header, true);
+                let mut writer = arrow_csv::WriterBuilder::new().with_header(needs_header).build(Vec::new());
+                writer.write(batch)?;
+                writer.into_inner()
+            }
+            Encoder::Arrow(writer) => {
+                writer.write(batch)?;
+                std::mem::take(writer.get_mut())
+            }
+        };
+        self.out.write_all(&bytes)?;
+        Ok(self.out.flush()?)
+    }
+
+    /// Marks the end, which only a complete table has.
+    fn finish(mut self) -> anyhow::Result<()> {
+        if let Encoder::Arrow(writer) = self.encoder {
+            self.out.write_all(&writer.into_inner()?)?;
+        }
+        Ok(self.out.flush()?)
+    }
+}

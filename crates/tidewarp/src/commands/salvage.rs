@@ -1,0 +1,125 @@
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use tidewarp_results::{Writer, part_name};
+use tidewarp_store::{Contents, Held, Manifest, Outcome, RunId, Shelf};
+
+use crate::distributed::summarise;
+use crate::exit::Exit;
+use crate::progress::{note, virtual_time};
+use crate::request::{Engine, Request};
+use crate::wrap_up::closing_report;
+
+/// Where parts go that follow a missing one, so that a table's own folder never has a gap.
+const AFTER_GAPS: &str = "after-gaps";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The data folders of any agents, or copies of them. They are only read
+    #[arg(value_name = "DATA_DIR", required = true)]
+    data: Vec<PathBuf>,
+    /// The folder for the results
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The run, if it is not the latest on the disks
+    #[arg(long, value_name = "ID")]
+    run: Option<RunId>,
+}
+
+pub fn salvage(options: &Options) -> anyhow::Result<()> {
+    let disks = Disks::open(&options.data)?;
+    let manifest = disks.newest_manifest(options.run)?;
+    let outline = &manifest.outline;
+    let folder = Writer::create(&options.out, &outline.tables).map_err(Exit::BadInput.mark())?;
+    match disks.piece(&manifest.scenario).and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+        Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder)?,
+        None => note("The scenario is on none of these disks, so `verify` and `report` cannot use the results."),
+    }
+    let missing = copy_parts(&manifest, &disks, &folder)?;
+    let reason = if !missing.is_empty() {
+        let elsewhere = options.out.join(AFTER_GAPS);
+        Some(format!("these parts are missing, and any after them are in {}:\n  {}", elsewhere.display(), missing.join("\n  ")))
+    } else if manifest.outcome == Outcome::Finished {
+        folder.finish_tables(&outline.tables)?;
+        None
+    } else {
+        Some(format!("the run had been saved only up to {}", virtual_time(outline, manifest.gvt)))
+    };
+    let summary = summarise(&manifest, &folder, reason)?;
+    folder.write_timeline(&[])?;
+    folder.write_summary(&summary)?;
+    println!("{}", closing_report(&folder, outline, &summary));
+    match summary.reason {
+        Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),
+        _ => {
+            println!("Nothing that run {} had saved is missing.", manifest.run);
+            Ok(())
+        }
+    }
+}
+
+/// Returns a line for each part that is missing.
+fn copy_parts(manifest: &Manifest, disks: &Disks, folder: &Writer) -> anyhow::Result<Vec<String>> {
+    let mut missing = Vec::new();
+    for (table, parts) in manifest.outline.tables.iter().zip(&manifest.parts) {
+        let (mut place, mut first_row) = (PathBuf::from(&table.name), 0);
+        for (index, part) in parts.iter().enumerate() {
+            let rows = first_row..first_row + part.digest.rows;
+            if let Some(bytes) = disks.piece(&part.piece) {
+                folder.write(place.join(part_name(index)), &bytes)?;
+            } else {
+                let (name, holders) = (part_name(index), part.piece.holders.join(", "));
+                missing.push(format!("{}/{name}: rows {rows:?}, piece {}, held by {holders}", table.name, part.piece.id));
+                place = Path::new(AFTER_GAPS).join(&table.name);
+            }
+            first_row = rows.end;
+        }
+    }
+    Ok(missing)
+}
+
+struct Disks(Vec<(tidewarp_store::Folder, Contents)>);
+
+impl Disks {
+    /// Passes over folders that cannot be read, since the rest may be enough.
+    fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
+        let open = |path: &PathBuf| {
+            let disk = tidewarp_store::Folder::inside(path);
+            let contents = path.read_dir().and_then(|_| Shelf(&disk).contents());
+            let contents = contents.inspect_err(|error| note(format_args!("Passing over {}: {error}", path.display())));
+            Some((disk, contents.ok()?))
+        };
+        let disks: Vec<_> = paths.iter().filter_map(open).collect();
+        if disks.is_empty() {
+            return Err(Exit::BadInput.because("none of the data folders can be read"));
+        }
+        Ok(Self(disks))
+    }
+
+    /// Even one that was never published is true, since everything below a GVT is.
+    fn newest_manifest(&self, run: Option<RunId>) -> anyhow::Result<Manifest> {
+        let listed: BTreeSet<_> = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, stamp)| (stamp, run)).collect();
+        let run = run.or(listed.last().map(|&(_, run)| run));
+        let others: BTreeSet<_> = listed.iter().filter(|(_, other)| Some(*other) != run).map(|(_, other)| other.to_string()).collect();
+        if !others.is_empty() {
+            note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
+        }
+        let read = |&(stamp, run): &(_, RunId)| {
+            let manifest = self.0.iter().find_map(|(disk, _)| Shelf(disk).manifest(run, stamp).ok());
+            if manifest.is_none() {
+                note(format_args!("Every copy of the manifest {}-{} is damaged; trying an older one.", stamp.epoch, stamp.sequence));
+            }
+            manifest
+        };
+        let newest = listed.iter().rev().filter(|(_, other)| Some(*other) == run).find_map(read);
+        newest.ok_or_else(|| Exit::Stopped.because("these folders hold no intact manifest of the run, so nothing can be salvaged"))
+    }
+
+    /// Any intact file with the same hash will do, whichever checkpoint it was made for.
+    fn piece(&self, piece: &Held) -> Option<Bytes> {
+        self.0.iter().find_map(|(disk, contents)| {
+            contents.pieces.iter().filter(|id| id.hash == piece.id.hash).find_map(|&id| Shelf(disk).piece(id).ok())
+        })
+    }
+}

@@ -1,0 +1,73 @@
+use indicatif::HumanCount;
+use serde_json::json;
+use tidewarp_client::Run;
+use tidewarp_results::Folder;
+use tidewarp_store::Outcome;
+
+use crate::Models;
+use crate::distributed::block_on;
+use crate::exit::from_client;
+use crate::options::{Place, Target};
+use crate::progress::{Sample, share_done, virtual_time};
+use crate::request::Request;
+use crate::wrap_up::closing_report;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Prints JSON, with at least `state`, `reason` and `published_gvt`
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
+    let (text, json) = block_on(async {
+        match options.target.find().await? {
+            Place::Agents(run) => of_run(&run).await,
+            Place::Folder(folder) => of_folder(&folder, models),
+        }
+    })?;
+    println!("{}", if options.json { format!("{json:#}") } else { text });
+    Ok(())
+}
+
+async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
+    let manifest = run.manifest().await.map_err(from_client)?;
+    let (outline, gvt) = (&manifest.outline, manifest.gvt);
+    let (state, reason, overview) = match &manifest.outcome {
+        Outcome::Running => ("running", None, run.overview().await.ok()),
+        Outcome::Finished => ("finished", None, None),
+        Outcome::Stopped { reason } => ("stopped", Some(reason), None),
+    };
+    let moment = |time| format!("{} ({:.0}%)", virtual_time(outline, time), 100.0 * share_done(outline, time));
+    let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    up to {}", moment(gvt))];
+    lines.extend(reason.map(|reason| format!("because  {reason}")));
+    let mut rows = serde_json::Map::new();
+    for (table, digest) in outline.tables.iter().zip(manifest.digests()) {
+        lines.push(format!("rows     {} {}", table.name, HumanCount(digest.rows)));
+        rows.insert(table.name.clone(), digest.rows.into());
+    }
+    if let Some(overview) = &overview {
+        let Sample { gvt, committed, efficiency } = Sample::of(overview);
+        let (workers, machines) = (overview.statistics.workers, overview.machines.len());
+        lines.push(format!("reached  {}, with {workers} workers on {machines} machines", moment(gvt)));
+        lines.push(format!("events   {} committed, efficiency {:.0}%", HumanCount(committed), 100.0 * efficiency));
+        lines.extend(overview.incidents.iter().map(|incident| format!("incident {}", incident.text)));
+    }
+    let run = run.id.to_string();
+    let json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "rows": rows, "overview": overview});
+    Ok((lines.join("\n  "), json))
+}
+
+fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {
+    let is_in_use = folder.is_in_use()?;
+    if let Some(summary) = folder.summary()? {
+        let outline = models.build(&Request::load(folder)?.scenario)?.outline();
+        let reason = summary.reason.as_ref().map_or(String::new(), |reason| format!("\n  because  {reason}"));
+        return Ok((closing_report(folder, &outline, &summary) + &reason, serde_json::to_value(summary)?));
+    }
+    let (state, reason) = if is_in_use { ("running", None) } else { ("stopped", Some(crate::interrupt::KILLED)) };
+    let text = format!("The run is {state}{}", reason.map_or(String::new(), |reason| format!(": {reason}")));
+    Ok((text, json!({"state": state, "reason": reason, "published_gvt": null})))
+}

@@ -1,0 +1,88 @@
+//! Shows a run's progress and incidents, and gathers its timeline. Nothing here can fail a run.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tidewarp_client::{Error, Run, Watch};
+use tidewarp_protocol::Incident;
+use tidewarp_results::TimelineRow;
+use tokio::time::sleep;
+
+use crate::progress::{Progress, Sample};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Monitor<'a> {
+    run: &'a Run,
+    watch: &'a Watch,
+    timeline: Vec<TimelineRow>,
+    /// How many rows the present coordinator has given.
+    rows_received: usize,
+}
+
+impl<'a> Monitor<'a> {
+    /// `timeline` holds the rows of earlier commands.
+    pub fn new(run: &'a Run, watch: &'a Watch, timeline: Vec<TimelineRow>) -> Self {
+        Self { run, watch, timeline, rows_received: 0 }
+    }
+
+    pub async fn keep_showing(&mut self) -> Infallible {
+        let mut progress = Progress::new(&self.watch.manifest().outline);
+        let (mut shown, mut is_waiting) = (Vec::<Incident>::new(), false);
+        loop {
+            match self.run.overview().await {
+                Ok(overview) => {
+                    for incident in overview.incidents.iter().filter(|incident| !shown.contains(incident)) {
+                        progress.note(format_args!("at {:.1} s: {}", incident.wall_ms as f64 / 1e3, incident.text));
+                    }
+                    progress.show(Sample::of(&overview));
+                    (shown, is_waiting) = (overview.incidents, false);
+                }
+                Err(Error::Unanswered(failures)) if !is_waiting => {
+                    progress.note(format_args!("waiting for the cluster: {failures}"));
+                    is_waiting = true;
+                }
+                Err(_) => {}
+            }
+            self.extend_timeline().await;
+            sleep(INTERVAL).await;
+        }
+    }
+
+    pub async fn extend_timeline(&mut self) {
+        // A new coordinator counts from 0 again, which shows in that the last row is no longer where it was.
+        let overlap = self.rows_received.min(1);
+        let Ok(rows) = self.run.timeline(self.rows_received - overlap).await else { return };
+        let mut rows = rows.iter().map(saved_row);
+        if overlap > 0 && rows.next().as_ref() != self.timeline.last() {
+            self.rows_received = 0;
+        } else {
+            self.rows_received += rows.len();
+            self.timeline.extend(rows);
+        }
+    }
+
+    pub fn into_timeline(mut self) -> Vec<TimelineRow> {
+        // A command that attends to a run again may be given rows that an earlier one had.
+        self.timeline.sort_by_key(|row| (row.epoch, row.wall_ms, row.worker));
+        self.timeline.dedup();
+        self.timeline
+    }
+}
+
+fn saved_row(row: &tidewarp_protocol::TimelineRow) -> TimelineRow {
+    TimelineRow {
+        wall_ms: row.wall_ms,
+        epoch: row.epoch,
+        gvt: row.gvt,
+        worker: row.worker.into(),
+        machine: row.machine.into(),
+        lps: row.lps.into(),
+        events_committed: row.events_committed,
+        events_undone: row.events_undone,
+        committed_ns: row.committed_ns,
+        clock: row.clock,
+        memory_bytes: row.memory_bytes,
+        rss_bytes: row.rss_bytes,
+    }
+}

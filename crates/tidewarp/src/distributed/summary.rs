@@ -1,0 +1,37 @@
+//! A summary from a manifest.
+
+use tidewarp_results::{Folder, State, Summary, hex, named_totals, part_name};
+use tidewarp_rows::run_digest;
+use tidewarp_store::Manifest;
+
+/// The run counts as finished if there is no reason to give. Its times are those that the cluster measured.
+pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {
+    let (tables, digests) = (&manifest.outline.tables, manifest.digests());
+    let (statistics, counters) = (&manifest.statistics, &manifest.statistics.counters);
+    let mut missing = Vec::new();
+    for (table, parts) in tables.iter().zip(&manifest.parts) {
+        let absent = folder.parts(&table.name)?.len()..parts.len();
+        missing.extend(absent.map(|index| format!("{}/{}", table.name, part_name(index))));
+    }
+    Ok(Summary {
+        state: if reason.is_none() { State::Finished } else { State::Stopped },
+        reason,
+        published_gvt: manifest.gvt,
+        digest: hex(run_digest(digests.iter().copied())),
+        event_digest: hex(manifest.event_digest),
+        rows: tables.iter().zip(&digests).map(|(table, digest)| (table.name.clone(), digest.rows)).collect(),
+        missing,
+        events_committed: manifest.events_committed,
+        events_executed: counters.events_executed,
+        workers: statistics.workers,
+        wall_s: statistics.elapsed_ns as f64 / 1e9,
+        saved_s: statistics.elapsed_ns as f64 / 1e9,
+        cpu_s: (counters.worker_cpu_ns + counters.agent_cpu_ns) as f64 / 1e9,
+        peak_worker_rss_bytes: counters.peak_worker_rss_bytes,
+        lps_migrated: counters.lps_migrated,
+        checkpoints: statistics.checkpoints,
+        recoveries: statistics.recoveries,
+        model: named_totals(&manifest.outline, &manifest.totals),
+        statistics: serde_json::to_value(statistics)?,
+    })
+}

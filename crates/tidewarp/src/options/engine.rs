@@ -1,0 +1,102 @@
+//! How a run is carried out. None of these options can change its output.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use strum::VariantNames;
+use tidewarp_balance::{Metric, Placement, Planner};
+use tidewarp_store::{Pacing, Settings};
+
+use super::duration;
+use crate::exit::Exit;
+
+/// Whatever is left out keeps its default, or on `resume` the value that the run had.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Carrying it out (none of these changes the output)")]
+pub struct EngineOptions {
+    /// Worker processes in all [default: one for each core]
+    #[arg(long, value_name = "N")]
+    workers: Option<u32>,
+    /// Agents to start on this machine, each with a data folder of its own [default: as many as --copies]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=1000), conflicts_with = "cluster")]
+    machines: Option<u32>,
+    /// What the balancer evens out [default: committed]
+    #[arg(long, value_parser = one_of::<Metric>())]
+    balancer: Option<Metric>,
+    /// How the balancer chooses its moves
+    #[arg(long, value_parser = one_of::<Planner>())]
+    planner: Option<Planner>,
+    /// The starting placement [default: auto]
+    #[arg(long, value_parser = one_of::<Placement>())]
+    placement: Option<Placement>,
+    /// Each worker's budget, such as 256MiB [default: 512MiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<bytesize::ByteSize>,
+    /// Machines that hold each checkpoint, 2 or more [default: 2]
+    #[arg(long, value_name = "N")]
+    copies: Option<u32>,
+    /// From one checkpoint to the next, such as 2s
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    checkpoint_interval: Option<Duration>,
+    /// How long a worker may stay silent before it is replaced
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    worker_timeout: Option<Duration>,
+    /// How long the run waits for missing machines or pieces before it stops
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    patience: Option<Duration>,
+    /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
+    #[arg(long, value_parser = one_of::<Pacing>())]
+    pacing: Option<Pacing>,
+    /// For experiments: fixes the virtual time between a worker's frames, which otherwise adapts
+    #[arg(long, value_name = "TICKS")]
+    step: Option<u64>,
+    /// For experiments: how many steps a worker may run ahead of its slowest neighbour
+    #[arg(long, value_name = "STEPS")]
+    lead: Option<u32>,
+    /// For experiments: moves this share of the tiles at random, in place of each rebalance
+    #[arg(long, value_name = "SHARE")]
+    churn: Option<f64>,
+    /// For experiments: the least time between two such moves
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    churn_interval: Option<Duration>,
+}
+
+impl EngineOptions {
+    pub fn settings(&self, base: &Settings) -> anyhow::Result<Settings> {
+        let settings = Settings {
+            workers: self.workers.or(base.workers),
+            balancer: self.balancer.unwrap_or(base.balancer),
+            planner: self.planner.unwrap_or(base.planner),
+            placement: self.placement.unwrap_or(base.placement),
+            memory: self.memory.map_or(base.memory, |size| size.as_u64()),
+            copies: self.copies.unwrap_or(base.copies),
+            checkpoint_interval: self.checkpoint_interval.unwrap_or(base.checkpoint_interval),
+            worker_timeout: self.worker_timeout.unwrap_or(base.worker_timeout),
+            patience: self.patience.unwrap_or(base.patience),
+            pacing: self.pacing.unwrap_or(base.pacing),
+            step: self.step.or(base.step),
+            lead: self.lead.unwrap_or(base.lead),
+            churn: self.churn.unwrap_or(base.churn),
+            churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
+        };
+        settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
+        Ok(settings)
+    }
+
+    /// How many agents a local run has.
+    pub fn machines(&self, settings: &Settings, before: u32) -> anyhow::Result<u32> {
+        let (machines, copies) = (self.machines.unwrap_or(before.max(settings.copies)), settings.copies);
+        if machines < copies {
+            return Err(Exit::BadInput.because(format!("--machines must be at least {copies}, one for each copy")));
+        }
+        Ok(machines)
+    }
+}
+
+fn one_of<T>() -> impl TypedValueParser<Value = T>
+where
+    T: VariantNames + FromStr<Err = strum::ParseError> + Clone + Send + Sync + 'static,
+{
+    PossibleValuesParser::new(T::VARIANTS).try_map(|name| name.parse::<T>())
+}
