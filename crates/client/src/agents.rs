@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, Response, StatusCode, Url};
 use tidewarp_security::{ClientCredentials, Token};
-use tidewarp_store::Address;
+use tidewarp_store::{Address, Held};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
@@ -60,15 +60,13 @@ pub(crate) struct Question<'a> {
     pub body: Option<(&'static str, Bytes)>,
     /// How long a healthy agent may need.
     pub needs: Duration,
-    /// Who to ask first.
-    pub holders: &'a [Address],
-    /// For a piece: tells the right bytes. Another agent may have what one lacks or has damaged.
-    pub check: Option<&'a (dyn Fn(&[u8]) -> bool + Sync)>,
+    /// If it asks for a piece. Another agent may have what one lacks or has damaged.
+    pub piece: Option<&'a Held>,
 }
 
 impl Question<'_> {
     pub fn get(path: String) -> Self {
-        Self { method: Method::GET, path, body: None, needs: Duration::ZERO, holders: &[], check: None }
+        Self { method: Method::GET, path, body: None, needs: Duration::ZERO, piece: None }
     }
 }
 
@@ -76,9 +74,14 @@ impl Agents {
     /// Takes URLs, or just `HOST[:PORT]`. A question fails once no agent has answered it for `patience`.
     pub fn new(urls: &[impl AsRef<str>], trust: Trust, patience: Duration) -> Result<Self, Error> {
         let known = urls.iter().map(|url| address(url.as_ref(), &trust)).collect::<Result<_, _>>()?;
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_LIMIT).redirect(reqwest::redirect::Policy::none());
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_LIMIT)
+            .redirect(reqwest::redirect::Policy::none());
         let http = match &trust {
-            Trust::Cluster(credentials) => http.use_preconfigured_tls(Arc::unwrap_or_clone(credentials.api_client())),
+            Trust::Cluster(credentials) => {
+                http.use_preconfigured_tls(Arc::unwrap_or_clone(credentials.api_client()))
+            }
             Trust::Loopback(_) => {
                 // The library builds TLS settings even if it never uses them, and panics without a provider.
                 Arc::unwrap_or_clone(tidewarp_security::provider()).install_default().ok();
@@ -108,7 +111,7 @@ impl Agents {
 
     /// Asks one agent after another, and takes the first good answer. It is empty for "204 No Content".
     pub(crate) async fn ask(&self, question: &Question<'_>, patience: Duration) -> Result<Bytes, Error> {
-        let mut unasked = self.candidates(question.holders);
+        let mut unasked = self.candidates(question.piece);
         let mut attempts = FuturesUnordered::new();
         let mut failures = BTreeMap::new();
         let (mut waited, mut hedge) = (Duration::ZERO, question.needs + HEDGE);
@@ -139,12 +142,19 @@ impl Agents {
         Err(Error::Unanswered(describe(&failures)))
     }
 
-    fn candidates(&self, holders: &[Address]) -> VecDeque<Address> {
+    fn candidates(&self, piece: Option<&Held>) -> VecDeque<Address> {
+        // Many pieces have the same holders, so their hashes choose who is asked first.
+        let mut holders = piece.map_or(Vec::new(), |piece| piece.holders.clone());
+        let first = piece.and_then(|piece| (piece.id.hash as usize).checked_rem(holders.len()));
+        holders.rotate_left(first.unwrap_or(0));
         let roster = self.roster();
-        let is_suspect = |agent: &Address| roster.failed_at.get(agent).is_some_and(|at| at.elapsed() < SUSPICION);
+        let is_suspect =
+            |agent: &Address| roster.failed_at.get(agent).is_some_and(|at| at.elapsed() < SUSPICION);
         let rank = |agent: &Address| holders.iter().position(|holder| holder == agent).unwrap_or(usize::MAX);
         let mut agents = roster.known.clone();
-        agents.sort_by_cached_key(|agent| (is_suspect(agent), rank(agent), roster.failed_at.get(agent).copied()));
+        agents.sort_by_cached_key(|agent| {
+            (is_suspect(agent), rank(agent), roster.failed_at.get(agent).copied())
+        });
         agents.into()
     }
 
@@ -161,7 +171,10 @@ impl Agents {
         if let Some((content_type, body)) = &question.body {
             request = request.header(reqwest::header::CONTENT_TYPE, *content_type).body(body.clone());
         }
-        timeout(question.needs + ANSWER_LIMIT, request.send()).await.map_err(|_| "no answer")?.map_err(root_cause)
+        timeout(question.needs + ANSWER_LIMIT, request.send())
+            .await
+            .map_err(|_| "no answer")?
+            .map_err(root_cause)
     }
 
     fn roster(&self) -> MutexGuard<'_, Roster> {
@@ -183,18 +196,20 @@ async fn receive(
 ) -> Result<Result<Bytes, Error>, String> {
     let mut response = response?;
     let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(64 << 20) as usize);
-    while let Some(chunk) = timeout(stall_limit, response.chunk()).await.map_err(|_| "it stalled")?.map_err(root_cause)? {
+    while let Some(chunk) =
+        timeout(stall_limit, response.chunk()).await.map_err(|_| "it stalled")?.map_err(root_cause)?
+    {
         body.extend_from_slice(&chunk);
     }
     let status = response.status();
     if status.is_success() {
-        let is_intact = question.check.is_none_or(|check| check(&body));
+        let is_intact = question.piece.is_none_or(|piece| piece.id.matches(&body));
         return if is_intact { Ok(Ok(body.into())) } else { Err("its copy is damaged".into()) };
     }
     let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
     let message = body["error"].as_str().map_or_else(|| status.to_string(), Into::into);
     match status {
-        _ if question.check.is_some() => Err(message),
+        _ if question.piece.is_some() => Err(message),
         StatusCode::NOT_FOUND => Ok(Err(Error::NotFound(message))),
         StatusCode::GONE => Ok(Err(Error::Stopped(message))),
         StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => Err(message),
@@ -208,7 +223,8 @@ fn address(url: &str, trust: &Trust) -> Result<Address, Error> {
     let refusal = || Error::Refused(format!("`{url}` is not an agent's URL; expected {scheme}://HOST:PORT"));
     let rest = url.strip_prefix(&format!("{scheme}://")).unwrap_or(url);
     // Under a scheme that has no default port, 443 stays as written.
-    let parsed = Url::parse(&format!("agent://{rest}")).ok().filter(|_| !rest.contains("://")).ok_or_else(refusal)?;
+    let parsed =
+        Url::parse(&format!("agent://{rest}")).ok().filter(|_| !rest.contains("://")).ok_or_else(refusal)?;
     Ok(format!("{}:{}", parsed.host_str().ok_or_else(refusal)?, parsed.port().unwrap_or(DEFAULT_PORT)).into())
 }
 
@@ -225,5 +241,8 @@ fn describe(failures: &BTreeMap<Address, String>) -> String {
         Some((shown, more @ [_, ..])) => format!("{} and {} more: {failure}", shown.join(", "), more.len()),
         _ => format!("{}: {failure}", agents.join(", ")),
     };
-    format!("no agent could answer ({})", agents_by_failure.into_iter().map(line).collect::<Vec<_>>().join("; "))
+    format!(
+        "no agent could answer ({})",
+        agents_by_failure.into_iter().map(line).collect::<Vec<_>>().join("; ")
+    )
 }

@@ -33,7 +33,8 @@ pub async fn collect(watch: &Watch, folder: &Arc<Writer>) -> Result<(), Error> {
 async fn collect_table(watch: &Watch, folder: &Arc<Writer>, table: usize) -> Result<(), Error> {
     let name: Arc<str> = watch.manifest().outline.tables[table].name.as_str().into();
     let start = |(index, part)| {
-        let download = Download { watch: watch.clone(), folder: folder.clone(), name: name.clone(), table, index };
+        let download =
+            Download { watch: watch.clone(), folder: folder.clone(), name: name.clone(), table, index };
         AbortOnDropHandle::new(tokio::spawn(download.draft(part)))
     };
     let mut drafts = pin!(watch.parts(table).map(start).buffered(DOWNLOADS_AT_ONCE).enumerate());
@@ -58,7 +59,10 @@ impl Download {
     async fn draft(self, part: Part) -> Result<Option<Draft>, Error> {
         let Self { watch, folder, name, table, index } = self;
         let reader = folder.clone();
-        if on_disk(move || reader.read_part(&name, index)).await?.is_some_and(|bytes| part.piece.id.matches(&bytes)) {
+        if on_disk(move || reader.read_part(&name, index))
+            .await?
+            .is_some_and(|bytes| part.piece.id.matches(&bytes))
+        {
             return Ok(None);
         }
         let bytes = watch.fetch(table, index).await?;

@@ -46,7 +46,8 @@ impl Agents {
 
     /// What the first agent to answer says of itself.
     pub async fn agent(&self) -> Result<AgentStatus, Error> {
-        let agent: AgentStatus = from_json(&self.ask(&Question::get("/agent".into()), self.patience()).await?)?;
+        let agent: AgentStatus =
+            from_json(&self.ask(&Question::get("/agent".into()), self.patience()).await?)?;
         self.learn(&agent.hosts);
         Ok(agent)
     }
@@ -72,7 +73,13 @@ impl Run {
     }
 
     pub async fn cancel(&self, reason: &str) -> Result<(), Error> {
-        self.command(Method::POST, "/cancel", "application/json", json!({"reason": reason}).to_string().into()).await
+        self.command(
+            Method::POST,
+            "/cancel",
+            "application/json",
+            json!({"reason": reason}).to_string().into(),
+        )
+        .await
     }
 
     /// The published manifest.
@@ -94,11 +101,7 @@ impl Run {
 
     /// A piece's bytes, checked against its hash: from a holder if possible, and else through any agent.
     pub async fn piece(&self, piece: &Held, patience: Duration) -> Result<Bytes, Error> {
-        // Pieces share their holders, so their hashes choose who is asked first.
-        let mut holders = piece.holders.clone();
-        holders.rotate_left((piece.id.hash % piece.holders.len().max(1) as u128) as usize);
-        let check = |bytes: &[u8]| piece.id.matches(bytes);
-        let question = Question { holders: &holders, check: Some(&check), ..Question::get(format!("/pieces/{}", piece.id)) };
+        let question = Question { piece: Some(piece), ..Question::get(format!("/pieces/{}", piece.id)) };
         self.agents.ask(&question, patience).await
     }
 
@@ -116,7 +119,13 @@ impl Run {
         Question::get(format!("/runs/{}{path}", self.id))
     }
 
-    async fn command(&self, method: Method, path: &str, content_type: &'static str, body: Bytes) -> Result<(), Error> {
+    async fn command(
+        &self,
+        method: Method,
+        path: &str,
+        content_type: &'static str,
+        body: Bytes,
+    ) -> Result<(), Error> {
         let needs = COMMAND_NEEDS + Duration::from_secs(body.len() as u64 / BYTES_A_SECOND);
         let question = Question { method, body: Some((content_type, body)), needs, ..self.get(path) };
         self.agents.ask(&question, self.agents.patience()).await.map(drop)
@@ -141,5 +150,7 @@ fn from_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 }
 
 fn garbled(problem: impl std::fmt::Display) -> Error {
-    Error::Local(format!("cannot read an agent's answer ({problem}); is it the same version of this program?"))
+    Error::Local(format!(
+        "cannot read an agent's answer ({problem}); is it the same version of this program?"
+    ))
 }

@@ -60,7 +60,7 @@ impl Watch {
 
     /// A table's parts and their positions, as they are published, until the [`Watch::end`].
     pub fn parts(&self, table: usize) -> impl Stream<Item = (usize, Part)> {
-        let published = move |index| async move {
+        let published = move |index: usize| async move {
             let view = self.wait_for(|manifest| index < manifest.parts[table].len()).await;
             Some(((index, view.manifest.parts[table].get(index)?.clone()), index + 1))
         };
@@ -119,7 +119,8 @@ fn check_succession(seen: &Manifest, next: Manifest) -> Result<Manifest, Error> 
     let extends = |(seen, next): (&Vec<Part>, &Vec<Part>)| {
         seen.len() <= next.len() && seen.iter().zip(next).all(|(seen, next)| seen.digest == next.digest)
     };
-    if next.gvt >= seen.gvt && next.outline == seen.outline && seen.parts.iter().zip(&next.parts).all(extends) {
+    if next.gvt >= seen.gvt && next.outline == seen.outline && seen.parts.iter().zip(&next.parts).all(extends)
+    {
         return Ok(next);
     }
     Err(Error::Stopped(format!("the cluster took back results that it had published at time {}", seen.gvt)))

@@ -59,7 +59,10 @@ impl Attendance {
             Engine::Local { machines, job } => {
                 let cluster = LocalCluster::start(&self.folder, *machines, job)?;
                 block_on(async {
-                    let run = Run { agents: access.local_agents(&cluster.run_urls(), cluster.token())?, id: job.run };
+                    let run = Run {
+                        agents: access.local_agents(&cluster.run_urls(), cluster.token())?,
+                        id: job.run,
+                    };
                     tokio::select! {
                         summary = self.attend(&run, &job.settings, &interrupt) => summary,
                         error = cluster.keep_file_current(access) => error.map(|never| match never {}),
@@ -112,7 +115,8 @@ impl Attendance {
             () = async { interrupted.await; sleep(STOPPING_LIMIT).await } => (self.stopwatch.seconds(), Some(interruption())),
         };
         self.folder.write_timeline(&monitor.into_timeline())?;
-        let summary = summarise(&watch.manifest(), &self.folder, failure.map(|failure| self.explain(failure)))?;
+        let summary =
+            summarise(&watch.manifest(), &self.folder, failure.map(|failure| self.explain(failure)))?;
         Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary })
     }
 
@@ -121,20 +125,26 @@ impl Attendance {
         run.agents.agent().await?;
         match &self.start {
             Start::Submit => run.submit(scenario, settings).await?,
-            Start::Resume { recompute, dead, earlier } => match run.resume(settings, *recompute, dead).await {
-                // It was stopped before its submission arrived.
-                Err(Error::NotFound(_)) if !self.has_results(earlier) => run.submit(scenario, settings).await?,
-                Err(Error::NotFound(message)) => {
-                    return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
+            Start::Resume { recompute, dead, earlier } => {
+                match run.resume(settings, *recompute, dead).await {
+                    // It was stopped before its submission arrived.
+                    Err(Error::NotFound(_)) if !self.has_results(earlier) => {
+                        run.submit(scenario, settings).await?
+                    }
+                    Err(Error::NotFound(message)) => {
+                        return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
+                    }
+                    other => other?,
                 }
-                other => other?,
-            },
+            }
         }
         Watch::start(run).await
     }
 
     fn has_results(&self, earlier: &Summary) -> bool {
-        let has_parts = |table: &tidewarp_model::Table| self.folder.parts(&table.name).is_ok_and(|parts| !parts.is_empty());
+        let has_parts = |table: &tidewarp_model::Table| {
+            self.folder.parts(&table.name).is_ok_and(|parts| !parts.is_empty())
+        };
         earlier.published_gvt > self.outline.start || self.outline.tables.iter().any(has_parts)
     }
 

@@ -11,5 +11,7 @@ pub use target::{Place, Target};
 use std::time::Duration;
 
 fn duration(text: &str) -> Result<Duration, &'static str> {
-    tidewarp_model::parse_duration(text).map(Duration::from_millis).ok_or("expected a duration such as 500ms, 30s or 2m")
+    tidewarp_model::parse_duration(text)
+        .map(Duration::from_millis)
+        .ok_or("expected a duration such as 500ms, 30s or 2m")
 }

@@ -25,8 +25,15 @@ pub struct Request {
 pub enum Engine {
     Sequential,
     /// Agents on this machine, which last as long as the command.
-    Local { machines: u32, job: Job },
-    Cluster { urls: Vec<String>, credentials: PathBuf, job: Job },
+    Local {
+        machines: u32,
+        job: Job,
+    },
+    Cluster {
+        urls: Vec<String>,
+        credentials: PathBuf,
+        job: Job,
+    },
     /// The results were read from disks, and there is no run to go back to.
     Salvaged,
 }

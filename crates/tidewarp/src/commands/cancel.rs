@@ -19,7 +19,9 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
                 println!("Run {} is no longer running. What it saved is kept.", run.id);
             }
             Place::Folder(folder) if folder.is_in_use()? => {
-                return Err(Exit::BadInput.because("this run has no agents to ask; stop its command with Ctrl-C"));
+                return Err(
+                    Exit::BadInput.because("this run has no agents to ask; stop its command with Ctrl-C")
+                );
             }
             Place::Folder(_) => println!("The run had already ended."),
         }

@@ -93,7 +93,9 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
             None => return Err(Exit::Stopped.because(interrupt::KILLED)),
             Some((Some(reason), _)) => return Err(Exit::Stopped.because(reason)),
             Some((None, rows)) if rows == Some(printer.position) => return printer.finish(),
-            Some(_) => return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name))),
+            Some(_) => {
+                return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name)));
+            }
         }
     }
 }

@@ -51,7 +51,11 @@ impl Options {
     fn amend(&self, engine: &mut Engine) -> anyhow::Result<()> {
         let access = &self.access;
         match engine {
-            Engine::Salvaged => return Err(Exit::BadInput.because("salvaged results cannot be resumed; resume the run's own folder")),
+            Engine::Salvaged => {
+                return Err(
+                    Exit::BadInput.because("salvaged results cannot be resumed; resume the run's own folder")
+                );
+            }
             Engine::Sequential | Engine::Local { .. } if !access.cluster.is_empty() => {
                 return Err(Exit::BadInput.because("--cluster: this run's checkpoints are not on a cluster"));
             }

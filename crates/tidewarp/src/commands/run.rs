@@ -42,13 +42,17 @@ pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
         return sequential::run(&*model, &folder, &stopwatch);
     }
     drop(model);
-    Attendance { request, outline, folder: folder.into(), start: Start::Submit, stopwatch }.carry_out(&options.access)
+    Attendance { request, outline, folder: folder.into(), start: Start::Submit, stopwatch }
+        .carry_out(&options.access)
 }
 
 impl Options {
     fn engine(&self) -> anyhow::Result<Engine> {
         let Self { engine, access, .. } = self;
-        let mut job = Job { run: RunId(RandomState::new().hash_one(())), settings: engine.settings(&Settings::default())? };
+        let mut job = Job {
+            run: RunId(RandomState::new().hash_one(())),
+            settings: engine.settings(&Settings::default())?,
+        };
         if self.sequential {
             Ok(Engine::Sequential)
         } else if access.cluster.is_empty() {

@@ -34,12 +34,18 @@ pub fn salvage(options: &Options) -> anyhow::Result<()> {
     let folder = Writer::create(&options.out, &outline.tables).map_err(Exit::BadInput.mark())?;
     match disks.piece(&manifest.scenario).and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
         Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder)?,
-        None => note("The scenario is on none of these disks, so `verify` and `report` cannot use the results."),
+        None => {
+            note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
+        }
     }
     let missing = copy_parts(&manifest, &disks, &folder)?;
     let reason = if !missing.is_empty() {
         let elsewhere = options.out.join(AFTER_GAPS);
-        Some(format!("these parts are missing, and any after them are in {}:\n  {}", elsewhere.display(), missing.join("\n  ")))
+        Some(format!(
+            "these parts are missing, and any after them are in {}:\n  {}",
+            elsewhere.display(),
+            missing.join("\n  ")
+        ))
     } else if manifest.outcome == Outcome::Finished {
         folder.finish_tables(&outline.tables)?;
         None
@@ -70,7 +76,10 @@ fn copy_parts(manifest: &Manifest, disks: &Disks, folder: &Writer) -> anyhow::Re
                 folder.write(place.join(part_name(index)), &bytes)?;
             } else {
                 let (name, holders) = (part_name(index), part.piece.holders.join(", "));
-                missing.push(format!("{}/{name}: rows {rows:?}, piece {}, held by {holders}", table.name, part.piece.id));
+                missing.push(format!(
+                    "{}/{name}: rows {rows:?}, piece {}, held by {holders}",
+                    table.name, part.piece.id
+                ));
                 place = Path::new(AFTER_GAPS).join(&table.name);
             }
             first_row = rows.end;
@@ -87,7 +96,8 @@ impl Disks {
         let open = |path: &PathBuf| {
             let disk = tidewarp_store::Folder::inside(path);
             let contents = path.read_dir().and_then(|_| Shelf(&disk).contents());
-            let contents = contents.inspect_err(|error| note(format_args!("Passing over {}: {error}", path.display())));
+            let contents =
+                contents.inspect_err(|error| note(format_args!("Passing over {}: {error}", path.display())));
             Some((disk, contents.ok()?))
         };
         let disks: Vec<_> = paths.iter().filter_map(open).collect();
@@ -99,27 +109,46 @@ impl Disks {
 
     /// Even one that was never published is true, since everything below a GVT is.
     fn newest_manifest(&self, run: Option<RunId>) -> anyhow::Result<Manifest> {
-        let listed: BTreeSet<_> = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, stamp)| (stamp, run)).collect();
+        let listed: BTreeSet<_> = self
+            .0
+            .iter()
+            .flat_map(|(_, contents)| &contents.manifests)
+            .map(|&(run, stamp)| (stamp, run))
+            .collect();
         let run = run.or(listed.last().map(|&(_, run)| run));
-        let others: BTreeSet<_> = listed.iter().filter(|(_, other)| Some(*other) != run).map(|(_, other)| other.to_string()).collect();
+        let others: BTreeSet<_> = listed
+            .iter()
+            .filter(|(_, other)| Some(*other) != run)
+            .map(|(_, other)| other.to_string())
+            .collect();
         if !others.is_empty() {
             note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
         }
         let read = |&(stamp, run): &(_, RunId)| {
             let manifest = self.0.iter().find_map(|(disk, _)| Shelf(disk).manifest(run, stamp).ok());
             if manifest.is_none() {
-                note(format_args!("Every copy of the manifest {}-{} is damaged; trying an older one.", stamp.epoch, stamp.sequence));
+                note(format_args!(
+                    "Every copy of the manifest {}-{} is damaged; trying an older one.",
+                    stamp.epoch, stamp.sequence
+                ));
             }
             manifest
         };
         let newest = listed.iter().rev().filter(|(_, other)| Some(*other) == run).find_map(read);
-        newest.ok_or_else(|| Exit::Stopped.because("these folders hold no intact manifest of the run, so nothing can be salvaged"))
+        newest.ok_or_else(|| {
+            Exit::Stopped
+                .because("these folders hold no intact manifest of the run, so nothing can be salvaged")
+        })
     }
 
     /// Any intact file with the same hash will do, whichever checkpoint it was made for.
     fn piece(&self, piece: &Held) -> Option<Bytes> {
         self.0.iter().find_map(|(disk, contents)| {
-            contents.pieces.iter().filter(|id| id.hash == piece.id.hash).find_map(|&id| Shelf(disk).piece(id).ok())
+            contents
+                .pieces
+                .iter()
+                .filter(|id| id.hash == piece.id.hash)
+                .find_map(|&id| Shelf(disk).piece(id).ok())
         })
     }
 }

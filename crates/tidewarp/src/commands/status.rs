@@ -40,7 +40,8 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
         Outcome::Finished => ("finished", None, None),
         Outcome::Stopped { reason } => ("stopped", Some(reason), None),
     };
-    let moment = |time| format!("{} ({:.0}%)", virtual_time(outline, time), 100.0 * share_done(outline, time));
+    let moment =
+        |time| format!("{} ({:.0}%)", virtual_time(outline, time), 100.0 * share_done(outline, time));
     let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    up to {}", moment(gvt))];
     lines.extend(reason.map(|reason| format!("because  {reason}")));
     let mut rows = serde_json::Map::new();
@@ -52,7 +53,11 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
         let Sample { gvt, committed, efficiency } = Sample::of(overview);
         let (workers, machines) = (overview.statistics.workers, overview.machines.len());
         lines.push(format!("reached  {}, with {workers} workers on {machines} machines", moment(gvt)));
-        lines.push(format!("events   {} committed, efficiency {:.0}%", HumanCount(committed), 100.0 * efficiency));
+        lines.push(format!(
+            "events   {} committed, efficiency {:.0}%",
+            HumanCount(committed),
+            100.0 * efficiency
+        ));
         lines.extend(overview.incidents.iter().map(|incident| format!("incident {}", incident.text)));
     }
     let run = run.id.to_string();
@@ -67,7 +72,8 @@ fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_
         let reason = summary.reason.as_ref().map_or(String::new(), |reason| format!("\n  because  {reason}"));
         return Ok((closing_report(folder, &outline, &summary) + &reason, serde_json::to_value(summary)?));
     }
-    let (state, reason) = if is_in_use { ("running", None) } else { ("stopped", Some(crate::interrupt::KILLED)) };
+    let (state, reason) =
+        if is_in_use { ("running", None) } else { ("stopped", Some(crate::interrupt::KILLED)) };
     let text = format!("The run is {state}{}", reason.map_or(String::new(), |reason| format!(": {reason}")));
     Ok((text, json!({"state": state, "reason": reason, "published_gvt": null})))
 }

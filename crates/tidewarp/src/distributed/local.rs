@@ -44,28 +44,49 @@ impl LocalCluster {
         ));
         let root = std::path::absolute(folder.path())?;
         let ports = (0..machines).map(|_| reserve_port()).collect::<Result<Vec<_>, _>>()?;
-        let hosts = ports.iter().map(|port| Ok(port.local_addr()?.to_string())).collect::<anyhow::Result<Vec<_>>>()?;
+        let hosts = ports
+            .iter()
+            .map(|port| Ok(port.local_addr()?.to_string()))
+            .collect::<anyhow::Result<Vec<_>>>()?;
 
         // Each command has new credentials, so a token that got out is soon worth nothing.
         let (credentials_folder, register) = (root.join("local/credentials"), root.join("local/register"));
         fs::remove_dir_all(&credentials_folder).ok();
         DirBuilder::new().recursive(true).mode(0o700).create(root.join("local"))?;
         fs::create_dir_all(Self::logs(folder))?;
-        let token = Credentials::create(&credentials_folder, &[Ipv4Addr::LOCALHOST.to_string()])?.token().reveal().into();
+        let token = Credentials::create(&credentials_folder, &[Ipv4Addr::LOCALHOST.to_string()])?
+            .token()
+            .reveal()
+            .into();
 
         let file = ClusterFile { token, machines: Vec::new() };
         let mut cluster = Self { folder: folder.clone(), file, keepers: Vec::new(), _ports: ports };
         for (index, name) in hosts.iter().enumerate() {
             let data = root.join(format!("machines/{index}"));
-            let log = File::options().create(true).append(true).open(Self::logs(folder).join(format!("{index}.log")))?;
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(Self::logs(folder).join(format!("{index}.log")))?;
             let mut agent = Command::new(std::env::current_exe()?);
             agent.args(["agent", "--hosts", &hosts.join(","), "--address", name]);
-            agent.arg("--data").arg(&data).arg("--credentials").arg(&credentials_folder).arg("--local").arg(&register);
+            agent
+                .arg("--data")
+                .arg(&data)
+                .arg("--credentials")
+                .arg(&credentials_folder)
+                .arg("--local")
+                .arg(&register);
             agent.args(["--parent", &std::process::id().to_string()]);
             agent.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             let keeper = Keeper::start(agent)?;
             let (agent_pid, run_url) = (keeper.pid(), format!("http://{name}/runs/{}", job.run));
-            cluster.file.machines.push(Machine { name: name.clone(), data, agent_pid, worker_pids: Vec::new(), run_url });
+            cluster.file.machines.push(Machine {
+                name: name.clone(),
+                data,
+                agent_pid,
+                worker_pids: Vec::new(),
+                run_url,
+            });
             cluster.keepers.push(keeper);
         }
         Ok(cluster)
@@ -100,7 +121,9 @@ impl LocalCluster {
                 machine.agent_pid = pid;
             }
             // On a full disk the run itself says what is wrong, and this is tried again.
-            if written.as_ref() != Some(&file) && self.folder.write_private_json(ClusterFile::NAME, &file).is_ok() {
+            if written.as_ref() != Some(&file)
+                && self.folder.write_private_json(ClusterFile::NAME, &file).is_ok()
+            {
                 written = Some(file.clone());
             }
             sleep(FILE_INTERVAL).await;

@@ -33,7 +33,11 @@ impl<'a> Monitor<'a> {
             match self.run.overview().await {
                 Ok(overview) => {
                     for incident in overview.incidents.iter().filter(|incident| !shown.contains(incident)) {
-                        progress.note(format_args!("at {:.1} s: {}", incident.wall_ms as f64 / 1e3, incident.text));
+                        progress.note(format_args!(
+                            "at {:.1} s: {}",
+                            incident.wall_ms as f64 / 1e3,
+                            incident.text
+                        ));
                     }
                     progress.show(Sample::of(&overview));
                     (shown, is_waiting) = (overview.incidents, false);

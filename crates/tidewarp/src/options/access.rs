@@ -26,7 +26,9 @@ impl Access {
     /// The credentials named now, or else those that the run was started with.
     pub fn credentials(&self, recorded: Option<&Path>) -> anyhow::Result<PathBuf> {
         let folder = self.credentials.as_deref().or(recorded).ok_or_else(|| {
-            Exit::BadInput.because("a cluster needs its credentials: give --credentials DIR, or set TIDEWARP_CREDENTIALS")
+            Exit::BadInput.because(
+                "a cluster needs its credentials: give --credentials DIR, or set TIDEWARP_CREDENTIALS",
+            )
         })?;
         std::path::absolute(folder).map_err(Exit::BadInput.mark())
     }

@@ -46,7 +46,7 @@ pub struct EngineOptions {
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     patience: Option<Duration>,
     /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
-    #[arg(long, value_parser = one_of::<Pacing>())]
+    #[arg(long, value_parser = pacing())]
     pacing: Option<Pacing>,
     /// For experiments: fixes the virtual time between a worker's frames, which otherwise adapts
     #[arg(long, value_name = "TICKS")]
@@ -88,7 +88,9 @@ impl EngineOptions {
     pub fn machines(&self, settings: &Settings, before: u32) -> anyhow::Result<u32> {
         let (machines, copies) = (self.machines.unwrap_or(before.max(settings.copies)), settings.copies);
         if machines < copies {
-            return Err(Exit::BadInput.because(format!("--machines must be at least {copies}, one for each copy")));
+            return Err(
+                Exit::BadInput.because(format!("--machines must be at least {copies}, one for each copy"))
+            );
         }
         Ok(machines)
     }
@@ -99,4 +101,12 @@ where
     T: VariantNames + FromStr<Err = strum::ParseError> + Clone + Send + Sync + 'static,
 {
     PossibleValuesParser::new(T::VARIANTS).try_map(|name| name.parse::<T>())
+}
+
+fn pacing() -> impl TypedValueParser<Value = Pacing> {
+    PossibleValuesParser::new(["adaptive", "lock-step", "off"]).map(|name| match name.as_str() {
+        "lock-step" => Pacing::LockStep,
+        "off" => Pacing::Off,
+        _ => Pacing::Adaptive,
+    })
 }

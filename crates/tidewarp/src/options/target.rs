@@ -62,7 +62,9 @@ impl Target {
         let named = self.target.iter().flat_map(|target| target.split(',')).map(String::from);
         let urls: Vec<String> = named.chain(self.access.cluster.clone()).collect();
         let agents = if urls.iter().any(|url| url.starts_with("http://")) {
-            let refusal = || Exit::BadInput.because("an http:// URL is a local run's, and needs --token or TIDEWARP_TOKEN");
+            let refusal = || {
+                Exit::BadInput.because("an http:// URL is a local run's, and needs --token or TIDEWARP_TOKEN")
+            };
             self.access.local_agents(&urls, self.token.as_ref().ok_or_else(refusal)?)?
         } else {
             self.access.cluster_agents(&urls, &self.access.credentials(None)?)?
@@ -70,7 +72,9 @@ impl Target {
         let in_url = urls.iter().find_map(|url| Some(url.split_once("/runs/")?.1.trim_end_matches('/')));
         let id = match (self.run, in_url) {
             (Some(id), _) => id,
-            (None, Some(id)) => id.parse().map_err(|_| Exit::BadInput.because(format!("`{id}` is not a run's id")))?,
+            (None, Some(id)) => {
+                id.parse().map_err(|_| Exit::BadInput.because(format!("`{id}` is not a run's id")))?
+            }
             (None, None) => latest_run(&agents).await?,
         };
         Ok(Run { agents, id })
@@ -84,5 +88,8 @@ fn is_finished(folder: &Folder) -> anyhow::Result<bool> {
 async fn latest_run(agents: &Agents) -> anyhow::Result<RunId> {
     let runs = agents.runs().await.map_err(from_client)?;
     let latest = runs.iter().find(|run| run.state == "running").or(runs.last());
-    Ok(latest.ok_or_else(|| Exit::BadInput.because("the cluster is up, and has had no run yet"))?.run.parse()?)
+    Ok(latest
+        .ok_or_else(|| Exit::BadInput.because("the cluster is up, and has had no run yet"))?
+        .run
+        .parse()?)
 }

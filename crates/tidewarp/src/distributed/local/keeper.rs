@@ -36,7 +36,8 @@ impl Keeper {
         let (started, start) = mpsc::channel();
         // An agent dies with the thread that started it, so that thread must be the one that stays.
         let thread = thread::spawn(move || {
-            let agent = spawn(&mut command).map(|pid| Arc::new(Mutex::new(Agent { pid, is_reaped: false, is_ending: false })));
+            let agent = spawn(&mut command)
+                .map(|pid| Arc::new(Mutex::new(Agent { pid, is_reaped: false, is_ending: false })));
             let kept = agent.as_ref().ok().cloned();
             started.send(agent).ok();
             kept.inspect(|agent| keep(agent, &mut command));
@@ -74,7 +75,8 @@ impl Keeper {
 fn keep(agent: &Mutex<Agent>, command: &mut Command) {
     loop {
         let pid = lock(agent).pid;
-        retry_on_intr(|| process::waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)).ok();
+        retry_on_intr(|| process::waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT))
+            .ok();
         process::kill_process_group(pid, Signal::KILL).ok();
         lock(agent).is_reaped = true;
         while retry_on_intr(|| process::waitpgid(pid, WaitOptions::empty())).is_ok() {}
@@ -84,7 +86,9 @@ fn keep(agent: &Mutex<Agent>, command: &mut Command) {
             }
             thread::sleep(RESTART_PAUSE);
             let mut agent = lock(agent);
-            if !agent.is_ending && let Ok(pid) = spawn(command) {
+            if !agent.is_ending
+                && let Ok(pid) = spawn(command)
+            {
                 (agent.pid, agent.is_reaped) = (pid, false);
             }
         }
