@@ -10,8 +10,8 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
     let (statistics, counters) = (&manifest.statistics, &manifest.statistics.counters);
     let mut missing = Vec::new();
     for (table, parts) in tables.iter().zip(&manifest.parts) {
-        let absent = folder.parts(&table.name)?.len()..parts.len();
-        missing.extend(absent.map(|index| format!("{}/{}", table.name, part_name(index))));
+        let names = (0..parts.len()).map(|index| format!("{}/{}", table.name, part_name(index)));
+        missing.extend(names.filter(|name| !folder.path().join(name).exists()));
     }
     Ok(Summary {
         state: if reason.is_none() { State::Finished } else { State::Stopped },

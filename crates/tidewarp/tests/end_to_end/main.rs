@@ -1,0 +1,11 @@
+//! The built program, with real processes and sockets, as a user would run it.
+
+mod bad_input;
+mod equality;
+mod following;
+mod pacing;
+mod processes;
+mod resuming;
+mod rig;
+mod salvaging;
+mod verifying;

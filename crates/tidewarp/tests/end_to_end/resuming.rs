@@ -1,0 +1,141 @@
+//! A run that was stopped, in any way, is finished by `resume` with the same results.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use tidewarp_results::State;
+
+use crate::rig::{PHOLD, Results, Rig, SLOWLY};
+
+/// A run on this many machines, interrupted after a few checkpoints, and what it should come to.
+pub fn interrupted_run(machines: u32) -> (Rig, Results) {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --machines {machines} --patience 5s --out out"));
+    rig.wait_for_parts(&mut run, "out", 3);
+    run.interrupt();
+    (rig, expected)
+}
+
+/// Every copy, on the machines' disks, of a part that the results folder has.
+pub fn copies_of_part(rig: &Rig, index: usize) -> Vec<PathBuf> {
+    let part = fs::read(&rig.parts("out", "events")[index]).unwrap();
+    let disks =
+        fs::read_dir(rig.path("out/machines")).unwrap().map(|data| data.unwrap().path().join("saved"));
+    let files = disks.flat_map(fs::read_dir).flatten().map(|file| file.unwrap().path());
+    files.filter(|file| fs::read(file).unwrap() == part).collect()
+}
+
+#[test]
+fn ctrl_c_leaves_a_true_prefix_and_resume_finishes_it_with_other_workers() {
+    let (rig, expected) = interrupted_run(2);
+    let stopped = rig.summary("out");
+    assert!(stopped.state == State::Stopped && stopped.missing.is_empty());
+    assert!((1..20_000_000).contains(&stopped.published_gvt));
+    rig.ok("verify out");
+    let read_parts =
+        || rig.parts("out", "events").iter().map(|part| fs::read(part).unwrap()).collect::<Vec<_>>();
+    let early_parts = read_parts();
+
+    let mut again = rig.start("resume out --workers 5 --machines 3");
+    rig.wait_for_workers(&mut again, "out", 5);
+    rig.wait_for_parts(&mut again, "out", early_parts.len() + 1);
+    again.interrupt();
+    assert!(rig.summary("out").published_gvt > stopped.published_gvt);
+
+    rig.ok("resume out --workers 1");
+    rig.assert_results("out", &expected);
+    assert_eq!(rig.summary("out").workers, 1);
+    assert!(read_parts().starts_with(&early_parts), "a part changed");
+    assert!(rig.ok("resume out").contains("Finished"));
+}
+
+#[test]
+fn a_killed_command_is_resumed_and_a_damaged_part_is_fetched_again() {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 2);
+    run.process().signal(Signal::KILL);
+    run.wait();
+    assert_eq!(rig.status("out")["state"], "stopped");
+    rig.write("out/events/part-000000.parquet", "torn");
+    rig.ok("resume out");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
+fn a_command_killed_before_any_checkpoint_is_resumed() {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    let mut run = rig.start(&format!("run {PHOLD} --workers 2 --set phold.work_ns=10000 --out out"));
+    run.wait_until("the request is written", || rig.path("out/run.json").exists().then_some(()));
+    drop(run);
+    rig.ok("resume out");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
+fn cancel_stops_a_run_that_can_be_resumed() {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    assert_eq!(rig.status("out")["state"], "running");
+    rig.ok("cancel out --reason lunch");
+    run.exits_with(3).says("lunch");
+    assert_eq!(rig.status("out")["reason"], "lunch");
+    rig.ok("resume out");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
+fn one_surviving_disk_is_enough() {
+    let (rig, expected) = interrupted_run(2);
+    fs::remove_dir_all(rig.path("out/machines/0")).unwrap();
+    fs::remove_dir_all(rig.path("out/events")).unwrap();
+    rig.ok("resume out");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
+fn a_piece_with_no_copy_left_stops_the_run_until_recompute_is_asked_for() {
+    let (rig, expected) = interrupted_run(2);
+    let copies = copies_of_part(&rig, 1);
+    assert_eq!(copies.len(), 2);
+    fs::remove_file(&copies[0]).unwrap();
+    fs::write(&copies[1], "rotten").unwrap();
+    let part = rig.path("out/events/part-000001.parquet");
+    let lost = fs::read(&part).unwrap();
+    fs::remove_file(&part).unwrap();
+
+    rig.start("resume out").exits_with(3).says(copies[0].file_name().unwrap().to_str().unwrap());
+    assert_eq!(rig.summary("out").missing[0], "events/part-000001.parquet");
+    rig.ok("resume out --recompute --workers 3");
+    rig.assert_results("out", &expected);
+    assert!(fs::read(part).unwrap() == lost);
+}
+
+#[test]
+fn with_every_disk_lost_the_run_stops_and_does_not_start_afresh() {
+    let (rig, _) = interrupted_run(2);
+    fs::remove_dir_all(rig.path("out/machines")).unwrap();
+    rig.start("resume out").exits_with(3);
+    fs::remove_dir_all(rig.path("out/local")).unwrap();
+    rig.start("resume out").exits_with(3).says("every checkpoint is lost");
+    assert_eq!(rig.summary("out").state, State::Stopped);
+}
+
+#[test]
+fn a_sequential_run_is_interrupted_and_resumed_too() {
+    let rig = Rig::new();
+    let scenario = format!("{PHOLD} --set phold.lps=8000");
+    rig.ok(&format!("run {scenario} --sequential --out whole"));
+    let mut run = rig.start(&format!("run {scenario} --set phold.work_ns=2000 --sequential --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
+    rig.ok("resume out");
+    assert_eq!(rig.summary("out").digest, rig.summary("whole").digest);
+    rig.ok("verify out");
+}

@@ -1,0 +1,269 @@
+//! Runs the program in a folder of its own, and looks at what it leaves there.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::{NamedTempFile, TempDir};
+use tidewarp_results::{Folder, Summary};
+
+/// Only a hang takes this long, however busy the machine.
+const HANG: Duration = Duration::from_secs(300);
+
+/// 79,814 events, each of which gives a row.
+pub const PHOLD: &str = "phold.toml --set output.tables=[events]";
+/// With these, [`PHOLD`] takes seconds on any machine and saves often, so there is time to interfere.
+pub const SLOWLY: &str = "--set phold.work_ns=40000 --workers 2 --checkpoint-interval 100ms";
+/// A congested town with all three tables.
+pub const TOWN: &str = "small.toml --set city.intersections=900 --set demand.trips=6000 \
+                        --set demand.hotspot.0.radius=0.01 --set output.tables=[trips,link_stats,events]";
+
+pub struct Rig(TempDir);
+
+impl Rig {
+    pub fn new() -> Self {
+        let rig = Self(TempDir::new().unwrap());
+        rig.write("phold.toml", include_str!("../../../../scenarios/phold.toml"));
+        rig.write("small.toml", include_str!("../../../../scenarios/small.toml"));
+        rig
+    }
+
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    /// Takes the arguments as one line, split at spaces.
+    pub fn start(&self, line: &str) -> Running {
+        let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+        let child = Command::new(env!("CARGO_BIN_EXE_tidewarp"))
+            .args(line.split_whitespace())
+            .current_dir(self.0.path())
+            .env_remove("TIDEWARP_CREDENTIALS")
+            .stdin(Stdio::null())
+            .stdout(File::create(&stdout).unwrap())
+            .stderr(File::create(&stderr).unwrap())
+            .spawn()
+            .unwrap();
+        Running { line: line.into(), child, stdout, stderr }
+    }
+
+    /// Runs a command that must succeed, and gives what it printed.
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.start(line).exits_with(0).stdout
+    }
+
+    pub fn summary(&self, out: &str) -> Summary {
+        Folder::at(self.path(out)).summary().unwrap().unwrap()
+    }
+
+    /// One of the engine's counters in a run's summary.
+    pub fn counter(&self, out: &str, name: &str) -> u64 {
+        self.summary(out).statistics["counters"][name].as_u64().unwrap()
+    }
+
+    pub fn parts(&self, out: &str, table: &str) -> Vec<PathBuf> {
+        Folder::at(self.path(out)).parts(table).unwrap()
+    }
+
+    /// Everything in a finished run that only its scenario may decide.
+    pub fn results(&self, out: &str) -> Results {
+        let Summary { state, published_gvt, digest, event_digest, events_committed, model, rows, .. } =
+            self.summary(out);
+        let tables = rows.keys().map(|table| self.ok(&format!("follow {out} --table {table}"))).collect();
+        Results {
+            summary: format!(
+                "{state:?} {published_gvt} {digest} {event_digest} {events_committed} {model:?} {rows:?}"
+            ),
+            tables,
+        }
+    }
+
+    pub fn sequential(&self, scenario: &str) -> Results {
+        self.ok(&format!("run {scenario} --sequential --out sequential"));
+        self.results("sequential")
+    }
+
+    #[track_caller]
+    pub fn assert_results(&self, out: &str, expected: &Results) {
+        let results = self.results(out);
+        assert_eq!(results.summary, expected.summary, "in {out}");
+        assert!(results.tables == expected.tables, "the rows in {out} are not the sequential run's");
+    }
+
+    /// The answer of `status --json`, or null if there is none yet.
+    pub fn status(&self, out: &str) -> Value {
+        serde_json::from_str(&self.start(&format!("status {out} --json --wait 5s")).wait().stdout)
+            .unwrap_or_default()
+    }
+
+    /// Waits until the folder has some parts of `events`, and makes sure that the run still goes on.
+    pub fn wait_for_parts(&self, run: &mut Running, out: &str, count: usize) {
+        run.wait_until("parts are saved", || (self.parts(out, "events").len() >= count).then_some(()));
+    }
+
+    /// Waits until `cluster.json` lists this many workers.
+    pub fn wait_for_workers(&self, run: &mut Running, out: &str, count: usize) -> Cluster {
+        run.wait_until("the workers are listed", || {
+            let cluster = Cluster(Folder::at(self.path(out)).read_json("cluster.json").unwrap()?);
+            (cluster.workers().len() == count).then_some(cluster)
+        })
+    }
+}
+
+pub struct Results {
+    summary: String,
+    /// As CSV, in the order of their names.
+    pub tables: Vec<String>,
+}
+
+/// The contents of `cluster.json`.
+pub struct Cluster(pub Value);
+
+impl Cluster {
+    pub fn agents(&self) -> Vec<Process> {
+        self.machines().map(|machine| Process::of(&machine["agent_pid"])).collect()
+    }
+
+    pub fn workers(&self) -> Vec<Process> {
+        self.machines()
+            .flat_map(|machine| machine["worker_pids"].as_array().unwrap())
+            .map(Process::of)
+            .collect()
+    }
+
+    fn machines(&self) -> impl Iterator<Item = &Value> {
+        self.0["machines"].as_array().unwrap().iter()
+    }
+}
+
+/// A command under way. It is killed if the test ends first.
+pub struct Running {
+    line: String,
+    child: Child,
+    stdout: NamedTempFile,
+    stderr: NamedTempFile,
+}
+
+#[derive(Debug)]
+pub struct Ended {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Running {
+    pub fn process(&self) -> Process {
+        Process(self.child.id())
+    }
+
+    pub fn printed(&self) -> String {
+        fs::read_to_string(&self.stdout).unwrap()
+    }
+
+    /// Waits for something that must happen before the command ends.
+    #[track_caller]
+    pub fn wait_until<T>(&mut self, what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+        let found = poll(|| match self.child.try_wait().unwrap() {
+            Some(_) => Some(None),
+            None => look().map(Some),
+        });
+        found
+            .flatten()
+            .unwrap_or_else(|| panic!("`{}` never came to where {what}:\n{}", self.line, self.complaints()))
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self) -> Ended {
+        let status = poll(|| self.child.try_wait().unwrap());
+        let status = status.unwrap_or_else(|| panic!("`{}` hangs:\n{}", self.line, self.complaints()));
+        Ended { code: status.code(), stdout: self.printed(), stderr: self.complaints() }
+    }
+
+    #[track_caller]
+    pub fn exits_with(&mut self, code: i32) -> Ended {
+        let ended = self.wait();
+        assert_eq!(ended.code, Some(code), "`{}` said:\n{}", self.line, ended.stderr);
+        ended
+    }
+
+    /// Presses Ctrl-C.
+    #[track_caller]
+    pub fn interrupt(&mut self) {
+        self.process().signal(Signal::INT);
+        self.exits_with(3).says("interrupted");
+    }
+
+    fn complaints(&self) -> String {
+        fs::read_to_string(&self.stderr).unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+impl Ended {
+    #[track_caller]
+    pub fn says(&self, text: &str) -> &Self {
+        assert!(self.stderr.contains(text), "expected `{text}` in:\n{}", self.stderr);
+        self
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Process(pub u32);
+
+impl Process {
+    fn of(pid: &Value) -> Self {
+        Self(pid.as_u64().unwrap() as u32)
+    }
+
+    pub fn signal(self, signal: Signal) {
+        kill_process(Pid::from_raw(self.0 as i32).unwrap(), signal).unwrap();
+    }
+
+    /// A zombie counts as dead, since reaping an orphan is up to the system.
+    pub fn is_alive(self) -> bool {
+        self.status("State:").is_some_and(|state| state != "Z")
+    }
+
+    pub fn peak_resident_bytes(self) -> u64 {
+        self.status("VmHWM:").expect("the process is alive").parse::<u64>().unwrap() * 1024
+    }
+
+    pub fn cpu_time(self) -> Duration {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.0)).unwrap();
+        let after_name = stat.rsplit(')').next().unwrap().split_whitespace();
+        Duration::from_millis(
+            10 * after_name.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>(),
+        )
+    }
+
+    fn status(self, label: &str) -> Option<String> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0)).ok()?;
+        status.split_whitespace().skip_while(|word| *word != label).nth(1).map(Into::into)
+    }
+}
+
+/// Gives nothing if it hangs.
+pub fn poll<T>(mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    let began = Instant::now();
+    while began.elapsed() < HANG {
+        if let Some(found) = look() {
+            return Some(found);
+        }
+        std::thread::sleep((began.elapsed() / 10).clamp(Duration::from_millis(1), Duration::from_millis(50)));
+    }
+    None
+}

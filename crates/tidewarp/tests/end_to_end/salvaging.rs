@@ -1,0 +1,44 @@
+//! `salvage` reads results from disks alone.
+
+use std::fs;
+
+use crate::resuming::{copies_of_part, interrupted_run};
+use crate::rig::{PHOLD, Rig, TOWN};
+
+#[test]
+fn one_disk_of_two_gives_a_whole_finished_run() {
+    let rig = Rig::new();
+    let expected = rig.sequential(TOWN);
+    rig.ok(&format!("run {TOWN} --workers 3 --checkpoint-interval 50ms --out out"));
+    rig.ok("salvage out/machines/1 absent --out salvaged");
+    rig.assert_results("salvaged", &expected);
+    rig.ok("verify salvaged");
+    rig.start(&format!("run {PHOLD} --out salvaged")).exits_with(2);
+}
+
+#[test]
+fn a_damaged_copy_is_passed_over_and_a_lost_part_is_listed() {
+    let (rig, expected) = interrupted_run(2);
+    let (saved, copies) = (rig.parts("out", "events").len(), copies_of_part(&rig, 1));
+    copies_of_part(&rig, 0)
+        .iter()
+        .take(1)
+        .chain(&copies[1..])
+        .for_each(|copy| fs::write(copy, "rotten").unwrap());
+    rig.ok("salvage out/machines/0 out/machines/1 --out all");
+    assert_eq!(rig.summary("all").digest, rig.summary("out").digest);
+
+    fs::remove_file(&copies[0]).unwrap();
+    rig.start("salvage out/machines/0 out/machines/1 --out some")
+        .exits_with(3)
+        .says("events/part-000001.parquet: rows ");
+    assert_eq!(rig.summary("some").missing[0], "events/part-000001.parquet");
+    assert_eq!(rig.parts("some", "events").len(), 1);
+    assert_eq!(rig.parts("some/after-gaps", "events").len(), saved - 2);
+    assert!(expected.tables[0].starts_with(&rig.start("follow some").exits_with(3).stdout));
+}
+
+#[test]
+fn disks_with_no_manifest_give_nothing() {
+    Rig::new().start("salvage . --out out").exits_with(3).says("no intact manifest");
+}
