@@ -1,7 +1,7 @@
 //! The command line. Each subcommand has a file of its own.
 
-mod credentials;
 mod cancel;
+mod credentials;
 mod follow;
 mod import;
 mod resume;

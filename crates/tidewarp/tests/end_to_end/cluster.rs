@@ -1,0 +1,94 @@
+//! The client against agents of their own, with TLS and the real etcd.
+
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use rustix::process::Signal;
+
+use crate::rig::{PHOLD, Rig, Running, SLOWLY};
+
+/// Three machines, each on a loopback address that no other test has, so that their ports are free.
+struct Machines {
+    hosts: [String; 3],
+    agents: Vec<Running>,
+}
+
+impl Machines {
+    fn start(rig: &Rig) -> Self {
+        static CLUSTERS: AtomicU8 = AtomicU8::new(0);
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let first = 3 * CLUSTERS.fetch_add(1, Ordering::Relaxed);
+        let hosts = [1, 2, 3].map(|host| format!("127.{}.{low}.{}", high | 0x80, first + host));
+        rig.ok("credentials keys");
+        let all = hosts.join(",");
+        let agent = |host| {
+            rig.start(&format!("agent --hosts {all} --address {host} --data {host} --credentials keys"))
+        };
+        Self { agents: hosts.iter().map(agent).collect(), hosts }
+    }
+
+    /// Options that name just one agent.
+    fn through(&self, machine: usize) -> String {
+        format!("--cluster https://{}:7400 --credentials keys", self.hosts[machine])
+    }
+}
+
+#[test]
+fn clients_carry_on_at_the_same_row_when_their_agent_is_killed_or_frozen() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let rig = Rig::new();
+        let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
+        let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+        rig.wait_for_parts(&mut run, "out", 1);
+        let mut follower = rig.start(&format!("follow {}", machines.through(0)));
+        run.wait_until("the follower has rows", || (follower.printed().lines().count() > 1).then_some(()));
+        machines.agents[0].process().signal(signal);
+        assert!(follower.printed().len() < expected.tables[0].len(), "the fault came too late");
+
+        assert!(follower.exits_with(0).stdout == expected.tables[0], "rows were skipped or repeated");
+        run.exits_with(0);
+        rig.assert_results("out", &expected);
+    }
+}
+
+#[test]
+fn a_cluster_takes_one_run_at_a_time_and_resumes_a_stopped_one() {
+    let rig = Rig::new();
+    let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out first", machines.through(0)));
+    rig.wait_for_parts(&mut run, "first", 1);
+    let second = format!("run {PHOLD} --workers 4 {} --out second", machines.through(1));
+    rig.start(&second).exits_with(2).says("busy");
+
+    let mut follower = rig.start("follow first");
+    run.interrupt();
+    let printed = follower.exits_with(3).says("interrupted").stdout.lines().count() as u64;
+    assert_eq!(printed, 1 + rig.summary("first").rows["events"]);
+
+    rig.ok(&second);
+    rig.assert_results("second", &expected);
+    rig.ok("resume first --workers 5");
+    rig.assert_results("first", &expected);
+    assert!(rig.ok(&format!("status {}", machines.through(2))).contains("is finished"));
+}
+
+#[test]
+fn clients_of_a_lost_cluster_stop_and_name_its_machines() {
+    let rig = Rig::new();
+    let Machines { hosts, agents } = Machines::start(&rig);
+    let access = format!("--cluster {} --credentials keys", hosts[0]);
+    let mut run = rig
+        .start(&format!("run {PHOLD} {SLOWLY} --set phold.end=1000000000000 {access} --wait 15s --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+
+    rig.ok("credentials others");
+    rig.start(&format!("status --cluster {} --credentials others --wait 1s", hosts[0]))
+        .exits_with(3)
+        .says("certificate");
+    std::fs::copy(rig.path("keys/ca.crt"), rig.path("others/ca.crt")).unwrap();
+    rig.start(&format!("cancel --cluster {} --credentials others", hosts[0])).exits_with(2).says("token");
+
+    drop(agents);
+    let ended = run.exits_with(3);
+    hosts.iter().for_each(|host| _ = ended.says(host));
+    rig.ok("verify out");
+}
