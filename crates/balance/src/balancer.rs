@@ -63,8 +63,7 @@ impl Balancer {
         }
     }
 
-    /// Takes a report from every worker, and gives the moves worth making. A tile in transit belongs,
-    /// in `owners`, to the worker that it is going to, and need be in no report.
+    /// Takes a report from every worker, and gives the moves worth making.
     pub fn plan(&mut self, owners: &[WorkerId], loads: &[WorkerLoad]) -> Result<Vec<Move>, NoRoom> {
         self.layout.adopt(owners);
         for tile in loads.iter().flat_map(|load| &load.tiles) {

@@ -1,6 +1,6 @@
 //! What each tile costs for each unit of virtual time.
 
-use crate::{Metric, WorkerId, WorkerLoad};
+use crate::{Metric, WorkerLoad};
 
 /// The weight that the past keeps at each report.
 const MEMORY: f64 = 0.4;
@@ -9,7 +9,6 @@ const MEMORY: f64 = 0.4;
 struct History {
     cost_ns: f64,
     virtual_span: f64,
-    reporter: Option<WorkerId>,
 }
 
 /// Estimates demand, in nanoseconds of a core of average speed for each tick.
@@ -30,10 +29,6 @@ impl DemandMeter {
         let (mut expected_ns, mut found_ns) = (0.0, 0.0);
         for tile in &load.tiles {
             let history = &mut self.histories[tile.tile as usize];
-            // A tile that has just arrived was here for only a part of the span.
-            if history.reporter.replace(load.worker).is_some_and(|last| last != load.worker) {
-                continue;
-            }
             // This line is the whole difference between the two metrics.
             let cost_ns = if self.metric == Metric::CpuTime { tile.executed_ns } else { tile.committed_ns };
             let cost_ns = cost_ns as f64 * speed;
