@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
+use tidewarp_coordination::Host;
 use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Agent, AgentConfig};
 use tidewarp_security::Credentials;
@@ -101,6 +102,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         agent_pid: std::process::id(),
         credentials: options.credentials,
         listen: identity.listen.ip(),
+        first_port: options.local.is_none().then(|| identity.listen.port().saturating_add(1 + Host::PORTS)),
     };
     let register = coordination.register.clone();
     tracing::info!(address = %identity.address, listen = %identity.listen, "agent started");

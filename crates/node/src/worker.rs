@@ -6,11 +6,11 @@ mod connection;
 mod host_sample;
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use mio::{Events, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ const AGENT: Token = Token(usize::MAX - 1);
 const LISTENER: Token = Token(usize::MAX - 2);
 /// One read takes in whatever a socket usually has.
 const READ_BYTES: usize = 128 << 10;
+const MOST_PORTS_TRIED: usize = 1024;
 
 /// The first frame from the agent. The second is the [`Assignment`], and the rest are orders.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +37,19 @@ pub(crate) struct Setup {
     pub agent_pid: u32,
     pub credentials: PathBuf,
     pub listen: IpAddr,
+    /// Where the machine's workers' ports begin, for firewalls to know. With `None` the system chooses.
+    pub first_port: Option<u16>,
+}
+
+impl Setup {
+    /// A worker of the last epoch may not yet have let go of this slot's port, and then a later one will do.
+    fn listener(&self, slot: u32) -> io::Result<TcpListener> {
+        let Some(first) = self.first_port else { return net::listen((self.listen, 0).into()) };
+        let ports = (first..=u16::MAX).skip(slot as usize).take(MOST_PORTS_TRIED);
+        let mut attempts = ports.map(|port| net::listen((self.listen, port).into()));
+        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+        attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
+    }
 }
 
 /// Serves the agent that started this process, until that kills it. Standard input is a socket to the agent.
@@ -62,7 +76,7 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
     let assignment: Assignment = agent.wait_for()?;
     agent.register(poll.registry())?;
 
-    let listener = net::listen((setup.listen, 0).into())?;
+    let listener = setup.listener(assignment.slot).context("cannot listen for other workers")?;
     let port = listener.local_addr()?.port();
     let credentials = Credentials::load(&setup.credentials)?;
     let mut channels =
