@@ -15,7 +15,7 @@ pub struct Poll {
     pub gvt: Time,
     /// Makes this GVT a cut, for the checkpoint with this sequence number.
     pub cut: Option<u32>,
-    /// Changes of ownership, which take effect after the cut. The round is the ownership table's version.
+    /// Changes of ownership, never in the same poll as a cut. The round is the ownership table's version.
     pub moves: Vec<Move>,
     pub measure: bool,
     pub pace: Pace,

@@ -194,8 +194,9 @@ impl Epoch {
             self.checkpoint = Some(Checkpoint::new(sequence, gvt));
             (self.next_cut, self.heard_at) = (desk.now + manifest.settings.checkpoint_interval, desk.now);
         }
-        // Moves wait while a cut is waiting for tiles to land, or it might never come.
-        let poll = rounds.poll(desk.now, gvt, cut, !is_due || cut.is_some(), self.tree.children(None).len());
+        // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
+        // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
+        let poll = rounds.poll(desk.now, gvt, cut, !is_due, self.tree.children(None).len());
         self.broadcast(&Broadcast::Poll(Arc::new(poll)), desk);
         Ok(())
     }
