@@ -53,6 +53,10 @@ impl Watch {
         self.view.borrow().manifest.clone()
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.view.borrow().end().is_some()
+    }
+
     /// Waits until the run has finished, which alone is success, or has stopped, or is out of reach.
     pub async fn end(&self) -> Result<(), Error> {
         self.wait_for(|_| false).await.end().expect("the wait was for the end")

@@ -22,8 +22,8 @@ impl Stopwatch {
         Self { began: Instant::now(), earlier_s: 0.0 }
     }
 
-    pub fn after(earlier: &Summary) -> Self {
-        Self { earlier_s: earlier.wall_s, ..Self::start() }
+    pub fn after(earlier: Option<&Summary>) -> Self {
+        Self { earlier_s: earlier.map_or(0.0, |summary| summary.wall_s), ..Self::start() }
     }
 
     pub fn seconds(&self) -> f64 {

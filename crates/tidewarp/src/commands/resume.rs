@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use tidewarp_results::{Folder, State, Writer};
 
-use crate::distributed::{Attendance, Start};
+use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
@@ -29,22 +29,22 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
-    let (outline, earlier) = (model.outline(), folder.summary()?.unwrap_or_default());
-    if earlier.state == State::Finished && folder.holds_rows(&earlier.rows) {
-        println!("{}", closing_report(&folder, &outline, &earlier));
+    let (outline, earlier) = (model.outline(), folder.summary()?);
+    if let Some(earlier) = &earlier && earlier.state == State::Finished && folder.holds_rows(&earlier.rows) {
+        println!("{}", closing_report(&folder, &outline, earlier));
         return Ok(());
     }
     options.amend(&mut request.engine)?;
     request.save(&folder)?;
     // It is about to become untrue.
     folder.remove(Folder::SUMMARY)?;
-    let stopwatch = Stopwatch::after(&earlier);
+    let stopwatch = Stopwatch::after(earlier.as_ref());
     if matches!(request.engine, Engine::Sequential) {
         return sequential::run(&*model, &folder, &stopwatch);
     }
     drop(model);
-    let start = Start::Resume { recompute: options.recompute, dead: options.dead, earlier: earlier.into() };
-    Attendance { request, outline, folder: folder.into(), start, stopwatch }.carry_out(&options.access)
+    let start = Start::Resume { recompute: options.recompute, dead: options.dead, earlier: earlier.map(Box::new) };
+    distributed::run(&request, &outline, folder, start, &options.access, &stopwatch)
 }
 
 impl Options {

@@ -5,7 +5,7 @@ use tidewarp_model::Scenario;
 use tidewarp_results::Writer;
 use tidewarp_store::{RunId, Settings};
 
-use crate::distributed::{Attendance, Start};
+use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
@@ -42,8 +42,7 @@ pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
         return sequential::run(&*model, &folder, &stopwatch);
     }
     drop(model);
-    Attendance { request, outline, folder: folder.into(), start: Start::Submit, stopwatch }
-        .carry_out(&options.access)
+    distributed::run(&request, &outline, folder, Start::Submit, &options.access, &stopwatch)
 }
 
 impl Options {

@@ -26,7 +26,15 @@ impl<'a> Monitor<'a> {
         Self { run, watch, timeline, rows_received: 0 }
     }
 
-    pub async fn keep_showing(&mut self) -> Infallible {
+    pub async fn show_until_the_end(&mut self) {
+        let watch = self.watch;
+        tokio::select! {
+            _ = watch.end() => {}
+            _ = self.keep_showing() => {}
+        }
+    }
+
+    async fn keep_showing(&mut self) -> Infallible {
         let mut progress = Progress::new(&self.watch.manifest().outline);
         let (mut shown, mut is_waiting) = (Vec::<Incident>::new(), false);
         loop {

@@ -1,0 +1,153 @@
+//! One command's part in a run: it gets the run going, shows it, and copies its results.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_client::{Error, Run, Watch, collect};
+use tidewarp_model::{Outline, Scenario, Table};
+use tidewarp_results::{Folder, State, Summary, Writer};
+use tidewarp_store::Settings;
+use tokio::time::{sleep, timeout};
+
+use super::monitor::Monitor;
+use super::summarise;
+use crate::exit::from_client;
+use crate::interrupt::{self, Interrupt};
+use crate::wrap_up::{Stopwatch, own_cpu_s};
+
+/// How long Ctrl-C waits for the cluster to stop the run, and then again for the last saved parts.
+const STOPPING_LIMIT: Duration = Duration::from_secs(5);
+/// How long the end of a run waits for the timeline's last rows, which are not worth more.
+const TIMELINE_LIMIT: Duration = Duration::from_millis(500);
+
+pub enum Start {
+    Submit,
+    Resume { recompute: bool, dead: Vec<String>, earlier: Option<Box<Summary>> },
+}
+
+pub struct Attendance<'a> {
+    pub run: Run,
+    pub scenario: &'a Scenario,
+    pub settings: Settings,
+    pub outline: &'a Outline,
+    pub folder: &'a Arc<Writer>,
+    pub start: Start,
+    pub stopwatch: &'a Stopwatch,
+    pub interrupt: &'a Interrupt,
+    /// What to tell a user whose command has lost touch with the run.
+    pub advice: String,
+}
+
+impl Attendance<'_> {
+    pub async fn attend(self) -> anyhow::Result<Summary> {
+        let begun = tokio::select! {
+            begun = self.begin() => begun,
+            interruption = self.cancel_when_interrupted() => Err(interruption),
+        };
+        match begun {
+            Ok(watch) => self.see_through(&watch, None).await,
+            Err(refusal @ Error::Refused(_)) => self.restore_folder().and(Err(from_client(refusal))),
+            Err(failure) => match timeout(STOPPING_LIMIT, Watch::start(&self.run)).await {
+                // It cannot go on, but what it had saved may still be there to copy.
+                Ok(Ok(watch)) if watch.has_ended() => self.see_through(&watch, Some(failure)).await,
+                _ => {
+                    let earlier = self.earlier().cloned().unwrap_or_default();
+                    Ok(Summary { state: State::Stopped, reason: Some(self.explain(failure)), ..earlier })
+                }
+            },
+        }
+    }
+
+    async fn begin(&self) -> Result<Watch, Error> {
+        let Self { run, scenario, settings, .. } = self;
+        // Learns of the other agents first, in case the one that was named is lost.
+        run.agents.agent().await?;
+        match &self.start {
+            Start::Submit => run.submit(scenario, settings).await?,
+            Start::Resume { recompute, dead, .. } => match run.resume(settings, *recompute, dead).await {
+                Err(Error::NotFound(message)) if self.had_saved_anything() => {
+                    return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
+                }
+                // It was stopped before its submission arrived.
+                Err(Error::NotFound(_)) => run.submit(scenario, settings).await?,
+                other => other?,
+            },
+        }
+        Watch::start(run).await
+    }
+
+    /// `cause` replaces the cluster's reason for a stop, which may be an older one.
+    async fn see_through(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
+        let mut monitor = Monitor::new(&self.run, watch, self.folder.timeline().unwrap_or_default());
+        let mut saved_s = None;
+        let failure = {
+            let mut show = pin!(async {
+                monitor.show_until_the_end().await;
+                saved_s = Some(self.stopwatch.seconds());
+                timeout(TIMELINE_LIMIT, monitor.extend_timeline()).await.ok();
+            });
+            let mut copy = pin!(self.copy_results(watch));
+            tokio::select! {
+                () = &mut show => copy.await.err(),
+                copied = &mut copy => {
+                    if watch.has_ended() {
+                        show.await;
+                    }
+                    copied.err()
+                }
+            }
+        };
+        self.folder.write_timeline(&monitor.into_timeline())?;
+        let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
+        let summary = summarise(&watch.manifest(), self.folder, reason)?;
+        let saved_s = saved_s.unwrap_or_else(|| self.stopwatch.seconds());
+        Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary })
+    }
+
+    async fn copy_results(&self, watch: &Watch) -> Result<(), Error> {
+        let give_up = async {
+            let interruption = self.cancel_when_interrupted().await;
+            sleep(STOPPING_LIMIT).await;
+            interruption
+        };
+        tokio::select! {
+            copied = collect(watch, self.folder) => copied,
+            interruption = give_up => Err(interruption),
+        }
+    }
+
+    async fn cancel_when_interrupted(&self) -> Error {
+        self.interrupt.raised().await;
+        timeout(STOPPING_LIMIT, self.run.cancel(interrupt::REASON)).await.ok();
+        Error::Stopped(interrupt::REASON.into())
+    }
+
+    fn earlier(&self) -> Option<&Summary> {
+        match &self.start {
+            Start::Submit => None,
+            Start::Resume { earlier, .. } => earlier.as_deref(),
+        }
+    }
+
+    fn had_saved_anything(&self) -> bool {
+        let has_parts = |table: &Table| self.folder.parts(&table.name).is_ok_and(|parts| !parts.is_empty());
+        self.earlier().is_some_and(|earlier| earlier.published_gvt > self.outline.start)
+            || self.outline.tables.iter().any(has_parts)
+    }
+
+    /// After a refusal, the folder is free for another try, or else is the stopped run that it was.
+    fn restore_folder(&self) -> anyhow::Result<()> {
+        if matches!(self.start, Start::Submit) {
+            self.folder.remove(Folder::REQUEST)?;
+        }
+        Ok(self.earlier().map_or(Ok(()), |earlier| self.folder.write_summary(earlier))?)
+    }
+
+    fn explain(&self, failure: Error) -> String {
+        match failure {
+            Error::Unanswered(message) | Error::Local(message) => format!("{message}; {}", self.advice),
+            other => other.to_string(),
+        }
+    }
+}
