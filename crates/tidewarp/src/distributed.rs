@@ -35,7 +35,18 @@ pub fn run(
     let (folder, interrupt) = (&Arc::new(folder), &Interrupt::watch()?);
     let attend = |agents, job: &Job, advice| {
         let (run, settings) = (Run { agents, id: job.run }, job.settings.clone());
-        Attendance { run, scenario: &request.scenario, settings, outline, folder, start, stopwatch, interrupt, advice }.attend()
+        Attendance {
+            run,
+            scenario: &request.scenario,
+            settings,
+            outline,
+            folder,
+            start,
+            stopwatch,
+            interrupt,
+            advice,
+        }
+        .attend()
     };
     let summary = match &request.engine {
         Engine::Local { machines, job } => {

@@ -30,7 +30,10 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
     let (outline, earlier) = (model.outline(), folder.summary()?);
-    if let Some(earlier) = &earlier && earlier.state == State::Finished && folder.holds_rows(&earlier.rows) {
+    if let Some(earlier) = &earlier
+        && earlier.state == State::Finished
+        && folder.holds_rows(&earlier.rows)
+    {
         println!("{}", closing_report(&folder, &outline, earlier));
         return Ok(());
     }
@@ -43,7 +46,8 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
         return sequential::run(&*model, &folder, &stopwatch);
     }
     drop(model);
-    let start = Start::Resume { recompute: options.recompute, dead: options.dead, earlier: earlier.map(Box::new) };
+    let start =
+        Start::Resume { recompute: options.recompute, dead: options.dead, earlier: earlier.map(Box::new) };
     distributed::run(&request, &outline, folder, start, &options.access, &stopwatch)
 }
 
