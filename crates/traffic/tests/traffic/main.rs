@@ -6,6 +6,7 @@ mod mornings;
 mod output;
 mod refusals;
 mod roads;
+mod speculation;
 mod streets;
 
 use tidewarp_model::{Model, Scenario, ScenarioError};

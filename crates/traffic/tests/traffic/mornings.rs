@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewarp_model::hash::mix;
+
 use crate::output::Output;
 use crate::streets::{SHAPES, shape_overrides};
 use crate::{SMALL, plain_city, read};
@@ -64,4 +66,14 @@ fn an_incident_closes_the_links_in_its_circle() {
     let output = run(&["city.intersections=400", "demand.trips=2000", "output.tables=[events]", closure]);
     assert!(output.events[0].time > 450 * 60_000);
     assert_eq!(output.trips_finished, 2000);
+}
+
+/// The main job's digest is pinned, and takes too long to check here. Whatever changes this one changes that.
+#[test]
+fn the_output_of_a_small_main_job_is_pinned() {
+    let text = include_str!("../../../../scenarios/tidewater.toml");
+    let model = read(text, &["city.intersections=6000", "demand.trips=150000"]).unwrap();
+    let (outcome, tables) = tidewarp_oracle::run(&model).unwrap();
+    let rows = tables.iter().flatten().fold(0, |hash, word| mix(hash ^ word));
+    assert_eq!(format!("{rows:016x} {:016x}", outcome.event_digest), "1718ffaab953b300 d516dd2baebbb624");
 }

@@ -1,0 +1,35 @@
+//! A speculating engine shows handlers events that are doubled, or whose causes never came.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use tidewarp_model::hash::mix;
+use tidewarp_model::{Effects, Journal, Memory, Model, Phase, Zeroable};
+
+use crate::{SMALL, read};
+
+#[test]
+fn doubled_and_lost_events_cause_neither_a_fault_nor_an_endless_loop() {
+    let model = read(SMALL, &["city.intersections=200", "demand.trips=40000", "queues.stuck=20s"]).unwrap();
+    let (outline, terrain) = (model.outline(), model.terrain(0..200));
+    let blank = |id| (Zeroable::zeroed(), vec![Zeroable::zeroed(); model.cells(&terrain, id)], Vec::new());
+    let mut lps: Vec<_> = (0..200).map(blank).collect();
+    let mut pending: BinaryHeap<_> = (0..200).map(|id| Reverse((outline.start, id, None))).collect();
+    let (mut effects, mut sends) = (Effects::new(&outline), 0);
+
+    while let Some(Reverse((now, id, event))) = pending.pop().filter(|next| next.0.0 < outline.end) {
+        let (state, cells, queues) = &mut lps[id as usize];
+        let memory = Memory { id, terrain: &terrain, state, cells, queues };
+        memory.run(Phase::Event, now, &mut Journal::default(), &mut effects, |lp| match &event {
+            Some(event) => model.handle(lp, event),
+            None => model.start(lp),
+        });
+        assert_eq!(effects.fault, None);
+        for sent in effects.sent.drain(..) {
+            sends += 1;
+            let copies = [0, 2].get(mix(sends) as usize % 200).copied().unwrap_or(1);
+            pending.extend(std::iter::repeat_n(Reverse((sent.time, sent.to, Some(sent.event))), copies));
+        }
+    }
+    assert!(sends > 200_000);
+}
