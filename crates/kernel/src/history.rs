@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Journal, Model, QueueChange, Time, prefetch};
+use tidewarp_model::{Journal, Model, QueueChange, Time};
 
 use crate::codec::{Garbled, Reader, Writer};
 use crate::envelope::Envelope;
@@ -83,11 +83,6 @@ impl<M: Model> History<M> {
             journal_first: JournalPosition::zeroed(),
             survivors: 0,
         }
-    }
-
-    #[inline]
-    pub fn foresee(&self, index: usize) {
-        prefetch(&self.newest[index]);
     }
 
     #[inline]
