@@ -7,13 +7,13 @@ use rustix::process::Signal;
 use crate::rig::{PHOLD, Rig, Running, SLOWLY};
 
 /// Three machines, each on a loopback address that no other test has, so that their ports are free.
-struct Machines {
+pub struct Machines {
     hosts: [String; 3],
     agents: Vec<Running>,
 }
 
 impl Machines {
-    fn start(rig: &Rig) -> Self {
+    pub fn start(rig: &Rig) -> Self {
         static CLUSTERS: AtomicU8 = AtomicU8::new(0);
         let [.., high, low] = std::process::id().to_be_bytes();
         let first = 3 * CLUSTERS.fetch_add(1, Ordering::Relaxed);
@@ -27,7 +27,7 @@ impl Machines {
     }
 
     /// Options that name just one agent.
-    fn through(&self, machine: usize) -> String {
+    pub fn through(&self, machine: usize) -> String {
         format!("--cluster https://{}:7400 --credentials keys", self.hosts[machine])
     }
 }

@@ -4,6 +4,7 @@ mod bad_input;
 mod cluster;
 mod equality;
 mod following;
+mod importing;
 mod pacing;
 mod processes;
 mod resuming;
