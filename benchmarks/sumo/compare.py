@@ -7,6 +7,7 @@ SUMO's input is made from a Tidewarp results folder alone: the side tables give 
 import argparse
 import json
 import os
+import resource
 import shutil
 import statistics
 import subprocess
@@ -37,10 +38,15 @@ def run(*command):
 
 
 def timed(core, *command):
-    """Wall seconds of a whole command that is held to one core."""
-    started = time.perf_counter()
+    """The wall seconds and processor seconds of a whole command that is held to one core."""
+
+    def clocks():
+        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return time.perf_counter(), usage.ru_utime + usage.ru_stime
+
+    before = clocks()
     run("taskset", "--cpu-list", core, *command)
-    return time.perf_counter() - started
+    return [end - start for start, end in zip(before, clocks())]
 
 
 def write_xml(path, root, elements):
@@ -115,8 +121,13 @@ def sumo_seconds(path):
     return {int(trip.get("id")): float(trip.get("duration")) + float(trip.get("departDelay")) for trip in trips}
 
 
-def spread(times):
-    return f"{statistics.median(times):.2f} ({min(times):.2f} to {max(times):.2f})"
+def medians(times):
+    return [statistics.median(clock) for clock in zip(*times)]
+
+
+def time_cells(times):
+    (wall, cpu), walls = medians(times), [wall for wall, _ in times]
+    return f"{wall:.2f} ({min(walls):.2f} to {max(walls):.2f}) | {cpu:.2f}"
 
 
 def compare(arguments, scale, folder):
@@ -153,9 +164,9 @@ def compare(arguments, scale, folder):
     our_times, *sumo_times = zip(*rounds)
     our_mean = statistics.fmean(ours.values())
     print(f"\nDemand x{scale}: {len(ours)} trips, {totals['traversals']} traversals, mean delay {delay:.0f} s\n")
-    print("| | mean trip, s | Tidewarp differs by | correlation | forced | wall s | Tidewarp is faster by |")
-    print("|---|---|---|---|---|---|---|")
-    print(f"| Tidewarp | {our_mean:.1f} | | | {totals['forced_releases']} | {spread(our_times)} | |")
+    print("| | mean trip, s | Tidewarp differs by | correlation | forced | wall s | CPU s | Tidewarp is faster by |")
+    print("|---|---|---|---|---|---|---|---|")
+    print(f"| Tidewarp | {our_mean:.1f} | | | {totals['forced_releases']} | {time_cells(our_times)} | |")
     for index, ((name, *_), times) in enumerate(zip(SETUPS, sumo_times)):
         theirs = sumo_seconds(folder / f"trips-{index}.xml")
         if theirs.keys() != ours.keys():
@@ -163,10 +174,10 @@ def compare(arguments, scale, folder):
         mean = statistics.fmean(theirs.values())
         correlation = statistics.correlation(list(ours.values()), [theirs[trip] for trip in ours])
         teleports = ElementTree.parse(folder / f"totals-{index}.xml").find("teleports").get("total")
-        ratio = statistics.median(times) / statistics.median(our_times)
+        wall, cpu = (slow / fast for slow, fast in zip(medians(times), medians(our_times)))
         print(
             f"| SUMO, {name} | {mean:.1f} | {our_mean / mean - 1:+.1%} | {correlation:.3f} | {teleports} "
-            f"| {spread(times)} | {ratio:.1f}x |",
+            f"| {time_cells(times)} | {wall:.1f}x wall, {cpu:.1f}x CPU |",
             flush=True,
         )
 
