@@ -1,7 +1,7 @@
 //! The hard limit on a worker's memory.
 
 use tidewarp_kernel::{Footprint, Kernel};
-use tidewarp_model::Time;
+use tidewarp_model::{Scenario, Time};
 use tidewarp_store::{Counters, Pacing, Settings};
 
 use super::pacer::Pacer;
@@ -16,6 +16,8 @@ const LEAST_ROOM_PERCENT: usize = 10;
 pub struct Budget {
     /// `None` if pacing is off.
     bytes: Option<usize>,
+    /// What the worker holds whatever its tiles: the program, and the scenario's files.
+    fixed: usize,
     /// How far past GVT the worker has found that it can afford to run.
     reach: Time,
     /// Whether it has already done what it can since the last poll, and whether it has had room to spare.
@@ -24,9 +26,10 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, scenario: &Scenario) -> Self {
         let bytes = (settings.pacing != Pacing::Off).then_some(settings.memory as usize);
-        Self { bytes, reach: Time::MAX, squeezed: false, comfortable: true }
+        let fixed = PROCESS_BYTES + scenario.files.values().map(|file| file.len()).sum::<usize>();
+        Self { bytes, fixed, reach: Time::MAX, squeezed: false, comfortable: true }
     }
 
     /// Called at each poll.
@@ -74,7 +77,7 @@ impl Budget {
 
     /// The bytes that history, rows and buffers may take.
     fn room(&self, footprint: Footprint) -> usize {
-        let committed = PROCESS_BYTES + footprint.total - footprint.history - footprint.rows;
+        let committed = self.fixed + footprint.total - footprint.history - footprint.rows;
         self.bytes.map_or(usize::MAX, |bytes| {
             (bytes / 100 * USABLE_PERCENT)
                 .saturating_sub(committed)

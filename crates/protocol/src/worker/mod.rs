@@ -73,7 +73,7 @@ impl Worker {
             kernel,
             channels: Channels::new(epoch, settings.pacing),
             pacer: Pacer::new(&settings, gvt, outline.end),
-            budget: Budget::new(&settings),
+            budget: Budget::new(&settings, &scenario),
             outline,
             machine_of_worker: machines
                 .flat_map(|(machine, workers)| vec![machine; workers as usize])
