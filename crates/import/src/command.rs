@@ -34,9 +34,11 @@ pub struct Summary {
 
 pub fn import(options: &Options) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
-    if scenario.exists() {
+    // The user's own tables may well have these names, and a scenario may have been edited by hand.
+    let outputs = [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE].into_iter().chain(Labels::TABLES);
+    if let Some(taken) = outputs.map(|name| options.out.join(name)).find(|path| path.exists()) {
         return Err(
-            Place::whole(&scenario).error("this file exists already", "remove it, or give another --out")
+            Place::whole(&taken).error("this file exists already", "remove it, or give another --out")
         );
     }
     let mut notes = Notes::default();

@@ -45,6 +45,8 @@ pub struct StoredLabels {
 }
 
 impl Labels {
+    pub(crate) const TABLES: [&str; 3] = ["intersections.csv", "links.csv", "persons.csv"];
+
     /// `None` if the scenario is not an imported one.
     pub fn of(scenario: &Scenario) -> Result<Option<Self>, ScenarioError> {
         if scenario.model != "traffic" || !Imported::accepts(scenario) {
@@ -82,15 +84,10 @@ impl Labels {
         });
         let link_headings =
             "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes";
-        let mut tables = vec![
-            ("intersections.csv", csv_table("lp,node_id,x,y", intersections)),
-            ("links.csv", csv_table(link_headings, links)),
-        ];
-        if !self.legs.is_empty() {
-            let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
-            tables.push(("persons.csv", csv_table("trip,person_id,leg", legs)));
-        }
-        tables
+        let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
+        let persons = (!self.legs.is_empty()).then(|| csv_table("trip,person_id,leg", legs));
+        let tables = [csv_table("lp,node_id,x,y", intersections), csv_table(link_headings, links)];
+        Self::TABLES.into_iter().zip(tables.into_iter().chain(persons)).collect()
     }
 }
 

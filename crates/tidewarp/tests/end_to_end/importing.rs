@@ -67,6 +67,8 @@ fn bad_input_to_an_import_exits_with_2() {
     let rig = Rig::new();
     import_town(&rig);
     rig.start("import gmns files --out town").exits_with(2).says("exists already");
+    rig.write("files/links.csv", "the user's own");
+    rig.start("import gmns files --out files").exits_with(2).says("links.csv: this file exists already");
     rig.start("import tntp files --out other").exits_with(2).says("found no *_net.tntp");
     rig.start("import gmns files --period 09:00-08:00 --out other").exits_with(2).says("two rising times");
     rig.write("files/demand.csv", "o_zone_id,d_zone_id,volume\nn1,n2,1\nn1,n2,lots\n");
