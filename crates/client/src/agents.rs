@@ -1,6 +1,7 @@
 //! Gets a question answered by whichever agent can, without waiting long for any one of them.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::mem::replace;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(4);
 const STALL_LIMIT: Duration = Duration::from_secs(1);
 /// How long an agent that failed is asked last.
 const SUSPICION: Duration = Duration::from_secs(10);
+const NOTABLE_DELAY: Duration = Duration::from_secs(3);
 const FAILURES_SHOWN: usize = 8;
 
 /// How the client and the agents know each other.
@@ -45,6 +47,8 @@ struct Shared {
     http: reqwest::Client,
     trust: Trust,
     patience: Duration,
+    /// Told what is wrong when a question that has the full patience is long in being answered.
+    tell_of_delay: fn(&str),
     roster: Mutex<Roster>,
 }
 
@@ -72,7 +76,12 @@ impl Question<'_> {
 
 impl Agents {
     /// Takes URLs, or just `HOST[:PORT]`. A question fails once no agent has answered it for `patience`.
-    pub fn new(urls: &[impl AsRef<str>], trust: Trust, patience: Duration) -> Result<Self, Error> {
+    pub fn new(
+        urls: &[impl AsRef<str>],
+        trust: Trust,
+        patience: Duration,
+        tell_of_delay: fn(&str),
+    ) -> Result<Self, Error> {
         let known = urls.iter().map(|url| address(url.as_ref(), &trust)).collect::<Result<_, _>>()?;
         let http = reqwest::Client::builder()
             .no_proxy()
@@ -89,7 +98,13 @@ impl Agents {
             }
         };
         let roster = Mutex::new(Roster { known, ..Roster::default() });
-        Ok(Self(Arc::new(Shared { http: http.build().map_err(Error::local)?, trust, patience, roster })))
+        Ok(Self(Arc::new(Shared {
+            http: http.build().map_err(Error::local)?,
+            trust,
+            patience,
+            tell_of_delay,
+            roster,
+        })))
     }
 
     pub fn patience(&self) -> Duration {
@@ -113,7 +128,7 @@ impl Agents {
     pub(crate) async fn ask(&self, question: &Question<'_>, patience: Duration) -> Result<Bytes, Error> {
         let mut unasked = self.candidates(question.piece);
         let mut attempts = FuturesUnordered::new();
-        let mut failures = BTreeMap::new();
+        let (mut failures, mut has_told) = (BTreeMap::new(), false);
         let (mut waited, mut hedge) = (Duration::ZERO, question.needs + HEDGE);
         while waited < patience + question.needs {
             let (began, latest) = (Instant::now(), unasked.pop_front());
@@ -138,6 +153,12 @@ impl Agents {
             // Time for which this process was itself paused is not held against the cluster.
             waited += began.elapsed().min(hedge + STALL_LIMIT);
             hedge = HEDGE;
+            if patience == self.0.patience
+                && waited > question.needs + NOTABLE_DELAY
+                && !replace(&mut has_told, true)
+            {
+                (self.0.tell_of_delay)(&describe(&failures));
+            }
         }
         Err(Error::Unanswered(describe(&failures)))
     }

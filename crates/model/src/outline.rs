@@ -43,6 +43,12 @@ impl Outline {
         }
     }
 
+    /// A time as a user would read it. The closing rows' `end + 1` is shown as the end.
+    pub fn format_time(&self, time: Time) -> String {
+        let time = time.min(self.end);
+        if self.time_of_day { crate::format_clock(time) } else { format!("tick {time}") }
+    }
+
     pub fn tiles(&self) -> u32 {
         self.lps.div_ceil(1 << self.tile_bits)
     }

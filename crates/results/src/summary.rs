@@ -1,11 +1,11 @@
 //! `summary.json`: how a run ended, what it came to and what it cost.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidewarp_model::{Outline, Time, TotalFormat};
+use tidewarp_model::{Outline, Table, Time, TotalFormat};
+use tidewarp_rows::{RowDigest, read_words, run_digest};
 
 use crate::{Error, Folder, Writer};
 
@@ -71,12 +71,15 @@ impl Folder {
         self.read_json(Self::SUMMARY)
     }
 
-    /// Whether each table's parts can be opened, and have so many rows between them.
-    pub fn holds_rows(&self, rows: &BTreeMap<String, u64>) -> bool {
-        let in_part = |path: &PathBuf| tidewarp_rows::count_rows(std::fs::read(path).ok()?.into()).ok();
-        rows.iter().all(|(table, &rows)| {
-            self.parts(table).is_ok_and(|parts| parts.iter().map(in_part).sum::<Option<u64>>() == Some(rows))
-        })
+    /// The `digest` of the rows that are in the folder, unless a part cannot be read.
+    pub fn digest(&self, tables: &[Table]) -> Option<String> {
+        let of_table = |table: &Table| {
+            self.parts(&table.name).ok()?.iter().try_fold(RowDigest::default(), |digest, part| {
+                let words = read_words(table, std::fs::read(part).ok()?.into()).ok()?;
+                Some(digest.then(RowDigest::of_rows(table.width(), &words)))
+            })
+        };
+        Some(hex(run_digest(tables.iter().map(of_table).collect::<Option<Vec<_>>>()?)))
     }
 }
 

@@ -68,14 +68,6 @@ impl Progress {
         }
     }
 
-    /// Prints a line that stays above the bar.
-    pub fn note(&self, text: impl Display) {
-        match &self.bar {
-            Some(bar) => bar.suspend(|| note(text)),
-            None => note(text),
-        }
-    }
-
     fn line(&self, now: Instant, sample: Sample) -> String {
         let (then, earlier) = self.recent[0];
         let seconds = (now - then).as_secs_f64().max(1e-3);
@@ -84,7 +76,7 @@ impl Progress {
         let left = Some((1.0 - share) / share_a_second).filter(|left| (0.0..1e7).contains(left));
         format!(
             "{} {:3.0}%  {:>6} events/s  efficiency {:3.0}%  {} left",
-            virtual_time(&self.outline, sample.gvt),
+            self.outline.format_time(sample.gvt),
             100.0 * share,
             short(sample.committed.saturating_sub(earlier.committed) as f64 / seconds),
             100.0 * sample.efficiency,
@@ -99,18 +91,15 @@ impl Drop for Progress {
     }
 }
 
-/// Unlike `eprintln!`, this survives a terminal that has gone away.
+/// Prints a line, over the bar if there is one. Unlike `eprintln!`, it survives a terminal that has gone away.
 pub fn note(text: impl Display) {
-    writeln!(stderr(), "{text}").ok();
+    let erase_line = if stderr().is_terminal() { "\r\x1b[K" } else { "" };
+    writeln!(stderr(), "{erase_line}{text}").ok();
 }
 
 pub fn share_done(outline: &Outline, gvt: Time) -> f64 {
     (gvt.saturating_sub(outline.start) as f64 / outline.end.saturating_sub(outline.start).max(1) as f64)
         .min(1.0)
-}
-
-pub fn virtual_time(outline: &Outline, time: Time) -> String {
-    if outline.time_of_day { format_clock(time) } else { format!("tick {}", time.min(outline.end)) }
 }
 
 /// A number to three digits, such as `12.3M`.

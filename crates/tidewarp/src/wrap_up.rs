@@ -9,7 +9,7 @@ use tidewarp_model::Outline;
 use tidewarp_results::{Folder, State, Summary, Writer};
 
 use crate::exit::Exit;
-use crate::progress::{short, virtual_time};
+use crate::progress::short;
 
 /// Times a run over all the commands that have worked on it.
 pub struct Stopwatch {
@@ -52,10 +52,9 @@ pub fn closing_report(folder: &Folder, outline: &Outline, summary: &Summary) -> 
     let Summary { wall_s, saved_s, cpu_s, workers, events_committed, events_executed, .. } = *summary;
     let heading = match summary.state {
         State::Finished => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
-        State::Stopped => format!(
-            "Stopped after {wall_s:.2} s, saved up to {}",
-            virtual_time(outline, summary.published_gvt)
-        ),
+        State::Stopped => {
+            format!("Stopped after {wall_s:.2} s, saved up to {}", outline.format_time(summary.published_gvt))
+        }
     };
     let events = format!(
         "{} committed, {} a second, {:.1}% of those executed",

@@ -81,7 +81,10 @@ impl Log {
             (work.workers_per_machine.iter().sum(), tree.members.len() as u32);
         let text = format!(
             "epoch {} began at {} with {} workers on {} machines",
-            manifest.stamp.epoch, work.gvt, statistics.workers, statistics.machines
+            manifest.stamp.epoch,
+            manifest.outline.format_time(work.gvt),
+            statistics.workers,
+            statistics.machines
         );
         tracing::info!(run = %manifest.run, "{text}");
         let machines = tree.members.iter().zip(&work.workers_per_machine);

@@ -32,7 +32,7 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let (outline, earlier) = (model.outline(), folder.summary()?);
     if let Some(earlier) = &earlier
         && earlier.state == State::Finished
-        && folder.holds_rows(&earlier.rows)
+        && folder.digest(&outline.tables).as_ref() == Some(&earlier.digest)
     {
         println!("{}", closing_report(&folder, &outline, earlier));
         return Ok(());

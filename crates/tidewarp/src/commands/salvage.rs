@@ -7,7 +7,7 @@ use tidewarp_store::{Contents, Held, Manifest, Outcome, RunId, Shelf};
 
 use crate::distributed::summarise;
 use crate::exit::Exit;
-use crate::progress::{note, virtual_time};
+use crate::progress::note;
 use crate::request::{Engine, Request};
 use crate::wrap_up::closing_report;
 
@@ -50,7 +50,7 @@ pub fn salvage(options: &Options) -> anyhow::Result<()> {
         folder.finish_tables(&outline.tables)?;
         None
     } else {
-        Some(format!("the run had been saved only up to {}", virtual_time(outline, manifest.gvt)))
+        Some(format!("the run had been saved only up to {}", outline.format_time(manifest.gvt)))
     };
     let summary = summarise(&manifest, &folder, reason)?;
     folder.write_timeline(&[])?;

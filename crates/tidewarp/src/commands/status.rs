@@ -8,7 +8,7 @@ use crate::Models;
 use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::options::{Place, Target};
-use crate::progress::{Sample, share_done, virtual_time};
+use crate::progress::{Sample, share_done};
 use crate::request::Request;
 use crate::wrap_up::closing_report;
 
@@ -40,8 +40,7 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
         Outcome::Finished => ("finished", None, None),
         Outcome::Stopped { reason } => ("stopped", Some(reason), None),
     };
-    let moment =
-        |time| format!("{} ({:.0}%)", virtual_time(outline, time), 100.0 * share_done(outline, time));
+    let moment = |time| format!("{} ({:.0}%)", outline.format_time(time), 100.0 * share_done(outline, time));
     let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    up to {}", moment(gvt))];
     lines.extend(reason.map(|reason| format!("because  {reason}")));
     let mut rows = serde_json::Map::new();

@@ -23,6 +23,7 @@ use crate::options::Access;
 use crate::progress::note;
 use crate::request::Job;
 
+const CREDENTIALS: &str = "local/credentials";
 const FILE_INTERVAL: Duration = Duration::from_millis(50);
 const AGENT_LIMIT: Duration = Duration::from_millis(500);
 /// How long agents get, at the end, to finish the streams that other clients are reading.
@@ -50,7 +51,7 @@ impl LocalCluster {
             .collect::<anyhow::Result<Vec<_>>>()?;
 
         // Each command has new credentials, so a token that got out is soon worth nothing.
-        let (credentials_folder, register) = (root.join("local/credentials"), root.join("local/register"));
+        let (credentials_folder, register) = (root.join(CREDENTIALS), root.join("local/register"));
         fs::remove_dir_all(&credentials_folder).ok();
         DirBuilder::new().recursive(true).mode(0o700).create(root.join("local"))?;
         fs::create_dir_all(Self::logs(folder))?;
@@ -138,6 +139,7 @@ impl Drop for LocalCluster {
         self.keepers.drain(..).for_each(|keeper| keeper.end_by(deadline));
         // Its process ids may soon be somebody else's.
         self.folder.remove(ClusterFile::NAME).ok();
+        fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();
     }
 }
 

@@ -3,12 +3,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidewarp_client::{Error, Run, Watch};
-use tidewarp_protocol::Incident;
+use tidewarp_client::{Run, Watch};
 use tidewarp_results::TimelineRow;
 use tokio::time::sleep;
 
-use crate::progress::{Progress, Sample};
+use crate::progress::{Progress, Sample, note};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
@@ -36,25 +35,14 @@ impl<'a> Monitor<'a> {
 
     async fn keep_showing(&mut self) -> Infallible {
         let mut progress = Progress::new(&self.watch.manifest().outline);
-        let (mut shown, mut is_waiting) = (Vec::<Incident>::new(), false);
+        let mut shown = Vec::new();
         loop {
-            match self.run.overview().await {
-                Ok(overview) => {
-                    for incident in overview.incidents.iter().filter(|incident| !shown.contains(incident)) {
-                        progress.note(format_args!(
-                            "at {:.1} s: {}",
-                            incident.wall_ms as f64 / 1e3,
-                            incident.text
-                        ));
-                    }
-                    progress.show(Sample::of(&overview));
-                    (shown, is_waiting) = (overview.incidents, false);
+            if let Ok(overview) = self.run.overview().await {
+                for incident in overview.incidents.iter().filter(|&incident| !shown.contains(incident)) {
+                    note(format_args!("at {:.1} s: {}", incident.wall_ms as f64 / 1e3, incident.text));
                 }
-                Err(Error::Unanswered(failures)) if !is_waiting => {
-                    progress.note(format_args!("waiting for the cluster: {failures}"));
-                    is_waiting = true;
-                }
-                Err(_) => {}
+                progress.show(Sample::of(&overview));
+                shown = overview.incidents;
             }
             self.extend_timeline().await;
             sleep(INTERVAL).await;

@@ -7,6 +7,7 @@ use tidewarp_client::{Agents, Trust};
 use tidewarp_security::{ClientCredentials, Token};
 
 use crate::exit::{Exit, from_client};
+use crate::progress::note;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reaching a cluster")]
@@ -35,11 +36,15 @@ impl Access {
 
     pub fn cluster_agents(&self, urls: &[String], credentials: &Path) -> anyhow::Result<Agents> {
         let credentials = ClientCredentials::load(credentials).map_err(Exit::BadInput.mark())?;
-        Agents::new(urls, Trust::Cluster(credentials), self.wait).map_err(from_client)
+        Agents::new(urls, Trust::Cluster(credentials), self.wait, tell_of_delay).map_err(from_client)
     }
 
     pub fn local_agents(&self, urls: &[String], token: &str) -> anyhow::Result<Agents> {
         let token = Token::parse(token).map_err(Exit::BadInput.mark())?;
-        Agents::new(urls, Trust::Loopback(token), self.wait).map_err(from_client)
+        Agents::new(urls, Trust::Loopback(token), self.wait, tell_of_delay).map_err(from_client)
     }
+}
+
+fn tell_of_delay(failures: &str) {
+    note(format_args!("still trying: {failures}"));
 }

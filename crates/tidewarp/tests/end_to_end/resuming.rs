@@ -118,6 +118,24 @@ fn a_piece_with_no_copy_left_stops_the_run_until_recompute_is_asked_for() {
 }
 
 #[test]
+fn a_finished_run_is_mended_too() {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    rig.ok(&format!("run {PHOLD} --workers 2 --patience 5s --out out"));
+    let (part, copies) = (rig.path("out/events/part-000000.parquet"), copies_of_part(&rig, 0));
+    let mut damaged = fs::read(&part).unwrap();
+    damaged[1000] ^= 1;
+    fs::write(&part, damaged).unwrap();
+    rig.ok("resume out");
+    rig.assert_results("out", &expected);
+
+    copies.iter().chain([&part]).for_each(|copy| fs::remove_file(copy).unwrap());
+    rig.start("resume out --wait 10s").exits_with(3).says("--recompute");
+    rig.ok("resume out --recompute");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
 fn with_every_disk_lost_the_run_stops_and_does_not_start_afresh() {
     let (rig, _) = interrupted_run(2);
     fs::remove_dir_all(rig.path("out/machines")).unwrap();
