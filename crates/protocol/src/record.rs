@@ -35,6 +35,16 @@ pub struct Entry {
     pub settled: Stamp,
 }
 
+/// Why an agent cannot tell a client what a run has published.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum NoAnswer {
+    /// Ask again, here or elsewhere.
+    #[error("{0}")]
+    Unsure(&'static str),
+    #[error("the cluster knows of no such run")]
+    UnknownRun,
+}
+
 impl Record {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()

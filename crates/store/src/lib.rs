@@ -14,5 +14,5 @@ pub use disk::{Disk, Folder};
 pub use manifest::{Held, Manifest, Outcome, Part, Snapshot, StatePiece};
 pub use piece::{Address, PieceId, PieceKind, RunId, Stamp};
 pub use settings::{Pacing, Settings};
-pub use shelf::{Contents, Shelf, StoreError};
+pub use shelf::{Contents, Shelf, StoreError, manifest_name};
 pub use statistics::{Counters, Statistics};

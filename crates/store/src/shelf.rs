@@ -121,7 +121,7 @@ impl Shelf<'_> {
     }
 }
 
-fn manifest_name(run: RunId, stamp: Stamp) -> String {
+pub fn manifest_name(run: RunId, stamp: Stamp) -> String {
     prefix(run, stamp) + MANIFEST
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moka::future::Cache;
-use tidewarp_protocol::{Entry, Record};
+use tidewarp_protocol::{Entry, NoAnswer, Record};
 use tidewarp_store::{Manifest, Outcome, RunId, Shelf, Stamp};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -65,20 +65,22 @@ impl Api {
 
     pub(super) async fn entry(&self, run: RunId) -> Result<Entry, Failure> {
         let record = self.record().await?;
-        self.check_against_disk(&record, vec![run]).await?;
-        record
-            .entry(run)
-            .cloned()
-            .ok_or_else(|| Failure::not_found(format!("the cluster knows of no run {run}")))
+        let answer = self.context.agent.inspect(move |agent, _| agent.published(&record, run)).await;
+        answer.map_err(|reason| match reason {
+            NoAnswer::Unsure(_) => Failure::unsure(reason),
+            NoAnswer::UnknownRun => Failure::not_found(format!("the cluster knows of no run {run}")),
+        })
     }
 
     pub(super) async fn entries(&self) -> Result<Vec<Entry>, Failure> {
         let record = self.record().await?;
-        self.check_against_disk(&record, record.runs.iter().map(|entry| entry.run).collect()).await?;
-        Ok(record.runs.clone())
+        let answers = self.context.agent.inspect(move |agent, _| {
+            record.runs.iter().map(|entry| agent.published(&record, entry.run)).collect::<Result<_, _>>()
+        });
+        answers.await.map_err(Failure::unsure)
     }
 
-    async fn record(&self) -> Result<Arc<Record>, Failure> {
+    async fn record(&self) -> Result<Record, Failure> {
         // Concurrent callers share a read, the state machine among them, so a background thread must not make it.
         let register = self.context.coordination.register.clone();
         let read = self
@@ -89,20 +91,7 @@ impl Api {
             .map_err(Failure::unsure)?;
         let bytes = read.map_err(|error| Failure::unsure(self.context.coordination.explain(error)))?;
         let record = bytes.and_then(|bytes| Record::decode(&bytes));
-        record.map(Arc::new).ok_or_else(|| Failure::unsure("the cluster has no record yet"))
-    }
-
-    async fn check_against_disk(&self, record: &Arc<Record>, runs: Vec<RunId>) -> Result<(), Failure> {
-        let record = record.clone();
-        let behind = self.context.agent.inspect(move |agent, _| {
-            runs.into_iter()
-                .any(|run| agent.newest_manifest(run).is_some_and(|newest| record.is_behind(run, newest)))
-        });
-        if behind.await {
-            Err(Failure::unsure("this agent's disk is ahead of the cluster's record"))
-        } else {
-            Ok(())
-        }
+        record.ok_or_else(|| Failure::unsure("the cluster has no record yet"))
     }
 
     async fn manifest(&self, run: RunId, stamp: Stamp) -> Option<Arc<Manifest>> {

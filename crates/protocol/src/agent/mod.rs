@@ -23,7 +23,10 @@ use tidewarp_store::{Address, Contents, RunId, Stamp};
 
 use crate::outbox::Outbox;
 use crate::record::REMEMBERED_RUNS;
-use crate::{AgentOutput, Command, Hello, Message, Notice, Overview, Refusal, TileMap, TimelineRow};
+use crate::{
+    AgentOutput, Command, Entry, Hello, Message, NoAnswer, Notice, Overview, Record, Refusal, TileMap,
+    TimelineRow,
+};
 
 const TICK: Duration = Duration::from_millis(50);
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -194,9 +197,12 @@ impl Agent {
         self.election.leader()
     }
 
-    /// The newest manifest on this agent's disk, for [`crate::Record::is_behind`].
-    pub fn newest_manifest(&self, run: RunId) -> Option<Stamp> {
-        self.newest_manifests.get(&run).copied()
+    /// What a client may be told of a run. `record` must come from a read begun after the client asked.
+    pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
+        if self.newest_manifests.get(&run).is_some_and(|&newest| record.is_behind(run, newest)) {
+            return Err(NoAnswer::Unsure("this agent's disk is ahead of the cluster's record"));
+        }
+        record.entry(run).cloned().ok_or(NoAnswer::UnknownRun)
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.

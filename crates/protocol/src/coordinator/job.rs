@@ -196,6 +196,7 @@ impl Job {
             Setback::Lacking(reason) | Setback::Missing(reason) => format!("{reason}{absent}"),
             Setback::Fatal(reason) | Setback::Regroup(reason) => reason.clone(),
         };
+        tracing::error!("giving up: {reason}");
         let outcome = match self.outcome(desk) {
             Some(Outcome::Finished) if !matches!(setback, Setback::Missing(_)) => Outcome::Finished,
             Some(stopped @ Outcome::Stopped { .. }) if !self.intent.resume => stopped,
