@@ -77,7 +77,7 @@ pub trait Kernel: Send {
     /// Carries on running events before the horizon, and says whether it has finished. It breaks off when
     /// `clock` passes `deadline`.
     fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) -> bool;
-    /// Undoes all work at or after this time, to free its history.
+    /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time);
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
     /// passed by [`Kernel::commit`]; `end + 1` closes the run.

@@ -31,7 +31,10 @@ impl<M: Model> Tile<M> {
             events: past.sums.events,
             event_digest: past.sums.event_fingerprints,
             sent: past.sums.sent_fingerprints,
-            pending: past.events.iter().map(signed).fold(0, u64::wrapping_add),
+            // An event that is overdue shows that GVT was wrong. Leaving it out fails the audit.
+            pending: (past.events.iter().filter(|event| event.time >= time.min(bench.outline.end)))
+                .map(signed)
+                .fold(0, u64::wrapping_add),
             totals: Vec::new(),
             fault: self
                 .faults

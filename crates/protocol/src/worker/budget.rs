@@ -32,43 +32,42 @@ impl Budget {
         Self { bytes, fixed, reach: Time::MAX, squeezed: false, comfortable: true }
     }
 
-    /// Called at each poll.
-    pub fn relax(&mut self) {
+    /// Called at each poll, before the report. Only then may work be undone to make room: GVT may soon rise to
+    /// whatever the report says, so afterwards nothing earlier than that may run again.
+    pub fn review(&mut self, kernel: &mut dyn Kernel, buffered: u64, pacer: &Pacer, counters: &mut Counters) {
         if self.comfortable {
             self.reach = self.reach.saturating_add(self.reach / 4 + 1);
         }
         (self.squeezed, self.comfortable) = (false, true);
+        let (percent, footprint) = (self.squeeze(kernel, buffered), kernel.footprint());
+        // Waiting frees history as GVT advances, unless it is this worker that GVT is waiting for.
+        let waiting_helps = percent <= 120 && kernel.next_time() > pacer.gvt;
+        if percent > 100 && !waiting_helps && footprint.history > self.room(footprint) / 2 {
+            self.reach = (self.reach.min(pacer.furthest.saturating_sub(pacer.gvt)) / 2).max(1);
+            kernel.retreat(pacer.gvt + self.reach);
+            counters.retreats += 1;
+        }
     }
 
     pub fn wants_cut(&self, footprint: Footprint) -> bool {
         footprint.rows > self.room(footprint) / 3
     }
 
-    /// Frees memory if it must, and gives the horizon that the worker can afford. Work at GVT always is.
-    pub fn enforce(
-        &mut self,
-        kernel: &mut dyn Kernel,
-        buffered: u64,
-        pacer: &Pacer,
-        counters: &mut Counters,
-    ) -> Time {
-        let gvt = pacer.gvt;
-        let mut percent = self.percent_used(kernel.footprint(), buffered);
-        if percent > 100 && !std::mem::replace(&mut self.squeezed, true) {
-            kernel.collect();
-            let footprint = kernel.footprint();
-            percent = self.percent_used(footprint, buffered);
-            // Waiting frees history as GVT advances, unless it is this worker that GVT is waiting for.
-            let waiting_helps = percent <= 120 && kernel.next_time() > gvt;
-            if percent > 100 && !waiting_helps && footprint.history > self.room(footprint) / 2 {
-                self.reach = (self.reach.min(pacer.furthest.saturating_sub(gvt)) / 2).max(1);
-                kernel.retreat(gvt + self.reach);
-                counters.retreats += 1;
-                percent = self.percent_used(kernel.footprint(), buffered);
-            }
-        }
+    /// The horizon that the worker can afford. Work at GVT always is.
+    pub fn enforce(&mut self, kernel: &mut dyn Kernel, buffered: u64, gvt: Time) -> Time {
+        let percent = self.squeeze(kernel, buffered);
         self.comfortable &= percent < 70;
         gvt.saturating_add(if percent > 100 { 1 } else { self.reach })
+    }
+
+    /// Drops fossils if memory is short, and gives the share of the room that is then in use.
+    fn squeeze(&mut self, kernel: &mut dyn Kernel, buffered: u64) -> usize {
+        if self.percent_used(kernel.footprint(), buffered) > 100
+            && !std::mem::replace(&mut self.squeezed, true)
+        {
+            kernel.collect();
+        }
+        self.percent_used(kernel.footprint(), buffered)
     }
 
     fn percent_used(&self, footprint: Footprint, buffered: u64) -> usize {

@@ -125,7 +125,7 @@ impl Worker {
         let began = host.now();
         self.stop_waiting(began);
         let buffered = host.buffered_bytes();
-        let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, &self.pacer, &mut self.counters);
+        let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
         let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= memory_limit) {
             Some(sweep) => sweep,
             None => match self.pacer.decide(&*self.kernel, &self.channels, memory_limit, began) {
@@ -170,7 +170,7 @@ impl Worker {
         let cut_at = host.now();
         self.kernel.commit(poll.gvt);
         self.pacer.follow(poll);
-        self.budget.relax();
+        self.budget.review(&mut *self.kernel, host.buffered_bytes(), &self.pacer, &mut self.counters);
 
         // Tiles leave under the new colour, so the report counts them first.
         let earliest =
