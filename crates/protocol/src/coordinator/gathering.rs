@@ -234,6 +234,9 @@ impl Gathered {
             Some(outcome) if !record.is_behind(self.run, manifest.stamp) => outcome.clone(),
             _ => manifest.outcome.clone(),
         };
-        Some(Base { stamp: manifest.stamp, gvt: manifest.gvt, outcome })
+        let stocks = self.machines.iter().flat_map(|machine| &machine.stock);
+        let copies = stocks.filter(|stock| stock.manifests.contains(&manifest.stamp)).count();
+        let is_saved = copies >= manifest.settings.copies as usize;
+        Some(Base { stamp: manifest.stamp, gvt: manifest.gvt, outcome, is_saved })
     }
 }

@@ -50,6 +50,8 @@ pub struct Base {
     pub stamp: Stamp,
     pub gvt: Time,
     pub outcome: Outcome,
+    /// Whether enough machines have its manifest for it to be published as it is.
+    pub is_saved: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "there is only one")]
@@ -204,8 +206,10 @@ impl Job {
         };
         let mut entry = desk.record.entry(self.run).cloned();
         // A base that is newer than the record may have been published through an etcd that is gone.
-        if let Some(base) =
-            self.base.as_ref().filter(|base| entry.as_ref().is_none_or(|old| base.gvt >= old.gvt))
+        if let Some(base) = self
+            .base
+            .as_ref()
+            .filter(|base| entry.as_ref().is_none_or(|old| base.is_saved && base.gvt >= old.gvt))
         {
             let manifest = entry.map_or(base.stamp, |entry| entry.manifest.max(base.stamp));
             let settled = Stamp { epoch: self.epoch, sequence: u32::MAX };
@@ -273,6 +277,7 @@ impl Job {
                         stamp: manifest.stamp,
                         gvt: manifest.gvt,
                         outcome: manifest.outcome.clone(),
+                        is_saved: true,
                     });
                     let is_done = manifest.outcome != Outcome::Running;
                     if manifest.stamp.sequence > 0 || is_done {
