@@ -19,6 +19,8 @@ pub struct Record {
     pub epoch: u64,
     /// Runs whose newest manifest is no newer than this have been forgotten on purpose.
     pub forgotten: Stamp,
+    /// Why a run that has no entry may exist all the same, as it may when etcd has been formed afresh.
+    pub doubt: Option<String>,
     /// Oldest first.
     pub runs: Vec<Entry>,
 }
@@ -36,16 +38,21 @@ pub struct Entry {
 }
 
 /// Why an agent cannot tell a client what a run has published.
-#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum NoAnswer {
     /// Ask again, here or elsewhere.
     #[error("{0}")]
-    Unsure(&'static str),
+    Unsure(String),
     #[error("the cluster knows of no such run")]
     UnknownRun,
 }
 
 impl Record {
+    /// What an empty register stands for.
+    pub(crate) fn fresh() -> Self {
+        Self { doubt: Some("the coordinator has yet to hear what the disks hold".into()), ..Self::default() }
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
     }

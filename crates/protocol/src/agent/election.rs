@@ -97,7 +97,8 @@ impl Election {
             return;
         }
         let wanted = office.coordinator.record();
-        let has_changed = (wanted.epoch, &wanted.runs) != (office.recorded.epoch, &office.recorded.runs);
+        let has_changed = (wanted.epoch, &wanted.runs, &wanted.doubt)
+            != (office.recorded.epoch, &office.recorded.runs, &office.recorded.doubt);
         if has_changed || now >= office.recorded_at + HEARTBEAT {
             let record = Record { beat: office.recorded.beat + 1, ..wanted.clone() };
             outbox.push(AgentOutput::SwapRegister {
@@ -173,7 +174,7 @@ impl Election {
                 return;
             }
         }
-        let old = record.unwrap_or_default();
+        let old = record.unwrap_or_else(Record::fresh);
         let claim = Record {
             term: old.term.max(self.term) + 1,
             coordinator: self.config.address.clone(),

@@ -199,10 +199,14 @@ impl Agent {
 
     /// What a client may be told of a run. `record` must come from a read begun after the client asked.
     pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
-        if self.newest_manifests.get(&run).is_some_and(|&newest| record.is_behind(run, newest)) {
-            return Err(NoAnswer::Unsure("this agent's disk is ahead of the cluster's record"));
+        let is_behind = self.newest_manifests.get(&run).is_some_and(|&newest| record.is_behind(run, newest));
+        match (record.entry(run), &record.doubt) {
+            (None, Some(doubt)) => Err(NoAnswer::Unsure(doubt.clone())),
+            _ if is_behind => {
+                Err(NoAnswer::Unsure("this agent's disk is ahead of the cluster's record".into()))
+            }
+            (entry, _) => entry.cloned().ok_or(NoAnswer::UnknownRun),
         }
-        record.entry(run).cloned().ok_or(NoAnswer::UnknownRun)
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.

@@ -101,7 +101,9 @@ impl Gathering {
         if self.step.is_none() && !self.settle_candidates(desk) {
             return Ok(None);
         }
-        let submission = intent.submission.as_ref().filter(|_| desk.record.entry(self.run).is_none());
+        // A submission may be a repeat, of a run that only the disks remember.
+        let is_new = desk.record.entry(self.run).is_none() && self.stamps().next().is_none();
+        let submission = intent.submission.as_ref().filter(|_| is_new);
         if self.scenario.is_none() {
             self.scenario = submission.cloned();
         }
@@ -126,6 +128,11 @@ impl Gathering {
             _ => self.begin_step(next, desk),
         }
         .map(|()| None)
+    }
+
+    /// Of all the manifests that were found.
+    fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.candidates.iter().flat_map(|it| &it.stock).flat_map(|stock| &stock.manifests).copied()
     }
 
     fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {
@@ -176,10 +183,7 @@ impl Gathering {
                 desk.outbox.tell(holder, self.epoch, ToAgent::SendScenario(piece));
             }
             _ => {
-                let stamps =
-                    self.candidates.iter().flat_map(|it| &it.stock).flat_map(|stock| &stock.manifests);
-                let unrecorded =
-                    stamps.copied().filter(|&stamp| desk.record.is_behind(self.run, stamp)).max();
+                let unrecorded = self.stamps().filter(|&stamp| desk.record.is_behind(self.run, stamp)).max();
                 let published = desk.record.entry(self.run).map(|entry| entry.manifest);
                 let stamp = unrecorded.or(published).unwrap_or(Stamp::default());
                 let holder = self.holder(|stock| stock.manifests.contains(&stamp), "the last manifest")?;
@@ -223,6 +227,29 @@ impl Gathered {
     pub fn incarnations(&self) -> BTreeMap<Address, u64> {
         let members = self.machines.iter().filter(|machine| machine.is_writable());
         members.map(|machine| (machine.address.clone(), machine.incarnation)).collect()
+    }
+
+    /// With no entry in the record, the manifest that was found may not be the last that was published. Says why
+    /// not, if the machines that are missing could have got further by themselves.
+    pub(super) fn doubt(&self, desk: &Desk) -> Option<String> {
+        let manifest = self.manifest.as_ref().filter(|_| desk.record.entry(self.run).is_none())?;
+        let is_absent = |address: &&Address| self.machines.iter().all(|machine| machine.address != **address);
+        let absent: BTreeSet<&Address> =
+            desk.roster.known().chain(&manifest.scenario.holders).filter(is_absent).collect();
+        let could_go_on = absent.len() >= manifest.settings.copies as usize
+            && manifest.pieces().all(|piece| piece.holders.iter().any(|holder| absent.contains(holder)));
+        let has_later = |&address: &&Address| {
+            let mut manifests = desk.roster.hello(address).into_iter().flat_map(|hello| &hello.manifests);
+            manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)
+        };
+        (could_go_on || absent.iter().any(has_later)).then(|| {
+            let names = Vec::from_iter(absent.iter().map(|address| &***address)).join(", ");
+            format!(
+                "etcd was formed afresh, and a later checkpoint of run {} may be on {names}: \
+                 bring them back, or resume to go on without them",
+                self.run
+            )
+        })
     }
 
     pub fn base(&self, intent: &Intent, record: &Record) -> Option<Base> {

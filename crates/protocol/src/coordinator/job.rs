@@ -41,6 +41,8 @@ pub enum Setback {
     Lacking(String),
     /// Saved pieces have no copy within reach. Their holders may return.
     Missing(String),
+    /// Machines that are missing may have published more than anyone here knows. Even a stop would say too little.
+    Doubt(String),
     /// No epoch could do better.
     Fatal(String),
 }
@@ -172,6 +174,10 @@ impl Job {
                 let may_wait = now < *self.lacking_since.get_or_insert(now) + self.settings.patience;
                 (reason, may_wait.then_some(REST_WHILE_LACKING))
             }
+            Setback::Doubt(reason) => {
+                desk.record.doubt = Some(reason.clone());
+                (reason, Some(REST_WHILE_LACKING))
+            }
             Setback::Fatal(reason) => (reason, None),
         };
         desk.log.note(now, self.run, format!("epoch {} ended: {reason}", self.epoch));
@@ -196,7 +202,7 @@ impl Job {
                 format!("the run failed again and again, last because {reason}{absent}")
             }
             Setback::Lacking(reason) | Setback::Missing(reason) => format!("{reason}{absent}"),
-            Setback::Fatal(reason) | Setback::Regroup(reason) => reason.clone(),
+            Setback::Fatal(reason) | Setback::Regroup(reason) | Setback::Doubt(reason) => reason.clone(),
         };
         tracing::error!("giving up: {reason}");
         let outcome = match self.outcome(desk) {
@@ -258,6 +264,9 @@ impl Job {
             Stage::Claiming => {}
             Stage::Gathering(gathering) => {
                 let Some(gathered) = gathering.advance(&self.intent, desk)? else { return Ok(false) };
+                if let Some(doubt) = gathered.doubt(desk).filter(|_| !self.intent.resume) {
+                    return Err(Setback::Doubt(doubt));
+                }
                 self.model = Some((gathered.scenario.clone(), gathered.survey.clone()));
                 self.base = gathered.base(&self.intent, desk.record);
                 let saved_settings = gathered.manifest.as_ref().map(|manifest| manifest.settings.clone());

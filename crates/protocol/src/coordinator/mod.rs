@@ -161,6 +161,9 @@ impl Coordinator {
         if is_review_due && self.roster.take_change() {
             self.unchecked.extend(self.record.runs.iter().map(|entry| entry.run));
         }
+        if is_review_due && self.record.doubt.is_some() && self.has_entered_every_run(now) {
+            self.record.doubt = None;
+        }
         if is_review_due && self.job.is_none() {
             self.job = self.next_run().map(|run| Job::new(now, run, Intent::NONE));
             self.log.take_up(now);
@@ -193,6 +196,12 @@ impl Coordinator {
         self.record.entry(run).is_some()
             || self.job.as_ref().is_some_and(|job| job.run == run)
             || self.roster.manifests().any(|(known, _)| known == run)
+    }
+
+    fn has_entered_every_run(&self, now: Duration) -> bool {
+        let is_entered =
+            |(run, stamp)| self.record.entry(run).is_some() || !self.record.is_behind(run, stamp);
+        self.roster.is_complete(now, true) && self.roster.manifests().all(is_entered)
     }
 
     fn running(&self) -> Option<RunId> {

@@ -132,7 +132,7 @@ impl Roster {
         self.last_probe
     }
 
-    fn known(&self) -> impl Iterator<Item = &Address> {
+    pub fn known(&self) -> impl Iterator<Item = &Address> {
         self.hosts.iter().chain(self.machines.keys().filter(|machine| !self.hosts.contains(machine)))
     }
 }
