@@ -1,0 +1,103 @@
+//! The paths that a simulation was seen to take. All are observed from outside: on a wire, a disk or a log.
+
+use crate::Fault;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// How the seed ended.
+    Ended(Ending),
+    /// A stop that the referee found justified, though the run may have been resumed since.
+    Stopped(Stop),
+    Struck(Fault),
+
+    Gathering,
+    /// An epoch loaded saved tiles.
+    Loading,
+    /// A piece was copied again.
+    Repair,
+    Cut,
+    Assembly,
+    ManifestSent,
+    Published,
+    Migration,
+
+    Rollback,
+    AntiMessage,
+    Retreat,
+    CutForMemory,
+    Forwarding,
+    /// A tile came before the poll that moves it.
+    EarlyTile,
+    /// A tile was moved again while in transit, so its receiver passed it straight on.
+    TilePassedOn,
+    FrameFromOldEpoch,
+    MessageFromOldEpoch,
+    TwoLevelTree,
+    SixHundredWorkers,
+
+    FaultDuringRecovery,
+    FaultDuringMigration,
+    FaultDuringSaving,
+    ChoreCutShort,
+    UnsyncedWriteLost,
+    DiskRefusedWrite,
+    DamageFoundByReader,
+    SwapLandedLate,
+    NewCoordinator,
+    CoordinatorDeposed,
+    MachineJoined,
+    WorkerTimedOut,
+    StallTracedToPartition,
+    StallWithNoCause,
+    FailedAudit,
+    /// A manifest that had not been published was taken up after a failure.
+    UnpublishedManifestAdopted,
+    /// A register that was formed afresh learnt of the run from the disks.
+    RecordRestored,
+    /// It could not, until missing machines came back or the operator resumed.
+    WaitedForWitnesses,
+    Recomputing,
+    AgentUnsure,
+    /// The register and the last manifest were both lost, which the promises do not cover.
+    HistoryLost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ending {
+    /// With the oracle's result, read in full by every client, and all copies made again.
+    Finished,
+    /// With the oracle's own fault.
+    ModelFault,
+    /// No copy of the last manifest, or of the scenario, is left to recompute from.
+    NothingLeft,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stop {
+    Cancelled,
+    ModelFault,
+    TooFewMachines,
+    MissingPieces,
+    NoRoom,
+    RepeatedFailures,
+}
+
+/// The words in a log line that show a path was taken.
+const PHRASES: [(&str, Mark); 9] = [
+    ("a later checkpoint", Mark::WaitedForWitnesses),
+    ("no longer coordinating", Mark::CoordinatorDeposed),
+    ("coordinating the cluster term", Mark::NewCoordinator),
+    (" joins", Mark::MachineJoined),
+    ("does not answer", Mark::WorkerTimedOut),
+    ("cannot reach", Mark::StallTracedToPartition),
+    ("nothing moved", Mark::StallWithNoCause),
+    ("ended: AUDIT FAILED", Mark::FailedAudit),
+    ("the disk refused a write", Mark::DiskRefusedWrite),
+];
+
+impl Mark {
+    pub(crate) fn of_log_line(line: &str) -> Option<Self> {
+        let is_first_election = line.ends_with("term=1");
+        PHRASES.iter().find(|(phrase, _)| line.contains(phrase) && !is_first_election).map(|&(_, mark)| mark)
+    }
+}

@@ -1,0 +1,37 @@
+//! A test's hand on the wires between workers, for cases that are too exact to leave to chance.
+
+use tidewarp_balance::{Move, WorkerId};
+use tidewarp_protocol::{Frame, Poll};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hop {
+    pub from: WorkerId,
+    pub to: WorkerId,
+}
+
+/// By default it does nothing.
+pub trait Script {
+    /// Moves to add to a poll. Asked once in each round that is not a cut.
+    fn moves(&mut self, _poll: &Poll) -> Vec<Move> {
+        Vec::new()
+    }
+
+    /// Sees a frame leave, and may give other events for it to carry.
+    fn sent(&mut self, _hop: Hop, _frame: &Frame) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Whether a frame may arrive now. If not, it waits, and so does all that is behind it.
+    fn admits(&mut self, _hop: Hop, _frame: &Frame) -> bool {
+        true
+    }
+
+    /// Whether it has tampered with events, so that an audit may fail.
+    fn has_tampered(&self) -> bool {
+        false
+    }
+}
+
+pub(crate) struct Unscripted;
+
+impl Script for Unscripted {}

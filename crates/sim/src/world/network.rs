@@ -1,0 +1,223 @@
+//! Agents' links and workers' channels. Like TCP, they wait out a short partition and break in a long one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewarp_balance::WorkerId;
+use tidewarp_protocol::{AgentInput, Frame, Message, encode};
+
+use super::machine::{Life, MachineId, address_of};
+use super::workers::Pid;
+use super::{Event, World};
+use crate::dice::Dice;
+use crate::streams::Streams;
+use crate::{Hop, Mark};
+
+const LOOPBACK: Duration = Duration::from_micros(50);
+const SLOW_LATENCY: Duration = Duration::from_millis(250);
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link {
+    pub from: MachineId,
+    pub to: MachineId,
+    is_bulk: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Channel {
+    pub from: Pid,
+    pub peer: WorkerId,
+    pub machine: MachineId,
+    pub port: u16,
+}
+
+struct Letter {
+    sender: Life,
+    receiver: Option<Life>,
+    message: Box<Message>,
+}
+
+pub struct Network {
+    links: Streams<Link, Letter>,
+    /// `None` closes the channel.
+    channels: Streams<Channel, Option<Vec<u8>>>,
+    cut_until: BTreeMap<(MachineId, MachineId), Duration>,
+    pub slow_until: BTreeMap<MachineId, Duration>,
+    /// How long a link and a channel outlast a partition.
+    link_patience: Duration,
+    channel_patience: Duration,
+    /// Encoding costs much and seldom matters, so only some seeds do it.
+    encodes: bool,
+}
+
+impl Network {
+    pub fn new(dice: &mut Dice) -> Self {
+        Self {
+            links: Streams::new(),
+            channels: Streams::new(),
+            cut_until: BTreeMap::new(),
+            slow_until: BTreeMap::new(),
+            link_patience: Duration::from_millis(dice.pick(&[300, 3000, 3000, 60_000])),
+            channel_patience: Duration::from_millis(dice.pick(&[300, 8000, 60_000])),
+            encodes: dice.one_in(10),
+        }
+    }
+
+    pub fn cut(&mut self, from: MachineId, to: MachineId, until: Duration) {
+        let cut = self.cut_until.entry((from, to)).or_default();
+        *cut = until.max(*cut);
+    }
+
+    pub fn carry<T: Serialize + DeserializeOwned>(&self, value: T) -> T {
+        if self.encodes { postcard::from_bytes(&encode(&value)).expect("it decodes") } else { value }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn latency(&mut self, from: MachineId, to: MachineId) -> Duration {
+        let is_slow = |machine| self.network.slow_until.get(&machine).is_some_and(|&until| self.now < until);
+        self.dice.around(match () {
+            () if from == to => LOOPBACK,
+            () if is_slow(from) || is_slow(to) => SLOW_LATENCY,
+            () => self.plan.cluster.latency,
+        })
+    }
+
+    fn is_cut(&self, from: MachineId, to: MachineId) -> bool {
+        from != to && self.network.cut_until.get(&(from, to)).is_some_and(|&until| self.now < until)
+    }
+
+    pub(super) fn send_message(&mut self, sender: Life, to: MachineId, message: Message) {
+        let link = Link { from: sender.machine, to, is_bulk: message.is_bulk() };
+        let due = self.now + self.latency(link.from, to) * if link.is_bulk { 3 } else { 1 };
+        let letter = Letter { sender, receiver: self.machines[to].life(), message: Box::new(message) };
+        if self.network.links.push(link, due, letter) {
+            self.calendar.add(due, Event::Link(link));
+        }
+    }
+
+    pub(super) fn deliver_message(&mut self, link: Link) {
+        if let Some(&(due, _)) = self.network.links.peek(link).filter(|_| self.is_cut(link.from, link.to)) {
+            if self.now < due + self.network.link_patience {
+                let delay = self.dice.up_to(2 * RETRANSMISSION);
+                return self.after(delay, Event::Link(link));
+            }
+            self.break_link(link);
+        }
+        let (letter, next) = self.network.links.pop(link);
+        self.follow_on(next, Event::Link(link));
+        let Some(Letter { sender, receiver, message }) = letter else { return };
+        match receiver.filter(|&receiver| self.agent(receiver).is_some()) {
+            Some(receiver) => {
+                if let Message::ToAgent { epoch, .. } | Message::ToCoordinator { epoch, .. } = *message {
+                    self.mark_times(Mark::MessageFromOldEpoch, (epoch < self.referee.epoch).into());
+                }
+                let (from, message) =
+                    (self.machines[link.from].address.clone(), self.network.carry(*message));
+                self.input(receiver, AgentInput::Message { from, message });
+            }
+            // A machine with no power sends no refusal, so the sender may learn late.
+            None => {
+                let is_starting = self.machines[link.to].down_until.is_zero();
+                let longest = self.network.link_patience.min(Duration::from_secs(3));
+                let delay = if is_starting { Duration::ZERO } else { self.dice.up_to(longest) };
+                self.tell(delay, sender, AgentInput::LinkBroken { peer: address_of(link.to) });
+            }
+        }
+    }
+
+    /// Loses what was on its way. The receiver may never hear of it.
+    fn break_link(&mut self, link: Link) {
+        self.network.links.empty(link);
+        let ends = [(link.from, link.to), (link.to, link.from)];
+        for &(machine, peer) in &ends[..1 + self.dice.below(2)] {
+            if let Some(life) = self.machines[machine].life() {
+                let delay = self.dice.millis(0..30);
+                self.tell(delay, life, AgentInput::LinkBroken { peer: address_of(peer) });
+            }
+        }
+    }
+
+    pub(super) fn break_any_link(&mut self) -> Option<[MachineId; 2]> {
+        let link = self.dice.pick_any(self.network.links.busy())?;
+        self.break_link(link);
+        Some([link.from, link.to])
+    }
+
+    pub(super) fn send_frame(&mut self, channel: Channel, at: Duration, frame: Option<Vec<u8>>) {
+        let due = at + self.latency(self.workers[channel.from].machine, channel.machine);
+        if self.network.channels.push(channel, due, frame) {
+            self.calendar.add(due, Event::Channel(channel));
+        }
+    }
+
+    /// Whoever has the channel's port now, which may be a worker of a later epoch.
+    pub(super) fn listener(&self, channel: Channel) -> Option<Pid> {
+        let pid = *self.machines[channel.machine].workers.get(usize::from(channel.port))?;
+        self.workers[pid].state.is_some().then_some(pid)
+    }
+
+    pub(super) fn deliver_frame(&mut self, channel: Channel) {
+        let sender = &self.workers[channel.from];
+        let (hop, epoch) = (Hop { from: sender.id, to: channel.peer }, sender.epoch);
+        match self.network.channels.peek(channel) {
+            Some(&(due, _)) if self.is_cut(sender.machine, channel.machine) => {
+                if self.now < due + self.network.channel_patience {
+                    let delay = self.dice.up_to(2 * RETRANSMISSION);
+                    return self.after(delay, Event::Channel(channel));
+                }
+                self.break_channel(channel);
+            }
+            Some((_, Some(bytes))) if !self.script.admits(hop, &open(bytes)) => {
+                return self.after(self.plan.cluster.latency, Event::Channel(channel));
+            }
+            _ => {}
+        }
+        let (packet, next) = self.network.channels.pop(channel);
+        self.follow_on(next, Event::Channel(channel));
+        match (packet, self.listener(channel)) {
+            (Some(Some(bytes)), Some(pid)) => self.take_frame(pid, hop.from, &bytes),
+            (Some(Some(_)), None) => self.break_channel(channel),
+            (Some(None), Some(pid)) if self.workers[pid].epoch == epoch => self.lose_channel(pid, hop.from),
+            _ => {}
+        }
+    }
+
+    fn break_channel(&mut self, channel: Channel) {
+        self.network.channels.empty(channel);
+        self.workers[channel.from].broken.insert(channel.peer);
+        self.lose_channel(channel.from, channel.peer);
+    }
+
+    pub(super) fn break_any_channel(&mut self) -> Option<[MachineId; 2]> {
+        let channel = self.dice.pick_any(self.network.channels.busy())?;
+        self.break_channel(channel);
+        Some([self.workers[channel.from].machine, channel.machine])
+    }
+
+    /// Some of what a machine sent had not yet left it.
+    pub(super) fn lose_packets_from(&mut self, machine: MachineId) {
+        for link in self.network.links.busy() {
+            if link.from == machine && self.dice.one_in(2) {
+                self.network.links.empty(link);
+            }
+        }
+        for channel in self.network.channels.busy() {
+            if self.workers[channel.from].machine == machine && self.dice.one_in(2) {
+                self.network.channels.empty(channel);
+            }
+        }
+    }
+
+    pub(super) fn has_tiles_in_transit(&self) -> bool {
+        let carries_tiles = |channel| matches!(self.network.channels.peek(channel), Some((_, Some(bytes))) if !open(bytes).tiles.is_empty());
+        self.network.channels.busy().into_iter().any(carries_tiles)
+    }
+}
+
+pub fn open(frame: &[u8]) -> Frame<'_> {
+    postcard::from_bytes(frame).expect("a worker's frames decode")
+}

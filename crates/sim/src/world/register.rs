@@ -1,0 +1,90 @@
+//! The register: one linearizable value, which may be out of reach, answer late, or be formed afresh.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewarp_protocol::{AgentInput, Entry, Record, Swapped};
+
+use super::machine::{Life, MachineId};
+use super::{Event, RUN, World};
+use crate::Mark;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Register {
+    pub record: Option<Record>,
+    bytes: Option<Bytes>,
+    pub down_until: Duration,
+    pub flaky_until: Duration,
+}
+
+pub enum Operation {
+    Read,
+    Swap { expected: Option<Bytes>, new: Bytes },
+}
+
+pub struct Request {
+    /// `None` if it has already been told that the request timed out.
+    asker: Option<Life>,
+    operation: Box<Operation>,
+}
+
+impl Register {
+    pub fn entry(&self) -> Option<&Entry> {
+        self.record.as_ref()?.entry(RUN)
+    }
+
+    pub fn forget(&mut self) {
+        (self.record, self.bytes) = (None, None);
+    }
+}
+
+impl World<'_> {
+    pub(super) fn reaches_register(&mut self, machine: MachineId) -> bool {
+        let is_up = self.now >= self.register.down_until.max(self.machines[machine].cut_from_register_until);
+        is_up && (self.now >= self.register.flaky_until || self.dice.one_in(2))
+    }
+
+    pub(super) fn register_latency(&mut self) -> Duration {
+        self.dice.around(self.plan.cluster.latency)
+    }
+
+    pub(super) fn ask_register(&mut self, asker: Life, operation: Operation) {
+        let operation = Box::new(operation);
+        if self.reaches_register(asker.machine) {
+            let delay = self.register_latency();
+            return self.after(delay, Event::Register(Request { asker: Some(asker), operation }));
+        }
+        let (delay, error) = (self.dice.up_to(TIMEOUT), "timed out".into());
+        if matches!(*operation, Operation::Read) {
+            return self.tell(delay, asker, AgentInput::RegisterRead(Err(error)));
+        }
+        self.tell(delay, asker, AgentInput::RegisterSwapped(Err(error)));
+        if self.dice.one_in(2) {
+            let delay = self.dice.up_to(3 * TIMEOUT);
+            self.after(delay, Event::Register(Request { asker: None, operation }));
+        }
+    }
+
+    pub(super) fn serve(&mut self, Request { asker, operation }: Request) {
+        let held = self.register.bytes.clone();
+        let answer = match *operation {
+            Operation::Read => AgentInput::RegisterRead(Ok(held)),
+            Operation::Swap { expected, .. } if expected != held => {
+                AgentInput::RegisterSwapped(Ok(Swapped::Conflict(held)))
+            }
+            Operation::Swap { new, .. } => {
+                self.mark_times(Mark::SwapLandedLate, asker.is_none().into());
+                let record = Record::decode(&new).expect("a record decodes");
+                self.check_record(&record);
+                (self.register.record, self.register.bytes) = (Some(record), Some(new));
+                AgentInput::RegisterSwapped(Ok(Swapped::Done))
+            }
+        };
+        if let Some(asker) = asker {
+            let delay = self.register_latency();
+            self.tell(delay, asker, answer);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Whether a stop is justified: its reason must be true, or have been true a moment ago.
+
+use std::time::Duration;
+
+use tidewarp_store::manifest_name;
+
+use super::machine::{Machine, MachineId};
+use super::referee::needed_pieces;
+use super::{RUN, World};
+use crate::models::TIGHT_MEMORY;
+use crate::{Mark, Stop};
+
+pub const CANCELLED: &str = "the operator cancelled it";
+/// A machine that has been healthy for this long must be counted on.
+pub const SETTLING: Duration = Duration::from_secs(8);
+
+impl World<'_> {
+    pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &str) {
+        let subject = &self.plan.subject;
+        // A coordinator that was itself paused or cut off acts on old news.
+        let is_confused = !self.is_sound(&self.machines[coordinator]);
+        let (stop, is_true) = if reason.starts_with(CANCELLED) {
+            (Stop::Cancelled, self.operator.has_cancelled)
+        } else if reason.starts_with("the model failed") {
+            let fault = subject.truth.fault.as_ref();
+            (Stop::ModelFault, fault.is_some_and(|fault| reason.starts_with(&fault.to_string())))
+        } else if reason.contains("no room") {
+            let tiles_each = subject.truth.outline.tiles().div_ceil(self.referee.workers);
+            (Stop::NoRoom, u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2)
+        } else if reason.starts_with("too few machines") {
+            (
+                Stop::TooFewMachines,
+                is_confused || self.sound_machines().count() < self.plan.settings.copies as usize,
+            )
+        } else if reason.starts_with("no copy is left") {
+            (Stop::MissingPieces, is_confused || self.lacks_a_piece())
+        } else if reason.starts_with("the run failed again and again") {
+            (Stop::RepeatedFailures, self.now < self.nemesis.calm_at + SETTLING)
+        } else {
+            panic!("the run stopped for no good reason: {reason}");
+        };
+        assert!(
+            is_true || self.referee.is_history_lost,
+            "the run stopped for a reason that is not so: {reason}"
+        );
+        self.mark(Mark::Stopped(stop));
+    }
+
+    fn is_sound(&self, machine: &Machine) -> bool {
+        let has_settled = machine.disturbed_until.is_zero() || self.now >= machine.disturbed_until + SETTLING;
+        machine.agent.is_some() && has_settled
+    }
+
+    pub(super) fn sound_machines(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| self.is_sound(machine))
+    }
+
+    /// Whether part of the published checkpoint is on no sound machine.
+    fn lacks_a_piece(&self) -> bool {
+        let Some(manifest) = &self.referee.published else { return true };
+        let mut names = needed_pieces(manifest)
+            .map(|piece| piece.to_string())
+            .chain([manifest_name(RUN, manifest.stamp)]);
+        names.any(|name| !self.sound_machines().any(|machine| machine.disk.holds(&name)))
+    }
+}
