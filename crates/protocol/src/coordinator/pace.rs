@@ -7,18 +7,20 @@ use tidewarp_store::{Counters, Pacing, Settings};
 
 use crate::Pace;
 
-/// The step is judged over at least this long and this many events.
+/// A step is judged over at least this long, and this many steps of GVT's progress. Before that, what is being
+/// undone was mostly executed under the previous step.
 const TRIAL_TIME: Duration = Duration::from_millis(40);
-const TRIAL_EVENTS: u64 = 200;
+const TRIAL_STEPS: f64 = 4.0;
 /// A frame costs about as much as this many events.
 const FRAME_COST: f64 = 400.0;
 /// The share of executed events that may be undone: at least this, and more, up to the cap, if frames are dear.
 const LEAST_WASTE: f64 = 0.02;
 const GREATEST_WASTE: f64 = 0.10;
-/// Quiet hours must not inflate the step beyond this many typical delays just before a rush.
+/// With fewer events than this for each worker, a step costs more in waiting than in work, and the cap gives way.
+const SPARSE_EVENTS: f64 = 200.0;
+/// In typical delays. The upper bound keeps quiet hours from inflating the step just before a rush.
+const SHORTEST_STEP: f64 = 1.0 / 64.0;
 const LONGEST_STEP: f64 = 8.0;
-/// Unless workers get through fewer events than this in a step, and undo almost none.
-const SPARSE_EVENTS: f64 = 100.0;
 /// The window is this many rounds of GVT's progress, within these bounds in steps.
 const WINDOW_ROUNDS: f64 = 8.0;
 const WINDOW_STEPS: (f64, f64) = (8.0, 128.0);
@@ -60,25 +62,25 @@ impl PaceController {
         self.steps_per_round += (steps - self.steps_per_round) / 8.0;
         self.trial += counters;
         self.trial_span += span as f64;
-        if self.is_fixed || now < self.trial_began + TRIAL_TIME || self.trial.events_executed < TRIAL_EVENTS {
+        let steps = self.trial_span / self.step;
+        let is_too_long = self.step > LONGEST_STEP * self.typical_delay;
+        if self.is_fixed || now < self.trial_began + TRIAL_TIME || (steps < TRIAL_STEPS && !is_too_long) {
             return;
         }
-        let executed = self.trial.events_executed as f64;
+        let executed = self.trial.events_executed.max(1) as f64;
         let waste = self.trial.events_undone as f64 / executed;
+        let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
-        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE);
-        let events_per_step = executed / self.workers / (self.trial_span / self.step).max(1.0);
-        let is_sparse = events_per_step < SPARSE_EVENTS && waste < LEAST_WASTE;
-        let is_too_long = self.step > LONGEST_STEP * self.typical_delay;
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 5.0));
         self.step *= match waste / allowed {
-            excess if excess > 3.0 => 0.6,
+            excess if excess > 3.0 => 0.7,
             excess if excess > 1.4 => 0.85,
-            _ if is_sparse => 1.5,
+            _ if sparseness > 2.0 && waste < LEAST_WASTE => 1.5,
             _ if is_too_long => 0.85,
             excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,
             _ => 1.0,
         };
-        self.step = self.step.clamp(1.0, (Time::MAX >> 16) as f64);
+        self.step = self.step.min((Time::MAX >> 16) as f64).max(SHORTEST_STEP * self.typical_delay).max(1.0);
         (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
     }
 }
