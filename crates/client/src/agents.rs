@@ -111,6 +111,11 @@ impl Agents {
         self.0.patience
     }
 
+    /// A path on the first agent that was named.
+    pub fn url(&self, path: &str) -> Option<String> {
+        Some(format!("{}://{}{path}", self.0.trust.scheme(), self.roster().known.first()?))
+    }
+
     /// Adds machines that the cluster has named, to turn to if the present ones are lost.
     pub(crate) fn learn<'a>(&self, machines: impl IntoIterator<Item = &'a Address>) {
         // On loopback, a port that an earlier agent had may now be anyone's, and must not get the token.

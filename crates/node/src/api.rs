@@ -90,7 +90,7 @@ fn router(api: Arc<Api>) -> Router {
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
     // These tell nothing of any run, and so need no token.
-    let open = Router::new().route("/health", get(watching::health));
+    let open = Router::new().route("/health", get(watching::health)).route("/live", get(watching::live_page));
     guarded.merge(open).with_state(api)
 }
 

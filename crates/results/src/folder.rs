@@ -33,6 +33,8 @@ impl Folder {
     /// What was asked for, so that it can be resumed and verified.
     pub const REQUEST: &str = "run.json";
     pub const SUMMARY: &str = "summary.json";
+    /// Begins the name of a file that is still being written.
+    pub const DRAFT_PREFIX: &str = ".draft-";
 
     pub fn at(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
@@ -114,7 +116,7 @@ impl Writer {
             std::thread::sleep(LOCK_PATIENCE / 20);
         }
         for file in list(path).map_err(Error::at(path))? {
-            if file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(DRAFT_PREFIX)) {
+            if file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(Folder::DRAFT_PREFIX)) {
                 fs::remove_file(&file).map_err(Error::at(&file))?;
             }
         }
@@ -172,7 +174,7 @@ impl Writer {
     fn draft_with_mode(&self, bytes: &[u8], mode: u32) -> Result<Draft, Error> {
         let write = || -> io::Result<Draft> {
             let mut file = tempfile::Builder::new()
-                .prefix(DRAFT_PREFIX)
+                .prefix(Folder::DRAFT_PREFIX)
                 .permissions(Permissions::from_mode(mode))
                 .tempfile_in(self.path())?;
             file.write_all(bytes)?;

@@ -4,6 +4,7 @@ mod cancel;
 mod credentials;
 mod follow;
 mod import;
+mod report;
 mod resume;
 mod run;
 mod salvage;
@@ -46,6 +47,8 @@ enum Command {
     Verify(verify::Options),
     /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
     Import(import::Options),
+    /// Draws a run's maps and charts in one HTML file, or its differences from another run
+    Report(report::Options),
     /// Makes this machine part of a cluster. The same line works on every machine
     Agent(tidewarp_node::AgentOptions),
     /// What an agent starts
@@ -65,6 +68,7 @@ impl CommandLine {
             Command::Salvage(options) => salvage::salvage(&options),
             Command::Verify(options) => verify::verify(options, &models),
             Command::Import(options) => import::import(&options),
+            Command::Report(options) => report::report(&options, &models),
             Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),
             Command::Worker => tidewarp_node::run_worker(models.into_catalog()),
         }

@@ -2,6 +2,7 @@
 
 mod attendance;
 mod cluster_file;
+mod live_page;
 mod local;
 mod monitor;
 mod summary;
@@ -15,6 +16,7 @@ pub use summary::summarise;
 use tidewarp_client::Run;
 use tidewarp_model::Outline;
 use tidewarp_results::{Summary, Writer};
+use tidewarp_security::TOKEN_FILE;
 
 use self::attendance::Attendance;
 use self::local::LocalCluster;
@@ -52,6 +54,12 @@ pub fn run(
         Engine::Local { machines, job } => {
             let cluster = LocalCluster::start(folder, *machines, job)?;
             let agents = access.local_agents(&cluster.run_urls(), cluster.token())?;
+            live_page::announce(
+                &agents,
+                job.run,
+                &folder.path().join(ClusterFile::NAME),
+                Some(cluster.token()),
+            );
             let advice = format!("the agents' logs are in {}", LocalCluster::logs(folder).display());
             block_on(async {
                 tokio::select! {
@@ -62,7 +70,9 @@ pub fn run(
         }
         Engine::Cluster { urls, credentials, job } => {
             let advice = "the run may still be going on, and `tidewarp resume` attends to it again";
-            block_on(attend(access.cluster_agents(urls, credentials)?, job, advice.into()))?
+            let agents = access.cluster_agents(urls, credentials)?;
+            live_page::announce(&agents, job.run, &credentials.join(TOKEN_FILE), None);
+            block_on(attend(agents, job, advice.into()))?
         }
         Engine::Sequential | Engine::Salvaged => anyhow::bail!("this run has no agents"),
     };

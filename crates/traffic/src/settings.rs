@@ -10,7 +10,7 @@ pub struct Settings {
     pub start: Time,
     pub end: Time,
     /// The period of `link_stats`.
-    pub(crate) bin_ms: Time,
+    pub bin_ms: Time,
     /// Where each table is among those written, if it is written at all.
     pub(crate) trips_table: Option<usize>,
     pub(crate) link_stats_table: Option<usize>,

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Query, State};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewarp_protocol::{Agent, encode};
@@ -13,6 +13,10 @@ use super::{Api, Failure, Run, Shared};
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
     api.coordinator().await.map(|_| "ok").ok_or_else(|| Failure::unsure("this agent knows no coordinator"))
+}
+
+pub(super) async fn live_page() -> Html<String> {
+    Html(tidewarp_pages::live_page())
 }
 
 pub(super) async fn agent(State(api): Shared) -> Json<Value> {

@@ -1,7 +1,9 @@
 use std::path::PathBuf;
 
+use tidewarp_report::Run;
 use tidewarp_results::{Folder, State, Writer};
 
+use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::options::{Access, EngineOptions};
@@ -19,6 +21,8 @@ pub struct Options {
     /// Declares that these hosts' etcd members are gone for good, so that the rest may form a new etcd
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     dead: Vec<String>,
+    #[command(flatten)]
+    report: AfterRun,
     #[command(flatten)]
     engine: EngineOptions,
     #[command(flatten)]
@@ -42,13 +46,20 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     // It is about to become untrue.
     folder.remove(Folder::SUMMARY)?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
-    if matches!(request.engine, Engine::Sequential) {
-        return sequential::run(&*model, &folder, &stopwatch);
-    }
-    drop(model);
-    let start =
-        Start::Resume { recompute: options.recompute, dead: options.dead, earlier: earlier.map(Box::new) };
-    distributed::run(&request, &outline, folder, start, &options.access, &stopwatch)
+    let run =
+        Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), outline: outline.clone() };
+    options.report.wait_for(&run, || {
+        if matches!(request.engine, Engine::Sequential) {
+            return sequential::run(&*model, &folder, &stopwatch);
+        }
+        drop(model);
+        let start = Start::Resume {
+            recompute: options.recompute,
+            dead: options.dead,
+            earlier: earlier.map(Box::new),
+        };
+        distributed::run(&request, &outline, folder, start, &options.access, &stopwatch)
+    })
 }
 
 impl Options {

@@ -2,9 +2,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
 use tidewarp_model::Scenario;
-use tidewarp_results::Writer;
+use tidewarp_report::Run;
+use tidewarp_results::{Folder, Writer};
 use tidewarp_store::{RunId, Settings};
 
+use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::options::{Access, EngineOptions};
@@ -26,6 +28,8 @@ pub struct Options {
     #[arg(long, conflicts_with = "cluster")]
     sequential: bool,
     #[command(flatten)]
+    report: AfterRun,
+    #[command(flatten)]
     engine: EngineOptions,
     #[command(flatten)]
     access: Access,
@@ -38,11 +42,15 @@ pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
     let (request, outline) = (Request { engine: options.engine()?, scenario }, model.outline());
     let folder = Writer::create(&options.out, &outline.tables).map_err(Exit::BadInput.mark())?;
     request.save(&folder)?;
-    if options.sequential {
-        return sequential::run(&*model, &folder, &stopwatch);
-    }
-    drop(model);
-    distributed::run(&request, &outline, folder, Start::Submit, &options.access, &stopwatch)
+    let run =
+        Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), outline: outline.clone() };
+    options.report.follow(run, || {
+        if options.sequential {
+            return sequential::run(&*model, &folder, &stopwatch);
+        }
+        drop(model);
+        distributed::run(&request, &outline, folder, Start::Submit, &options.access, &stopwatch)
+    })
 }
 
 impl Options {

@@ -1,0 +1,43 @@
+//! Web pages that are each one file: the style, the charting library and the scripts are all inside.
+
+/// The browser itself then refuses to load anything from elsewhere, or to send anything there.
+const POLICY: &str = "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; \
+                      img-src data:; connect-src 'self'; form-action 'none'; base-uri 'none'";
+
+const STYLES: [&str; 2] =
+    [include_str!("../vendor/uplot/uPlot.min.css"), include_str!("../assets/style.css")];
+
+const SHARED_SCRIPTS: [&str; 3] = [
+    concat!(
+        "/*\n",
+        include_str!("../vendor/uplot/LICENSE"),
+        "*/\n",
+        include_str!("../vendor/uplot/uPlot.iife.min.js")
+    ),
+    include_str!("../assets/common.js"),
+    include_str!("../assets/charts.js"),
+];
+
+/// A whole page. Its scripts find `json` in the element with the id `data`.
+pub fn page(body: &str, json: &str, scripts: &[&str]) -> String {
+    let mut html = format!(
+        "<!doctype html>\n<html lang=\"en\">\n<meta charset=\"utf-8\">\n\
+         <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">\n\
+         <meta http-equiv=\"Content-Security-Policy\" content=\"{POLICY}\">\n\
+         <title>Tidewarp</title>\n<link rel=\"icon\" href=\"data:,\">\n<style>\n{}</style>\n{body}\
+         <script id=\"data\" type=\"application/json\">",
+        STYLES.join("\n"),
+    );
+    // The user's ids are in there, and one of them could otherwise end the element.
+    html += &json.replace('<', "\\u003c");
+    for script in SHARED_SCRIPTS.iter().chain(scripts) {
+        html.extend(["</script>\n<script>\n", script]);
+    }
+    html + "</script>\n</html>\n"
+}
+
+/// The page that watches a run. It holds no data, and asks its agent for everything with the token.
+pub fn live_page() -> String {
+    let scripts = [include_str!("../assets/live/tiles.js"), include_str!("../assets/live/live.js")];
+    page(include_str!("../assets/live/live.html"), "null", &scripts)
+}

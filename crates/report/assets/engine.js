@@ -1,0 +1,64 @@
+// How the run itself went, which can be said of any model.
+"use strict";
+
+function showEngineFigures([{ summary }, baseline]) {
+  if (!summary) return;
+  const figures = [
+    ["Wall time", (s) => format.duration(1000 * s.wall_s), `${format.short(summary.cpu_s)} core-seconds`],
+    ["Events committed", (s) => format.short(s.events_committed), `${format.short(summary.events_committed / (summary.wall_s || 1))} a second`],
+    ["Efficiency", (s) => format.percent(s.events_executed ? s.events_committed / s.events_executed : 1), "committed, of those executed"],
+    ["Workers", (s) => format.count(s.workers), `the largest used ${format.bytes(summary.peak_worker_rss_bytes)}`],
+    ["LPs migrated", (s) => format.count(s.lps_migrated), ""],
+    ["Recoveries", (s) => format.count(s.recoveries), format.counted(summary.checkpoints, "checkpoint")],
+  ];
+  for (const [label, write, remark] of figures) {
+    byId("engine-figures").append(figure(label, write(summary), baseline?.summary ? `baseline ${write(baseline.summary)}` : remark));
+  }
+}
+
+function showEngineCharts(runs) {
+  const [{ outline, engine }] = runs;
+  if (!engine.points.length) return;
+  /** Each series has a `value(point, seconds)`, given the seconds since the previous point. */
+  const plot = (title, note, series, axis) => {
+    const tables = runs.map(({ engine: { points } }) => {
+      const seconds = (index) => (points[index].wall_ms - (points[index - 1]?.wall_ms ?? 0) || 1) / 1000;
+      const columns = series.map(({ value }) => points.map((point, index) => value(point, seconds(index))));
+      return [points.map(({ wall_ms }) => wall_ms / 1000), ...columns];
+    });
+    const dashed = series.map(({ label, colour }) => ({ label: `${label}, baseline`, colour, dashed: true }));
+    const options = { x: AXES.seconds, series: [...series, ...(runs.length > 1 ? dashed : [])], ...axis };
+    chart(card(byId("engine"), title, note), options).setData(uPlot.join(tables));
+  };
+  const gvt = { label: "GVT", colour: COLOURS.blue, value: ({ gvt }) => Math.min(gvt, outline.end) };
+  plot("Progress", "Simulated time against wall time", [gvt], virtualTimeAxis(outline));
+  const work = WORK_SERIES.map((series) => ({ ...series, value: (point, seconds) => point[series.label] / seconds }));
+  plot("Work", "Events a second", work, { y: AXES.amount });
+  const memory = { label: "resident", colour: COLOURS.green, value: (point) => point.largest_rss_bytes / 2 ** 20 };
+  plot("Memory", "Of the largest worker", [memory], { y: AXES.mebibytes });
+  if (engine.machines.length < 2) return;
+
+  const balance = [
+    { label: "busiest", colour: COLOURS.orange, value: (point, seconds) => point.busiest_ns / 1e9 / seconds },
+    { label: "mean", colour: COLOURS.blue, value: (point, seconds) => point.mean_ns / 1e9 / seconds },
+  ];
+  plot("Balance", "The share of its time that a worker spent on committed work", balance, { y: AXES.share });
+  const note = `Events on each machine${engine.epochs > 1 ? ", since the last recovery or resumption" : ""}`;
+  machinesChart(card(byId("engine"), "Committed against undone work", note), String)(engine.machines);
+}
+
+function showResults(runs) {
+  const [{ summary }, baseline] = runs;
+  if (!summary) return;
+  const facts = ({ rows, model, digest, event_digest }) => ({
+    ...Object.fromEntries(Object.entries(rows).map(([table, count]) => [`rows of ${table}`, count])),
+    ...model,
+    "digest of rows": digest,
+    "digest of events": event_digest,
+  });
+  const sides = [summary, baseline?.summary].filter(Boolean).map(facts);
+  const cell = (value) => element("td", typeof value === "number" ? format.count(value) : (value ?? ""));
+  const lines = Object.keys(sides[0]).map((name) => element("tr", cell(name), ...sides.map((side) => cell(side[name]))));
+  const note = sides.length > 1 ? "This run, and the baseline" : "These do not depend on workers, placement or failures";
+  card(byId("engine"), "Results", note).append(element("div.scroll", element("table", ...lines)));
+}

@@ -1,0 +1,187 @@
+// What a traffic run's report says beside the map.
+"use strict";
+
+/** Each column is `[heading, cell(row, index)]`. */
+function table(parent, rows, columns, { visit, otherwise }) {
+  if (!rows.length) return parent.append(element("p", otherwise));
+  const line = (row, index) => {
+    const made = element("tr", ...columns.map(([, cell]) => element("td", cell(row, index))));
+    const onkeydown = ({ key }) => key === "Enter" && visit(row);
+    return Object.assign(made, { tabIndex: 0, onclick: () => visit(row), onkeydown });
+  };
+  const headings = element("tr", ...columns.map(([heading]) => element("th", heading)));
+  parent.append(element("div.scroll", element("table", element("thead", headings), element("tbody", ...rows.map(line)))));
+}
+
+const withRemark = (text, remark) => element("div", element("span.name", text), element("small", remark));
+
+function linkCell({ link, name }) {
+  const cell = withRemark(name.id, `${name.from} → ${name.to}`);
+  return Object.assign(cell, { title: `${name.id}, which is link ${link} in the tables` });
+}
+
+class TrafficReport {
+  constructor(traffic, runs) {
+    this.traffic = traffic;
+    this.mornings = traffic.mornings.map((morning, index) => ({ ...morning, ...this.totals(morning, runs[index]) }));
+    [this.morning, this.baseline] = this.mornings;
+    byId("traffic").hidden = false;
+    this.showFigures();
+    if (this.morning.flows.some(Boolean)) this.showLinks();
+    else byId("links").replaceChildren(element("p.card", "There is no map, since `link_stats` has no rows."));
+    if (this.morning.departures) this.showTrips();
+    this.showUnfinished();
+  }
+
+  totals({ trips, flows }, { summary }) {
+    const [total, periods] = [(name) => sum(trips.sums, (sums) => sums[name]), flows.filter(Boolean)];
+    const lastArrivals = trips.sums.findLastIndex(({ arrivals }) => arrivals);
+    const isWhole = summary?.state === "finished";
+    return {
+      isWhole,
+      savedUntil: summary?.published_gvt ?? trips.periods.start + lastArrivals * trips.periods.length,
+      departures: total("departures"),
+      finished: total("finished"),
+      meanTripMs: total("travel_ms") / total("finished"),
+      meanDelayMs: total("delay_ms") / total("finished"),
+      linkDelayMs: periods.length ? sum(periods, (flow) => flow.delay_ms) : NaN,
+      // A run gives these only at its end.
+      unfinished: isWhole && total("departures") ? total("departures") - total("finished") : NaN,
+      forced: isWhole ? summary.model.forced_releases : NaN,
+      traversals: summary?.model.traversals,
+    };
+  }
+
+  showFigures() {
+    const { morning, baseline } = this;
+    const change = (name, write, sense) => {
+      const difference = morning[name] - baseline[name];
+      if (!difference) return difference === 0 ? "same as the baseline" : "the baseline has no figure";
+      const share = baseline[name] ? ` (${format.signed(difference / baseline[name], format.percent)})` : "";
+      return element(sense * difference > 0 ? "span.good" : "span.bad", format.signed(difference, write) + share);
+    };
+    const figures = [
+      ["Trips finished", "finished", format.count, morning.isWhole ? `${format.percent(morning.finished / morning.departures)} of those begun` : "so far", 1],
+      ["Mean trip", "meanTripMs", format.duration, "of finished trips"],
+      ["Mean delay", "meanDelayMs", format.duration, "of finished trips, over free flow"],
+      ["Delay on links", "linkDelayMs", (ms) => `${format.hours(ms)} h`, "over all vehicles"],
+      ["Unfinished trips", "unfinished", format.count, "still under way at the end"],
+      ["Forced releases", "forced", format.count, `${format.percent(morning.forced / morning.traversals || 0)} of link traversals`],
+    ];
+    for (const [label, name, write, remark, sense = -1] of figures) {
+      if (Number.isNaN(morning[name]) || (name === "finished" && !morning.departures)) continue;
+      byId("traffic-figures").append(figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark));
+    }
+  }
+
+  showLinks() {
+    const { periods, worse, better } = this.traffic;
+    const { bottlenecks } = this.morning;
+    const visit = (row) => this.map.visit(row.at, row.worst_period);
+    const columns = [
+      ["Link", (row, index) => element("div.ranked", element("span.rank", index + 1), linkCell(row))],
+      ["Delay, vehicle-hours", (row) => element("b", format.hours(row.delay_ms))],
+      ["Vehicles", (row) => format.count(row.vehicles)],
+      ["Worst travel time", (row) => withRemark(format.duration(row.worst_ms), `free: ${format.duration(row.free_flow_ms)}`)],
+      ["Worst from", (row) => format.clock(periods.start + row.worst_period * periods.length)],
+      ["Longest queue", (row) => format.count(row.longest_queue)],
+    ];
+    const note = "The links on which most time was lost. Choose one to see it at its worst.";
+    table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, { visit, otherwise: "Nobody was delayed." });
+    this.map = new CongestionMap(this.traffic, bottlenecks.map((row) => row.at));
+    if (!this.baseline) return;
+
+    byId("changes").hidden = false;
+    const lists = [
+      ["Where delay grew most", worse, (row) => [row.other, row]],
+      ["Where delay fell most", better, (row) => [row, row.other]],
+    ];
+    for (const [title, rows, sides] of lists) {
+      const both = (name, write) => (row) => sides(row).map((side) => write(side[name])).join(" → ");
+      const growth = (row) => sides(row)[1].delay_ms - sides(row)[0].delay_ms;
+      const columns = [
+        ["Link", linkCell],
+        ["Change, vehicle-hours", (row) => element(growth(row) > 0 ? "b.bad" : "b.good", format.signed(growth(row), format.hours))],
+        ["Delay", both("delay_ms", format.hours)],
+        ["Vehicles", both("vehicles", format.count)],
+      ];
+      table(card(byId("changes"), title, "From the baseline to this run"), rows, columns, { visit, otherwise: "Nowhere." });
+    }
+  }
+
+  /** Each line is `[label, colour, values(morning)]`. The baseline's is dashed. Nothing shows past what was saved. */
+  plot(title, note, periods, y, lines, yRange) {
+    const ends = Array.from({ length: periods.count }, (_, index) => Math.min(periods.start + (index + 1) * periods.length, periods.end));
+    const middles = ends.map((end, index) => (end + (ends[index - 1] ?? periods.start)) / 2);
+    const series = this.mornings.flatMap((morning, dashed) =>
+      lines.map(([label, colour, values]) => ({
+        label: dashed ? (lines.length > 1 ? `${label}, baseline` : "baseline") : label,
+        colour: dashed && lines.length === 1 ? COLOURS.grey : colour,
+        dashed,
+        filled: !dashed && lines.length === 1,
+        values: values(morning).map((value, index) => (Number.isFinite(value) && ends[index] <= morning.savedUntil ? value : null)),
+      })),
+    );
+    const options = { x: AXES.clock, xRange: [periods.start, periods.end], y, yRange, series, height: 150 };
+    chart(card(byId("morning"), title, note), options).setData([middles, ...series.map(({ values }) => values)]);
+  }
+
+  showTrips() {
+    const { periods } = this.morning.trips;
+    const each = (amount) => ({ trips }) => trips.sums.map(amount);
+    const minutes = (index) => Math.min(periods.length, periods.end - periods.start - index * periods.length) / 60_000;
+    const rate = (name) => each((sums, index) => sums[name] / minutes(index));
+    const underWay = ({ trips }, count = 0) => trips.sums.map(({ departures, arrivals }) => (count += departures - arrivals));
+    const arrivals = ["arrivals", COLOURS.green, rate("arrivals")];
+    // Until a run ends, its table lacks the trips that are under way, and so their departures.
+    if (this.mornings.every(({ isWhole }) => isWhole)) {
+      this.plot("Trips", "Departures and arrivals a minute", periods, AXES.amount, [["departures", COLOURS.blue, rate("departures")], arrivals]);
+      this.plot("Under way", "Trips that have departed and not arrived", periods, AXES.count, [["trips", COLOURS.blue, underWay]]);
+    } else {
+      this.plot("Trips", "Arrivals a minute", periods, AXES.amount, [arrivals]);
+    }
+    const delay = ["mean delay", COLOURS.red, each((sums) => sums.delay_ms / sums.finished / 60_000)];
+    const bias = this.morning.isWhole ? "" : ". Too low towards the end, where only quick trips have finished";
+    this.plot("Delay", `Of finished trips, by time of departure${bias}`, periods, AXES.minutes, [delay]);
+    this.showDelayClasses();
+  }
+
+  showDelayClasses() {
+    const starts = [0, ...this.morning.trips.delay_classes.ends_ms].map((ms) => ms / 60_000);
+    const name = (index) => (index + 1 < starts.length ? `<${starts[index + 1]}` : `${starts[index]}+`);
+    const series = [{ label: "trips", colour: "#de7a72" }, { label: "baseline", colour: "#17212e", dashed: true }];
+    const options = { x: { ...AXES.named(name), space: 24 }, y: AXES.share, bars: true, height: 150, series: series.slice(0, this.mornings.length) };
+    const shares = this.mornings.map(({ trips, finished }) => trips.delay_classes.trips.map((count) => count / (finished || 1)));
+    chart(card(byId("morning"), "Spread of delay", "Share of finished trips, by minutes of delay"), options).setData([[...starts.keys()], ...shares]);
+  }
+
+  showUnfinished() {
+    const { trips, isWhole, forced, traversals, unfinished } = this.morning;
+    const parent = byId("unfinished");
+    if (!isWhole) return parent.append(element("p.card", "These are known only once a run has finished."));
+    const otherwise = unfinished === 0 ? "Every trip finished." : "The table `trips` has no rows.";
+    const listing = { visit: ({ place }) => this.map?.visit(place.at), otherwise };
+    const where = ({ place }) => place.name;
+    table(
+      card(parent, "Where they were", "The intersections with most unfinished trips at or just before them"),
+      trips.crowded,
+      [["Intersection", where], ["Trips", (row) => format.count(row.trips)]],
+      listing,
+    );
+    table(
+      card(parent, "The most delayed", "Unfinished trips, by their delay when the run ended"),
+      trips.most_delayed,
+      [
+        ["Trip", (row) => element("span.name", row.trip)],
+        ["Departed", (row) => format.clock(row.departure, true)],
+        ["Delay", (row) => format.duration(row.delay_ms)],
+        ["Intersection", where],
+      ],
+      listing,
+    );
+    const note =
+      "A vehicle that a full link holds up for too long is pushed into it, which breaks gridlock. " +
+      "Where this is common, the delays shown are too low. The run counts these, but does not record whose they were.";
+    card(parent, "Forced releases", note).append(element("p", element("b", format.count(forced)), ` in ${format.count(traversals)} link traversals`));
+  }
+}

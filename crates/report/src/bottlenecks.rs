@@ -1,0 +1,72 @@
+//! The links on which most time was lost, and those on which that changed most.
+
+use serde_json::{Value, json};
+
+use crate::link_tally::LinkTotals;
+use crate::map::Map;
+use crate::survey::Morning;
+
+const WORST_LISTED: usize = 12;
+const CHANGES_LISTED: usize = 8;
+
+/// The few greatest of what it is offered, greatest first.
+pub struct Greatest<T> {
+    kept: Vec<T>,
+    most: usize,
+}
+
+impl<T: Ord> Greatest<T> {
+    pub fn new(most: usize) -> Self {
+        Self { kept: Vec::new(), most }
+    }
+
+    #[inline]
+    pub fn offer(&mut self, item: T) {
+        if self.kept.get(self.most - 1).is_none_or(|least| item > *least) {
+            self.kept.insert(self.kept.partition_point(|kept| *kept > item), item);
+            self.kept.truncate(self.most);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.kept.iter()
+    }
+}
+
+pub fn worst(morning: &Morning, map: &Map) -> Vec<Value> {
+    let mut worst = Greatest::new(WORST_LISTED);
+    morning.links.for_each_delayed(|link, totals| worst.offer((totals.delay_ms, link)));
+    worst.iter().filter_map(|&(_, link)| describe(morning, link, map)).collect()
+}
+
+/// The links with the greatest excess of delay in one run over another. A link that the other lacks had none.
+pub fn worse_than(morning: &Morning, other: &Morning, map: &Map) -> Vec<Value> {
+    let number_there = morning.roads.numbers_in(&other.roads);
+    let there = |link| number_there(link).map(|link| other.links.totals(link)).unwrap_or_default();
+    let mut worse = Greatest::new(CHANGES_LISTED);
+    morning.links.for_each_delayed(|link, totals| {
+        worse.offer((totals.delay_ms.saturating_sub(there(link).delay_ms), link))
+    });
+    let describe_both = |&(_, link): &(u64, u32)| {
+        let (mut row, LinkTotals { delay_ms, vehicles, .. }) = (describe(morning, link, map)?, there(link));
+        row["other"] = json!({ "delay_ms": delay_ms, "vehicles": vehicles });
+        Some(row)
+    };
+    worse.iter().filter(|(excess_ms, _)| *excess_ms > 0).filter_map(describe_both).collect()
+}
+
+fn describe(Morning { roads, links, .. }: &Morning, number: u32, map: &Map) -> Option<Value> {
+    let totals = links.totals(number);
+    let link = roads.link(number, totals.to)?;
+    Some(json!({
+        "link": number,
+        "name": roads.link_name(&link),
+        "at": map.on_page(roads.middle(&link)),
+        "free_flow_ms": link.free_flow_ms,
+        "vehicles": totals.vehicles,
+        "delay_ms": totals.delay_ms,
+        "worst_ms": totals.worst_ms,
+        "worst_period": totals.worst_period,
+        "longest_queue": totals.longest_queue,
+    }))
+}

@@ -1,0 +1,60 @@
+//! Hands out a table's parts, each once, and decodes only the columns that are wanted.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use arrow_array::cast::AsArray;
+use arrow_array::{ArrowPrimitiveType, RecordBatch};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tidewarp_results::{Folder, part_name};
+
+/// Few enough to stay in the cache between decoding and summing.
+const ROWS_IN_A_BATCH: usize = 16_384;
+
+pub struct Parts {
+    folder: PathBuf,
+    columns: &'static [&'static str],
+    taken: Mutex<usize>,
+}
+
+impl Parts {
+    pub fn new(folder: &Folder, table: &str, columns: &'static [&'static str]) -> Self {
+        Self { folder: folder.path().join(table), columns, taken: Mutex::new(0) }
+    }
+
+    pub fn has_next(&self) -> bool {
+        self.folder.join(part_name(*self.taken.lock())).exists()
+    }
+
+    /// Passes the next part's rows to `add`. Returns whether there was a next part.
+    pub fn read_next(&self, add: impl FnMut(&RecordBatch) -> Result<()>) -> Result<bool> {
+        let Some(path) = self.take() else { return Ok(false) };
+        self.read(&path, add).with_context(|| path.display().to_string())?;
+        Ok(true)
+    }
+
+    fn take(&self) -> Option<PathBuf> {
+        let mut taken = self.taken.lock();
+        let path = Some(self.folder.join(part_name(*taken))).filter(|path| path.exists())?;
+        *taken += 1;
+        Some(path)
+    }
+
+    fn read(&self, path: &Path, mut add: impl FnMut(&RecordBatch) -> Result<()>) -> Result<()> {
+        let builder = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(std::fs::read(path)?))?;
+        let wanted = ProjectionMask::columns(builder.parquet_schema(), self.columns.iter().copied());
+        builder
+            .with_projection(wanted)
+            .with_batch_size(ROWS_IN_A_BATCH)
+            .build()?
+            .try_for_each(|batch| add(&batch?))
+    }
+}
+
+pub fn column<'a, T: ArrowPrimitiveType>(batch: &'a RecordBatch, name: &str) -> Result<&'a [T::Native]> {
+    let array = batch.column_by_name(name).and_then(|array| array.as_primitive_opt::<T>());
+    Ok(array.with_context(|| format!("no column `{name}` of type {}", T::DATA_TYPE))?.values())
+}

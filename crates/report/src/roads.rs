@@ -1,0 +1,167 @@
+//! A run's road network, generated or imported, under the names that its user knows.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::ops::Range;
+
+use anyhow::Result;
+use serde::Serialize;
+use tidewarp_import::{ImportedTraffic, Labels};
+use tidewarp_model::{LpId, Model, Scenario, Time};
+use tidewarp_traffic::{Link, Network, SyntheticTraffic, Traffic};
+
+pub type Point = [f64; 2];
+
+/// Why two runs cannot be set against each other.
+#[derive(Debug)]
+pub struct Incomparable(pub &'static str);
+
+pub struct Roads {
+    pub span: Range<Time>,
+    pub bin_ms: Time,
+    pub intersections: u32,
+    network: Box<dyn AnyNetwork>,
+    /// Only an imported network has them.
+    labels: Option<Labels>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+pub struct LinkName {
+    pub id: String,
+    pub from: String,
+    pub to: String,
+}
+
+impl Roads {
+    /// `None` for a model other than traffic.
+    pub fn of(scenario: &Scenario) -> Result<Option<Self>> {
+        Ok(if SyntheticTraffic::accepts(scenario) {
+            Some(Self::new(SyntheticTraffic::from_scenario(scenario)?, None))
+        } else if ImportedTraffic::accepts(scenario) {
+            Some(Self::new(ImportedTraffic::from_scenario(scenario)?, Labels::of(scenario)?))
+        } else {
+            None
+        })
+    }
+
+    fn new<N: Network>(Traffic { network, settings }: Traffic<N>, labels: Option<Labels>) -> Self {
+        let (span, intersections) = (settings.start..settings.end, network.intersections());
+        Self { span, bin_ms: settings.bin_ms, intersections, network: Box::new(network), labels }
+    }
+
+    pub fn is_imported(&self) -> bool {
+        self.labels.is_some()
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        self.network.every_link()
+    }
+
+    /// The link with this number, which ends at `to`.
+    pub fn link(&self, id: u32, to: LpId) -> Option<Link> {
+        self.network.links_at(to).into_iter().find(|link| link.id == id)
+    }
+
+    /// On a flat map, in units that are equal on both axes.
+    pub fn location(&self, intersection: LpId) -> Point {
+        self.network.place(intersection)
+    }
+
+    pub fn middle(&self, link: &Link) -> Point {
+        let (from, to) = (self.location(link.from), self.location(link.to));
+        [0, 1].map(|axis| (from[axis] + to[axis]) / 2.0)
+    }
+
+    pub fn coordinate_system(&self) -> Option<&str> {
+        self.labels.as_ref()?.crs.as_deref()
+    }
+
+    /// In the user's coordinates, or metres for a generated city. Empty if the user gave none.
+    pub fn shape(&self, link: &Link) -> Vec<Point> {
+        match &self.labels {
+            Some(labels) => labels.links[link.id as usize].shape.clone(),
+            None => vec![self.location(link.from), self.location(link.to)],
+        }
+    }
+
+    /// Where an intersection lies in the coordinates of [`Self::shape`], if the user said.
+    pub fn position(&self, intersection: LpId) -> Option<Point> {
+        self.labels.as_ref()?.intersections[intersection as usize].position
+    }
+
+    pub fn intersection_name(&self, intersection: LpId) -> String {
+        let label = self.labels.as_ref().and_then(|labels| labels.intersections.get(intersection as usize));
+        label.map_or_else(|| intersection.to_string(), |label| label.id.clone())
+    }
+
+    pub fn link_name(&self, link: &Link) -> LinkName {
+        let id = self.labels.as_ref().map(|labels| labels.links[link.id as usize].id.clone());
+        let [from, to] = [link.from, link.to].map(|end| self.intersection_name(end));
+        LinkName { id: id.unwrap_or_else(|| link.id.to_string()), from, to }
+    }
+
+    pub fn trip_name(&self, trip: u32) -> String {
+        let leg = self.labels.as_ref().and_then(|labels| labels.legs.get(trip as usize));
+        leg.map_or_else(|| trip.to_string(), |leg| format!("{}, leg {}", leg.person, leg.number))
+    }
+
+    pub fn check_comparable(&self, other: &Self) -> Result<(), Incomparable> {
+        if (&self.span, self.bin_ms) != (&other.span, other.bin_ms) {
+            return Err(Incomparable("they must have the same `start`, `end` and `output.bin`"));
+        }
+        // Generated cities number their intersections alike only if they have as many, in as many columns.
+        let last_tile = |roads: &Self| (roads.intersections, roads.network.last_tile_position());
+        match (&self.labels, &other.labels) {
+            (Some(_), Some(_)) => Ok(()),
+            (None, None) if last_tile(self) == last_tile(other) => Ok(()),
+            _ => {
+                Err(Incomparable("they must both be imported, or be generated cities of one size and shape"))
+            }
+        }
+    }
+
+    /// Finds the number that a link of this network has in another. Imports are matched by the user's ids,
+    /// since adding one road can renumber them all.
+    pub fn numbers_in(&self, other: &Self) -> impl Fn(u32) -> Option<u32> + use<> {
+        let matched = self.is_imported().then(|| {
+            let theirs: HashMap<_, _> = other.links().map(|link| (other.link_name(&link), link.id)).collect();
+            let pair = |link: Link| Some((link.id, *theirs.get(&self.link_name(&link))?));
+            self.links().filter_map(pair).collect::<HashMap<_, _>>()
+        });
+        move |id| matched.as_ref().map_or(Some(id), |matched| matched.get(&id).copied())
+    }
+}
+
+impl fmt::Display for Incomparable {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "these runs cannot be compared: {}", self.0)
+    }
+}
+
+impl std::error::Error for Incomparable {}
+
+/// A [`Network`] without its type.
+trait AnyNetwork: Send + Sync {
+    fn every_link(&self) -> Box<dyn Iterator<Item = Link> + '_>;
+    fn links_at(&self, intersection: LpId) -> Vec<Link>;
+    fn place(&self, intersection: LpId) -> Point;
+    fn last_tile_position(&self) -> Option<[f32; 2]>;
+}
+
+impl<N: Network> AnyNetwork for N {
+    fn every_link(&self) -> Box<dyn Iterator<Item = Link> + '_> {
+        Box::new(self.all_links())
+    }
+
+    fn links_at(&self, intersection: LpId) -> Vec<Link> {
+        self.links(intersection..intersection + 1)
+    }
+
+    fn place(&self, intersection: LpId) -> Point {
+        self.location(intersection)
+    }
+
+    fn last_tile_position(&self) -> Option<[f32; 2]> {
+        self.tile_position(self.intersections() - 1..self.intersections())
+    }
+}

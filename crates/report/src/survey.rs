@@ -1,0 +1,112 @@
+//! Everything that is summed from a traffic run's tables, and from those of the run that it is set against.
+
+use std::thread;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use crate::follower::outcome;
+use crate::link_tally::LinkTally;
+use crate::map::Map;
+use crate::parts::Parts;
+use crate::roads::{Incomparable, Roads};
+use crate::trip_tally::TripTally;
+use crate::{Run, bottlenecks};
+
+/// More would only wait for memory.
+const MOST_THREADS: usize = 8;
+
+pub struct Survey {
+    pub map: Map,
+    pub subject: Morning,
+    baseline: Option<Morning>,
+}
+
+/// One run's sums so far.
+pub struct Morning {
+    pub roads: Roads,
+    pub links: LinkTally,
+    trips: Mutex<TripTally>,
+    link_parts: Parts,
+    trip_parts: Parts,
+}
+
+impl Survey {
+    /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
+    pub fn plan(run: &Run, baseline: Option<&Run>) -> Result<Option<Self>> {
+        if baseline.is_some_and(|baseline| baseline.scenario.model != run.scenario.model) {
+            return Err(Incomparable("they must be of the same model").into());
+        }
+        let Some(roads) = Roads::of(&run.scenario)? else { return Ok(None) };
+        let other = baseline.map(|baseline| Roads::of(&baseline.scenario)).transpose()?.flatten();
+        other.iter().try_for_each(|other| roads.check_comparable(other))?;
+        let map = Map::of(&std::iter::once(&roads).chain(&other).collect::<Vec<_>>());
+        let baseline = baseline.zip(other).map(|(run, roads)| Morning::new(run, roads, &map));
+        Ok(Some(Self { subject: Morning::new(run, roads, &map), baseline, map }))
+    }
+
+    pub fn read_the_rest(&self) -> Result<()> {
+        self.mornings().try_for_each(|morning| morning.read_while(cores(), &|| true))
+    }
+
+    pub fn to_json(&self) -> Value {
+        let Self { map, subject, baseline } = self;
+        let mut json = json!({ "periods": subject.links.periods });
+        json["map"] = map.to_json();
+        json["mornings"] = self.mornings().map(|morning| morning.to_json(map)).collect();
+        if let Some(baseline) = baseline {
+            json["worse"] = bottlenecks::worse_than(subject, baseline, map).into();
+            json["better"] = bottlenecks::worse_than(baseline, subject, map).into();
+        }
+        json
+    }
+
+    fn mornings(&self) -> impl Iterator<Item = &Morning> {
+        std::iter::once(&self.subject).chain(&self.baseline)
+    }
+}
+
+impl Morning {
+    fn new(run: &Run, roads: Roads, map: &Map) -> Self {
+        Self {
+            links: LinkTally::new(&roads, map),
+            trips: TripTally::new(&roads).into(),
+            link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
+            trip_parts: Parts::new(&run.folder, "trips", TripTally::COLUMNS),
+            roads,
+        }
+    }
+
+    /// Sums parts until none is left, or `goes_on` says to stop.
+    pub fn read_while(&self, threads: usize, goes_on: &(dyn Fn() -> bool + Sync)) -> Result<()> {
+        if !self.link_parts.has_next() && !self.trip_parts.has_next() {
+            return Ok(());
+        }
+        let read = || {
+            let mut trips = TripTally::new(&self.roads);
+            while goes_on() && self.link_parts.read_next(|batch| self.links.add(batch))? {}
+            while goes_on() && self.trip_parts.read_next(|batch| trips.add(batch))? {}
+            self.trips.lock().absorb(trips);
+            Ok(())
+        };
+        let outcomes: Vec<Result<()>> = thread::scope(|scope| {
+            let readers: Vec<_> = (0..threads).map(|_| scope.spawn(read)).collect();
+            readers.into_iter().map(outcome).collect()
+        });
+        outcomes.into_iter().collect()
+    }
+
+    fn to_json(&self, map: &Map) -> Value {
+        let mut json = json!({
+            "trips": self.trips.lock().to_json(&self.roads, map),
+            "bottlenecks": bottlenecks::worst(self, map),
+        });
+        json["flows"] = self.links.periods_to_json().into();
+        json
+    }
+}
+
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS)
+}
