@@ -14,8 +14,6 @@ use tidewarp_model::Table;
 
 use crate::Error;
 
-const DRAFT_PREFIX: &str = ".draft-";
-/// Outlasts a reader's look at the lock, and the death of a command that was killed just now.
 const LOCK_PATIENCE: Duration = Duration::from_millis(400);
 
 /// Either of these shows that a folder holds a run.

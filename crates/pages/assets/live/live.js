@@ -29,6 +29,8 @@ class Dashboard {
   samples = [];
   /** A new coordinator knows nothing of the old one's, so the page keeps all that it has seen. */
   incidents = new Map();
+  /** By address, so that a machine keeps its colour when a failure renumbers it. */
+  hues = new Map();
   ownerColouring = 0;
 
   constructor(status) {
@@ -91,7 +93,7 @@ class Dashboard {
     const executed = committed + undone;
     return [
       figure("Events a second", format.short(committed), `${format.short(events_committed)} committed in all`),
-      figure("Efficiency", executed ? format.percent(committed / executed) : "–", "committed, of recent work"),
+      figure("Efficiency", executed ? format.percent(committed / executed) : "–", "of recent work, kept"),
       figure("Workers", format.count(workers), `on ${format.counted(machines, "machine")}`),
       figure("Recoveries", format.count(recoveries), format.counted(checkpoints, "checkpoint")),
     ];
@@ -138,12 +140,15 @@ class Dashboard {
     this.log.replaceChildren(...[...this.incidents.values()].reverse().map(line));
   }
 
-  showTiles(tiles, { machines }) {
+  showTiles(tiles, { machines, epoch }) {
     const { positions, owners, loads } = tiles;
     this.map ??= new TileMap(positions, owners.length);
     this.movedAt ??= new Float64Array(owners.length).fill(-Infinity);
-    this.tiles?.owners.forEach((owner, tile) => owner !== owners[tile] && (this.movedAt[tile] = performance.now()));
-    this.tiles = tiles;
+    // Each epoch numbers its workers afresh.
+    const before = epoch === this.tiles?.epoch ? this.tiles.owners : [];
+    before.forEach((owner, tile) => owner !== owners[tile] && (this.movedAt[tile] = performance.now()));
+    this.tiles = { owners, epoch };
+    machines.forEach(({ address }) => this.hues.has(address) || this.hues.set(address, this.hues.size));
     this.workers = machines.flatMap(({ address, workers }, machine) =>
       Array.from({ length: workers }, (_, slot) => ({ address, machine, shade: workers > 1 ? (2 * slot) / (workers - 1) - 1 : 0 })),
     );
@@ -162,7 +167,7 @@ class Dashboard {
   paintOwners() {
     const { owners } = this.tiles;
     const age = (tile) => (performance.now() - this.movedAt[tile]) / RATE_SPAN_MS;
-    const byMachine = ({ machine = 0, shade } = {}) => distinctColour(machine, shade);
+    const byMachine = ({ address, shade } = {}) => distinctColour(this.hues.get(address), shade);
     const [colour, legend] = [
       [(tile) => byMachine(this.workers[owners[tile]]), "A hue for each machine, a shade for each of its workers"],
       [(tile) => distinctColour(owners[tile], (owners[tile] % 3) - 1), "A colour for each worker"],

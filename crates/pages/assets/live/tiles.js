@@ -67,8 +67,8 @@ class TileMap {
 
 /** Numbers that are close get hues that are far apart. `shade` runs from -1, darker, to 1, lighter. */
 function distinctColour(number, shade = 0) {
-  const [hue, lightness] = [(205 + number * 137.508) % 360, 0.55 + 0.17 * shade];
-  const spread = 0.55 * Math.min(lightness, 1 - lightness);
+  const [hue, lightness] = [(205 + number * 137.508) % 360, 0.6 + 0.17 * shade];
+  const spread = 0.45 * Math.min(lightness, 1 - lightness);
   return [0, 8, 4].map((offset) => {
     const sector = (offset + hue / 30) % 12;
     return 255 * (lightness - spread * clamp(Math.min(sector - 3, 9 - sector), -1, 1));

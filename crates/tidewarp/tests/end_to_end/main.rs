@@ -7,6 +7,7 @@ mod following;
 mod importing;
 mod pacing;
 mod processes;
+mod reporting;
 mod resuming;
 mod rig;
 mod salvaging;

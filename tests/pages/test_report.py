@@ -1,0 +1,143 @@
+"""What a report shows is checked against DuckDB's reading of the same tables."""
+
+import json
+import shutil
+
+import duckdb
+import pytest
+from playwright.sync_api import expect
+from rig import BRIDGE, PHOLD, SMALL, card, colours, figure, number, rows, tidewarp
+
+TINY = ["--set", "city.intersections=400", "--set", "demand.trips=500"]
+
+
+def show(page, out):
+    """Opens a copy that has nothing beside it."""
+    alone = out / "alone"
+    alone.mkdir(exist_ok=True)
+    page.goto(shutil.copyfile(out / "report.html", alone / "report.html").as_uri())
+
+
+def delays(out):
+    """Vehicle-hours by the user's name for each link, greatest first."""
+    return dict(duckdb.sql(f"""
+        SELECT [link_id, from_node_id, to_node_id], sum(volume * (mean_travel_ms - free_flow_ms)) / 3.6e6 AS hours
+        FROM '{out}/link_stats/*.parquet' JOIN '{out}/links.csv' USING (link)
+        GROUP BY ALL ORDER BY hours DESC""").select("array_to_string(#1, '|'), hours").fetchall())
+
+
+def name(cell):
+    return "|".join([cell[-2], *cell[-1].split(" → ")])
+
+
+def red_pixels(page):
+    return sum(count for (red, green, _), count in colours(page.locator("#map")).items() if red > 220 and green < 120)
+
+
+def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
+    show(page, one_bridge)
+    trips = f"'{one_bridge}/trips/*.parquet'"
+    finished, unfinished, delay = duckdb.sql(
+        f"SELECT count_if(finished), count_if(NOT finished), avg(delay_ms) FILTER (finished) / 6e4 FROM {trips}"
+    ).fetchone()
+    forced = json.loads((one_bridge / "summary.json").read_text())["model"]["forced_releases"]
+    assert unfinished > 0
+    for label, value in {"Trips finished": finished, "Unfinished trips": unfinished, "Forced releases": forced}.items():
+        assert number(figure(page, label).inner_text()) == value
+    expect(figure(page, "Mean delay")).to_have_text(f"{round(delay, 1):g} min")
+
+    shown, expected = rows(page, "Worst bottlenecks"), list(delays(one_bridge).items())[:12]
+    assert [name(row[0]) for row in shown] == [link for link, _ in expected]
+    assert [number(row[1][0]) for row in shown] == pytest.approx([hours for _, hours in expected], abs=0.5)
+    assert BRIDGE in card(page, "Worst bottlenecks").inner_text()
+
+    crowd = duckdb.sql(f"""SELECT node_id, count(*) FROM {trips} JOIN '{one_bridge}/intersections.csv' USING (lp)
+        WHERE NOT finished GROUP BY lp, node_id ORDER BY 2 DESC, lp DESC""").fetchone()
+    assert rows(page, "Where they were")[0] == [[crowd[0]], [str(crowd[1])]]
+
+
+def test_the_slider_shows_the_jam_grow(page, one_bridge):
+    show(page, one_bridge)
+    page.get_by_label("Time").fill("0")
+    expect(page.locator("#period-label")).to_have_text("07:00–07:15")
+    early = red_pixels(page)
+    page.get_by_label("Time").fill("3")
+    expect(page.locator("#period-label")).to_have_text("07:45–08:00")
+    assert red_pixels(page) > 1.5 * early
+    page.get_by_role("button", name="Play").click()
+    expect(page.locator("#period-label")).not_to_have_text("07:45–08:00")
+
+
+def test_choosing_a_bottleneck_takes_the_map_to_it(page, one_bridge):
+    show(page, one_bridge)
+    card(page, "Worst bottlenecks").locator("tbody tr", has_text=BRIDGE).first.click()
+    volume, travel_ms, free_flow_ms = duckdb.sql(f"""
+        SELECT volume, mean_travel_ms, free_flow_ms FROM '{one_bridge}/link_stats/*.parquet'
+        JOIN '{one_bridge}/links.csv' USING (link) WHERE link_id = '{BRIDGE}' ORDER BY 2 DESC, time""").fetchone()
+    colours(page.locator("#map"))
+    size = page.locator("#map").bounding_box()
+    # Just south of the middle is the eastbound side.
+    page.locator("#map").hover(position={"x": size["width"] / 2, "y": size["height"] / 2 + 3})
+    speed = round(100 * free_flow_ms / travel_ms)
+    expect(page.locator("#map-tip")).to_have_text(f"Link {BRIDGE}\n{volume} left, at {speed}% of free-flow speed")
+
+
+def test_a_new_bridge_is_compared_by_the_users_ids(page, one_bridge, two_bridges):
+    tidewarp("report", two_bridges, "--against", one_bridge)
+    show(page, two_bridges)
+    before, after = delays(one_bridge), delays(two_bridges)
+    changes = {link: after.get(link, 0) - before.get(link, 0) for link in before | after}
+    for title, pick in {"Where delay grew most": max, "Where delay fell most": min}.items():
+        link, change, *_ = rows(page, title)[0]
+        assert name(link) == pick(changes, key=changes.get)
+        assert number(change[0]) == pytest.approx(changes[name(link)], abs=0.5)
+    assert "new bridge" in card(page, "Where delay grew most").inner_text()
+    expect(figure(page, "Mean delay").locator("+ small .good")).to_contain_text("−")
+    expect(page.locator("#map-title")).to_have_text("Speed against the baseline")
+    drawn = colours(page.locator("#map"))
+    assert any(blue > 230 and red < 100 for red, _, blue in drawn), "somewhere is faster"
+    assert any(red > 230 and blue < 100 for red, _, blue in drawn), "somewhere is slower"
+
+
+def test_a_large_city_is_drawn_in_cells_with_its_jam_in_place(page, tmp_path):
+    settings = ["city.intersections=40000", "demand.trips=60000", "end=08:00", "incident=[]", "demand.mean_links=10"]
+    settings += ["demand.hotspot=[{role='destination', radius=0.005, path=[{at='07:00', x=0.8, y=0.25, share=0.5}, {at='09:00', x=0.8, y=0.25, share=0.5}]}]"]
+    tidewarp("run", SMALL, "--sequential", "--out", tmp_path, *(f"--set={setting}" for setting in settings))
+    show(page, tmp_path)
+    expect(page.locator("#map-note")).to_contain_text("cell")
+    east, north = page.locator("#map").evaluate("""(canvas) => {
+        const { data, width, height } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+        const red = [...Array(width * height).keys()].filter((at) => data[4 * at] > 220 && data[4 * at + 1] < 90);
+        const side = Math.min(width, height);
+        const mean = (along) => 0.5 + sum(red, along) / red.length / side;
+        return [mean((at) => (at % width) - width / 2), mean((at) => height / 2 - at / width)];
+    }""")
+    assert (east, north) == pytest.approx((0.8, 0.25), abs=0.05)
+
+
+def test_another_model_gets_the_story_of_its_run(page, tmp_path):
+    for workers in "23":
+        tidewarp("run", PHOLD, "--workers", workers, "--out", tmp_path / workers)
+    tidewarp("report", tmp_path / "3", "--against", tmp_path / "2")
+    show(page, tmp_path / "3")
+    expect(page.locator("#traffic")).to_be_hidden()
+    expect(figure(page, "Workers").locator("..")).to_have_text("Workers3baseline 2")
+    expect(card(page, "Results")).to_contain_text(json.loads((tmp_path / "3/summary.json").read_text())["event_digest"])
+    assert colours(card(page, "Committed against undone work").locator("canvas"))[(0x1F, 0x6F, 0xB2)] > 1000
+
+
+@pytest.mark.parametrize("table, says", [("trips", "There is no map"), ("link_stats", "`trips` has no rows")])
+def test_a_missing_table_is_explained(page, tmp_path, table, says):
+    tidewarp("run", SMALL, "--sequential", "--out", tmp_path, *TINY, "--set", f"output.tables=[{table}]")
+    show(page, tmp_path)
+    expect(page.locator("body")).to_contain_text(says, use_inner_text=True)
+    assert "NaN" not in page.locator("body").inner_text()
+
+
+def test_a_killed_run_is_not_passed_off_as_whole(page, tmp_path):
+    tidewarp("run", SMALL, "--sequential", "--out", tmp_path, *TINY)
+    (tmp_path / "summary.json").unlink()
+    tidewarp("report", tmp_path)
+    show(page, tmp_path)
+    expect(page.locator(".warning")).to_contain_text("was killed")
+    expect(figure(page, "Unfinished trips")).to_have_count(0)
