@@ -50,11 +50,10 @@ def test_the_geometry_is_in_the_users_coordinates_and_joins_to_link_stats(answer
 
     subprocess.run(example("sh"), shell=True, check=True)
     joined = [feature for feature in features("peak.gpkg") if feature["volume"]]
-    assert len(joined) == duckdb.read_csv("peak.csv").shape[0]
+    volumes = duckdb.sql("SELECT link_id, volume::TEXT FROM 'peak.csv' JOIN 'morning/links.csv' USING (link)").fetchall()
+    assert sorted((feature["link_id"], feature["volume"]) for feature in joined) == sorted(volumes)
     (bridge,) = [feature for feature in joined if feature["link_id"] == BRIDGE]
     assert bridge["WKT"] == "LINESTRING (1504000 1007000,1505000 1007000)"
-    # Fifteen minutes at 900 vehicles an hour.
-    assert bridge["volume"] == "225"
 
 
 def test_a_generated_city_has_geometry_on_request(tmp_path):

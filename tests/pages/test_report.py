@@ -39,7 +39,7 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
     trips = f"'{one_bridge}/trips/*.parquet'"
     finished, unfinished, delay = duckdb.sql(
         f"SELECT count_if(finished), count_if(NOT finished), avg(delay_ms) FILTER (finished) / 6e4 FROM {trips}"
-    ).fetchone()
+    ).fetchall()[0]
     forced = json.loads((one_bridge / "summary.json").read_text())["model"]["forced_releases"]
     assert unfinished > 0
     for label, value in {"Trips finished": finished, "Unfinished trips": unfinished, "Forced releases": forced}.items():
@@ -52,7 +52,7 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
     assert BRIDGE in card(page, "Worst bottlenecks").inner_text()
 
     crowd = duckdb.sql(f"""SELECT node_id, count(*) FROM {trips} JOIN '{one_bridge}/intersections.csv' USING (lp)
-        WHERE NOT finished GROUP BY lp, node_id ORDER BY 2 DESC, lp DESC""").fetchone()
+        WHERE NOT finished GROUP BY lp, node_id ORDER BY 2 DESC, lp DESC""").fetchall()[0]
     assert rows(page, "Where they were")[0] == [[crowd[0]], [str(crowd[1])]]
 
 
@@ -73,7 +73,7 @@ def test_choosing_a_bottleneck_takes_the_map_to_it(page, one_bridge):
     card(page, "Worst bottlenecks").locator("tbody tr", has_text=BRIDGE).first.click()
     volume, travel_ms, free_flow_ms = duckdb.sql(f"""
         SELECT volume, mean_travel_ms, free_flow_ms FROM '{one_bridge}/link_stats/*.parquet'
-        JOIN '{one_bridge}/links.csv' USING (link) WHERE link_id = '{BRIDGE}' ORDER BY 2 DESC, time""").fetchone()
+        JOIN '{one_bridge}/links.csv' USING (link) WHERE link_id = '{BRIDGE}' ORDER BY 2 DESC, time""").fetchall()[0]
     colours(page.locator("#map"))
     size = page.locator("#map").bounding_box()
     # Just south of the middle is the eastbound side.
