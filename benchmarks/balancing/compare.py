@@ -62,7 +62,7 @@ def run(options, case, flags):
     """Gives the summary and the timeline of one run."""
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
         folder = pathlib.Path(scratch, "results")
-        command = [options.tidewarp, "run", case.scenario, "--out", folder, *flags]
+        command = [options.tidewarp, "run", case.scenario, "--out", folder, "--no-report", *flags]
         command += [word for setting in options.set for word in ("--set", setting)]
         is_parallel = "--sequential" not in flags
         with (

@@ -5,6 +5,7 @@ use tidewarp_model::TileId;
 use crate::capacity::CapacityMeter;
 use crate::demand::DemandMeter;
 use crate::layout::Layout;
+use crate::median::median;
 use crate::problem::Problem;
 use crate::recut::Recut;
 use crate::shift::Shift;
@@ -28,7 +29,7 @@ pub struct Balancer {
     demand: DemandMeter,
     capacity: CapacityMeter,
     bytes: Vec<u64>,
-    /// How far a typical worker's cost lands from the estimate, as a part of it.
+    /// How much a typical worker's demand changes from one report to the next, as a part of it.
     noise: Option<f64>,
 }
 
@@ -85,13 +86,12 @@ impl Balancer {
 
     fn measure(&mut self, loads: &[WorkerLoad]) {
         self.capacity.absorb(&self.layout.crew, loads);
-        let mut surprises: Vec<f64> =
+        let surprises: Vec<f64> =
             loads.iter().filter_map(|load| self.demand.absorb(load, self.speed_of(load))).collect();
         // Medians, since neither a rise that everyone shares nor a hot spot on a few is noise.
-        let Some(common) = median(&mut surprises).filter(|&common| common > 0.0) else { return };
-        let mut deviations: Vec<f64> =
-            surprises.iter().map(|surprise| (surprise / common - 1.0).abs()).collect();
-        if let Some(latest) = median(&mut deviations) {
+        let Some(common) = median(surprises.clone()).filter(|&common| common > 0.0) else { return };
+        let deviations: Vec<f64> = surprises.iter().map(|surprise| (surprise / common - 1.0).abs()).collect();
+        if let Some(latest) = median(deviations) {
             self.noise = Some(self.noise.map_or(latest, |noise| 0.7 * noise + 0.3 * latest));
         }
     }
@@ -105,7 +105,7 @@ impl Balancer {
             capacity: &self.capacity.estimate(&self.layout.crew),
             frame_cost: self.frame_cost(loads),
             move_cost: MOVE_NS,
-            tolerance: (LEAST_TOLERANCE + 2.0 * noise).min(MOST_TOLERANCE),
+            tolerance: (LEAST_TOLERANCE + 4.0 * noise).min(MOST_TOLERANCE),
             move_limit: MOVE_LIMIT,
             bytes: &self.bytes,
             byte_limit: memory::comfortable(self.memory_budget),
@@ -129,8 +129,4 @@ impl Balancer {
         // Never nothing, so that of two equal moves the one that adds no neighbour wins.
         (system_ns / frames.max(1.0)).max(1.0)
     }
-}
-
-fn median(values: &mut [f64]) -> Option<f64> {
-    (!values.is_empty()).then(|| *values.select_nth_unstable_by(values.len() / 2, f64::total_cmp).1)
 }

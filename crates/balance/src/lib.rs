@@ -13,6 +13,7 @@ mod demand;
 mod lattice;
 mod layout;
 mod load;
+mod median;
 mod memory;
 mod placement;
 mod problem;

@@ -15,6 +15,7 @@ use tidewarp_model::hash::mix;
 pub use weather::Weather;
 
 const PERIOD_NS: f64 = 150e6;
+const EVENT_NS: f64 = 300.0;
 const MOVE_NS: f64 = 150e3;
 /// A worker sends each neighbour this many frames in a run.
 const STEPS: f64 = 1400.0;
@@ -218,12 +219,14 @@ impl Paper {
         let mut loads: Vec<WorkerLoad> = (0..self.workers()).map(report).collect();
         for (tile, &owner) in owners.iter().enumerate() {
             let owner = owner as usize;
-            let committed_ns =
-                rates.tiles[tile] * span / self.speed(owner) * jitter(owner) * jitter(tile << 16);
+            let events = rates.tiles[tile] * span / EVENT_NS * jitter((tile + 1) << 16);
+            let committed_ns = events * EVENT_NS / self.speed(owner) * jitter(owner);
             loads[owner].tiles.push(TileLoad {
                 tile: tile as u32,
                 committed_ns: committed_ns as u64,
                 executed_ns: (committed_ns * cpu_ns(owner) / needed_ns(owner)) as u64,
+                committed_events: events as u64,
+                executed_events: (events * cpu_ns(owner) / needed_ns(owner)) as u64,
                 ..TileLoad::default()
             });
         }
