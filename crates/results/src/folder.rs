@@ -127,7 +127,8 @@ impl Writer {
     }
 
     pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
-        self.publish(self.draft(bytes)?, name)
+        self.publish(self.draft(bytes)?, name)?;
+        sync_names(self.path())
     }
 
     pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
@@ -153,8 +154,7 @@ impl Writer {
                 self.publish_part(self.draft(&part.parquet)?, &table.name, 0)?;
             }
             // The summary, which comes next, must not outlast the names of the parts in a power cut.
-            let folder = self.path().join(&table.name);
-            File::open(&folder).and_then(|folder| folder.sync_all()).map_err(Error::at(&folder))?;
+            sync_names(&self.path().join(&table.name))?;
         }
         Ok(())
     }
@@ -199,6 +199,10 @@ impl Deref for Writer {
 
 /// A finished file under a hidden name. Dropping it deletes the file.
 pub struct Draft(TempPath);
+
+fn sync_names(folder: &Path) -> Result<(), Error> {
+    File::open(folder).and_then(|folder| folder.sync_all()).map_err(Error::at(folder))
+}
 
 fn is_granted(lock: Result<(), TryLockError>) -> io::Result<bool> {
     match lock {

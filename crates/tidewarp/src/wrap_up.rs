@@ -42,7 +42,11 @@ pub fn wrap_up(folder: &Writer, outline: &Outline, summary: &Summary) -> anyhow:
     if summary.state == State::Finished {
         folder.finish_tables(&outline.tables)?;
     }
-    folder.write_summary(summary)?;
+    match (folder.write_summary(summary), &summary.reason) {
+        // A full disk may be why it stopped.
+        (Err(error), Some(reason)) => return Err(Exit::Stopped.because(format!("{reason}; and {error}"))),
+        (written, _) => written?,
+    }
     // The results are safe by now, so a closed pipe is no reason to fail.
     writeln!(std::io::stdout(), "{}", closing_report(folder, outline, summary)).ok();
     summary.reason.as_ref().map_or(Ok(()), |reason| Err(Exit::Stopped.because(reason)))

@@ -14,6 +14,7 @@ use super::monitor::Monitor;
 use super::summarise;
 use crate::exit::from_client;
 use crate::interrupt::{self, Interrupt};
+use crate::progress::note;
 use crate::wrap_up::{Stopwatch, own_cpu_s};
 
 /// How long Ctrl-C waits for the cluster to stop the run, and then again for the last saved parts.
@@ -98,7 +99,9 @@ impl Attendance<'_> {
                 }
             }
         };
-        self.folder.write_timeline(&monitor.into_timeline())?;
+        if let Err(error) = self.folder.write_timeline(&monitor.into_timeline()) {
+            note(format_args!("The timeline is lost: {error}"));
+        }
         let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
         let summary = summarise(&watch.manifest(), self.folder, reason)?;
         let saved_s = saved_s.unwrap_or_else(|| self.stopwatch.seconds());

@@ -1,5 +1,8 @@
 //! `follow` gives every row once and in order, from any position, and tells a stop from the end.
 
+use std::process::Command;
+
+use arrow_ipc::reader::StreamReader;
 use rustix::process::Signal;
 
 use crate::rig::{PHOLD, Rig, SLOWLY};
@@ -28,4 +31,15 @@ fn a_follower_of_a_killed_run_gets_an_error_and_not_an_end() {
     let mut follower = rig.start("follow out");
     run.process().signal(Signal::KILL);
     assert!(follower.exits_with(3).says("killed").stdout.lines().count() > 1);
+}
+
+#[test]
+fn rows_can_be_had_as_an_arrow_stream() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    let mut follow = Command::new(env!("CARGO_BIN_EXE_tidewarp"));
+    let printed =
+        follow.args(["follow", "--format", "arrow", "--from", "814"]).arg(rig.path("out")).output().unwrap();
+    let batches = StreamReader::try_new(&printed.stdout[..], None).unwrap();
+    assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 79_000);
 }

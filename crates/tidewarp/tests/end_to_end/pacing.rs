@@ -38,7 +38,8 @@ fn cores_used(processes: &[Process], over: Duration) -> f64 {
 #[test]
 fn without_pacing_light_workers_race_ahead_and_their_history_grows_without_bound() {
     let rig = Rig::new();
-    let mut run = rig.start(&format!("{LOPSIDED} --pacing off"));
+    // Only this nearer end keeps them from taking all of the machine's memory.
+    let mut run = rig.start(&format!("{LOPSIDED} --pacing off --set phold.end=2000000000"));
     let workers = rig.wait_for_workers(&mut run, "out", 4).workers();
     run.wait_until("a worker has five times its budget", || {
         (peak_memory(&workers) > 5 * BUDGET).then_some(())
