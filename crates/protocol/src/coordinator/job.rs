@@ -41,7 +41,7 @@ pub enum Setback {
     Lacking(String),
     /// Saved pieces have no copy within reach. Their holders may return.
     Missing(String),
-    /// Machines that are missing may have published more than anyone here knows. Even a stop would say too little.
+    /// Machines that are missing may have published more than anyone here knows, so not even a stop is recorded.
     Doubt(String),
     /// No epoch could do better.
     Fatal(String),
@@ -170,13 +170,9 @@ impl Job {
                 (reason, (!is_hopeless).then(|| REST_AFTER_FAILURE * (failures - 1).min(MOST_FAILURES)))
             }
             Setback::Lacking(reason) if !is_wanted => (reason, None),
-            Setback::Lacking(reason) | Setback::Missing(reason) => {
+            Setback::Lacking(reason) | Setback::Missing(reason) | Setback::Doubt(reason) => {
                 let may_wait = now < *self.lacking_since.get_or_insert(now) + self.settings.patience;
                 (reason, may_wait.then_some(REST_WHILE_LACKING))
-            }
-            Setback::Doubt(reason) => {
-                desk.record.doubt = Some(reason.clone());
-                (reason, Some(REST_WHILE_LACKING))
             }
             Setback::Fatal(reason) => (reason, None),
         };
@@ -204,28 +200,15 @@ impl Job {
             Setback::Lacking(reason) | Setback::Missing(reason) => format!("{reason}{absent}"),
             Setback::Fatal(reason) | Setback::Regroup(reason) | Setback::Doubt(reason) => reason.clone(),
         };
-        tracing::error!("giving up: {reason}");
         let outcome = match self.outcome(desk) {
             Some(Outcome::Finished) if !matches!(setback, Setback::Missing(_)) => Outcome::Finished,
             Some(stopped @ Outcome::Stopped { .. }) if !self.intent.resume => stopped,
-            _ => Outcome::Stopped { reason: reason.clone() },
+            _ => {
+                tracing::error!("giving up: {reason}");
+                Outcome::Stopped { reason: reason.clone() }
+            }
         };
-        let mut entry = desk.record.entry(self.run).cloned();
-        // A base that is newer than the record may have been published through an etcd that is gone.
-        if let Some(base) = self
-            .base
-            .as_ref()
-            .filter(|base| entry.as_ref().is_none_or(|old| base.is_saved && base.gvt >= old.gvt))
-        {
-            let manifest = entry.map_or(base.stamp, |entry| entry.manifest.max(base.stamp));
-            let settled = Stamp { epoch: self.epoch, sequence: u32::MAX };
-            entry = Some(Entry { run: self.run, outcome: outcome.clone(), gvt: base.gvt, manifest, settled });
-        } else if let Some(entry) = entry.as_mut().filter(|_| self.base.is_some()) {
-            entry.settled = Stamp { epoch: self.epoch, sequence: u32::MAX };
-        }
-        if let Some(entry) = entry {
-            desk.record.enter(Entry { outcome, ..entry });
-        }
+        self.record_outcome(outcome, desk);
         match setback {
             Setback::Fatal(_) if self.intent.submission.is_some() && self.model.is_none() => {
                 Refusal::BadInput(reason)
@@ -234,10 +217,29 @@ impl Job {
         }
     }
 
+    fn record_outcome(&self, outcome: Outcome, desk: &mut Desk) {
+        let old = desk.record.entry(self.run);
+        let found = self.publishable_base(desk).map(|base| (base.stamp, base.gvt));
+        let Some((manifest, gvt)) = found.max(old.map(|old| (old.manifest, old.gvt))) else { return };
+        let settled = match (&self.base, old) {
+            // The job has not read the disks, so it cannot say that what is on them is superseded.
+            (None, Some(old)) => old.settled,
+            _ => Stamp { epoch: self.epoch, sequence: u32::MAX },
+        };
+        desk.record.enter(Entry { run: self.run, outcome, gvt, manifest, settled });
+    }
+
+    /// A base that is newer than the record may have been published through an etcd that is gone. If the record
+    /// has no entry at all, it must be taken to have been.
+    fn publishable_base(&self, desk: &Desk) -> Option<&Base> {
+        let entry = desk.record.entry(self.run);
+        self.base.as_ref().filter(|base| entry.is_none_or(|entry| base.is_saved && base.gvt >= entry.gvt))
+    }
+
     fn outcome(&self, desk: &Desk) -> Option<Outcome> {
         let recorded = desk.record.entry(self.run).map(|entry| &entry.outcome);
         let finished = recorded.filter(|&outcome| *outcome == Outcome::Finished);
-        finished.or(self.base.as_ref().map(|base| &base.outcome)).or(recorded).cloned()
+        finished.or(self.publishable_base(desk).map(|base| &base.outcome)).or(recorded).cloned()
     }
 
     /// Says whether the job is done.
@@ -265,6 +267,7 @@ impl Job {
             Stage::Gathering(gathering) => {
                 let Some(gathered) = gathering.advance(&self.intent, desk)? else { return Ok(false) };
                 if let Some(doubt) = gathered.doubt(desk).filter(|_| !self.intent.resume) {
+                    (self.base, desk.record.doubt) = (None, Some(doubt.clone()));
                     return Err(Setback::Doubt(doubt));
                 }
                 self.model = Some((gathered.scenario.clone(), gathered.survey.clone()));

@@ -177,7 +177,7 @@ impl Coordinator {
             if let Some(result) = ending {
                 self.job = None;
                 self.answer_requests(result);
-            } else if job.intent == Intent::NONE {
+            } else if job.intent == Intent::NONE && self.record.entry(job.run).is_some() {
                 self.answer_requests(Ok(()));
             }
         }

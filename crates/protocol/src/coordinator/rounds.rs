@@ -113,6 +113,8 @@ impl Rounds {
         self.is_closed = cut.is_some() && gvt > self.end;
         (self.tally, self.polled_at, self.next_poll) = (Some(Tally::new(self.round, children)), now, None);
         let interval = MEASURE_INTERVAL.max(MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32);
+        // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
+        let may_move = may_move && self.still_rounds < 2;
         let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };
         let is_settled = self.moves.is_empty() && moves.is_empty() && self.is_everyone_home;
         let measure = self.is_closed || (is_settled && now >= self.measured_at + interval);
