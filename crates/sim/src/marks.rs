@@ -78,6 +78,7 @@ pub enum Stop {
     ModelFault,
     TooFewMachines,
     MissingPieces,
+    NoWitness,
     NoRoom,
     RepeatedFailures,
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tidewarp_balance::{Metric, Placement, Planner};
+use tidewarp_model::Outline;
 use tidewarp_store::{Pacing, Settings};
 
 use crate::Mark;
@@ -12,6 +13,12 @@ use crate::models::{Subject, TIGHT_MEMORY};
 
 /// Every seed that is a multiple of this has 600 workers on 100 machines.
 pub const FULL_SIZE_EVERY: u64 = 5000;
+
+/// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
+const MOST_LOCK_STEPS: u64 = 100;
+
+/// With pacing off, wrong work can multiply with every delay up to the end, so the end must be this near.
+const MOST_UNPACED_DELAYS: u64 = 20;
 
 pub struct Plan {
     /// For the chances that are left: every delay, and each fault's victim and length.
@@ -109,11 +116,16 @@ impl Plan {
         };
         let mut settings = draw_settings(dice, &cluster);
         let subject = Subject::draw(dice, settings.workers.unwrap_or(machines as u32 * cores).into());
-        if subject.tile_bytes > 0 {
-            (settings.memory, settings.pacing) = (TIGHT_MEMORY, Pacing::Adaptive);
+        let Outline { typical_delay, lookahead, start, end, .. } = subject.truth.outline;
+        let is_affordable = match settings.pacing {
+            Pacing::Adaptive => true,
+            Pacing::LockStep => typical_delay / lookahead <= MOST_LOCK_STEPS,
+            Pacing::Off => (end - start) / typical_delay <= MOST_UNPACED_DELAYS && subject.tile_bytes == 0,
+        };
+        if !is_affordable {
+            settings.pacing = Pacing::Adaptive;
         }
-        let typical_delay = subject.truth.outline.typical_delay;
-        settings.step = dice.one_in(3).then(|| (typical_delay * dice.pick(&[1, 2, 4]) / 2).max(1));
+        settings.step = dice.one_in(3).then(|| typical_delay.div_ceil(dice.pick(&[1, 1, 2])));
         // A few kinds of fault at a time meet each other more often than all kinds would.
         let kinds: Vec<_> = (0..dice.pick(&[2, 3, 5, 28])).map(|_| dice.pick(&Fault::ALL)).collect();
         let blows =
@@ -129,6 +141,7 @@ fn draw_settings(dice: &mut Dice, cluster: &Cluster) -> Settings {
         balancer: dice.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
         planner: dice.pick(&[Planner::Shift, Planner::Recut]),
         placement: dice.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
+        memory: TIGHT_MEMORY,
         copies: if cluster.machines > 2 && dice.one_in(4) { 3 } else { 2 },
         pacing: match dice.below(10) {
             0 => Pacing::LockStep,

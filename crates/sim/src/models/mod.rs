@@ -22,7 +22,7 @@ pub struct Subject {
     pub scenario: Scenario,
     pub simulation: Arc<dyn Simulation>,
     pub truth: Truth,
-    /// What each tile claims to take of the memory budget. Only then is the budget tight.
+    /// What each tile claims to take of the memory budget.
     pub tile_bytes: u64,
 }
 

@@ -163,7 +163,9 @@ impl World<'_> {
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
     fn resume_by_steps(&mut self, published: Option<&Manifest>) {
         if self.operator.refusals < 2 {
-            let settings = Some(Settings { memory: 1 << 40, ..self.plan.settings.clone() });
+            let Plan { settings, subject, .. } = &self.plan;
+            let all_tiles = subject.tile_bytes * u64::from(subject.truth.outline.tiles());
+            let settings = Some(Settings { memory: settings.memory + 2 * all_tiles, ..settings.clone() });
             return self.give(Command::Resume { run: RUN, settings, recompute: self.operator.refusals > 0 });
         }
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));

@@ -34,6 +34,8 @@ impl World<'_> {
             )
         } else if reason.starts_with("no copy is left") {
             (Stop::MissingPieces, is_confused || self.lacks_a_piece())
+        } else if reason.starts_with("etcd was formed afresh") {
+            (Stop::NoWitness, is_confused || self.sound_machines().count() < self.machines.len())
         } else if reason.starts_with("the run failed again and again") {
             (Stop::RepeatedFailures, self.now < self.nemesis.calm_at + SETTLING)
         } else {
