@@ -22,7 +22,10 @@ def tidewarp(*arguments):
 
 def run_town(folder, bridges):
     """A grid in Ohio's coordinates, whose west bank drives to its east bank. `bridges` gives their ids by row."""
-    nodes, links = ["node_id,x_coord,y_coord"], ["link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes"]
+    nodes, links = (
+        ["node_id,x_coord,y_coord"],
+        ["link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes"],
+    )
     demand = ["o_zone_id,d_zone_id,volume"]
     for y in range(SIDE):
         for x in range(SIDE):
@@ -41,7 +44,16 @@ def run_town(folder, bridges):
     for name, lines in {"node": nodes, "link": links, "demand": demand, "config": config}.items():
         (files / f"{name}.csv").write_text("\n".join(lines) + "\n")
     tidewarp("import", "gmns", files, "--period", "07:00-08:00", "--out", folder / "town")
-    tidewarp("run", folder / "town/scenario.toml", "--set", "end=08:15", "--workers", "2", "--out", folder / "morning")
+    tidewarp(
+        "run",
+        folder / "town/scenario.toml",
+        "--set",
+        "end=08:15",
+        "--workers",
+        "2",
+        "--out",
+        folder / "morning",
+    )
     return folder / "morning"
 
 

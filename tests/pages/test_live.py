@@ -16,7 +16,12 @@ from rig import PHOLD, PROGRAM, ROOT, SMALL, card, colours, figure, tidewarp
 # Weeks of rush hour, so that the run outlasts the test on any machine.
 ENDLESS = [SMALL, "--checkpoint-interval", "200ms"] + [
     f"--set={setting}"
-    for setting in ["city.intersections=4096", "end=500:00", "demand.trips=25000000", "demand.profile=[['07:00', 1], ['500:00', 1]]"]
+    for setting in [
+        "city.intersections=4096",
+        "end=500:00",
+        "demand.trips=25000000",
+        "demand.profile=[['07:00', 1], ['500:00', 1]]",
+    ]
 ]
 
 
@@ -40,7 +45,9 @@ def sign_in(page, token):
 
 
 def test_a_local_run_is_watched_through_a_failure(page, tmp_path):
-    with started("run", *ENDLESS, "--workers", "3", "--machines", "3", "--out", tmp_path, stderr=subprocess.PIPE) as run:
+    with started(
+        "run", *ENDLESS, "--workers", "3", "--machines", "3", "--out", tmp_path, stderr=subprocess.PIPE
+    ) as run:
         address = printed_address(run)
         while not (tmp_path / "cluster.json").exists() and run.poll() is None:
             time.sleep(0.05)
@@ -59,7 +66,9 @@ def test_a_local_run_is_watched_through_a_failure(page, tmp_path):
         expect(figure(page, "Time left")).to_have_text(re.compile(r"\d"))
         assert len(colours(page.locator("#owner"))) == 3
         assert len(colours(page.locator("#load"))) > 5
-        assert colours(card(page, "Committed against undone work").locator("canvas"))[(0x1F, 0x6F, 0xB2)] > 1000
+        assert (
+            colours(card(page, "Committed against undone work").locator("canvas"))[(0x1F, 0x6F, 0xB2)] > 1000
+        )
 
         expect(figure(page, "Recoveries")).to_have_text("0")
         os.kill(cluster()["machines"][2]["worker_pids"][0], signal.SIGKILL)
@@ -74,10 +83,22 @@ def test_a_cluster_is_watched_over_tls_from_one_run_to_the_next(page, tmp_path):
     credentials = tmp_path / "credentials"
     tidewarp("credentials", credentials)
     hosts = [f"127.0.0.1:{port}" for port in free_port_blocks(2)]
-    environment = os.environ | {"TIDEWARP_ETCD": str(ROOT / ".tools/etcd"), "TIDEWARP_CREDENTIALS": str(credentials)}
+    environment = os.environ | {
+        "TIDEWARP_ETCD": str(ROOT / ".tools/etcd"),
+        "TIDEWARP_CREDENTIALS": str(credentials),
+    }
     with ExitStack() as stack:
         for index, host in enumerate(hosts):
-            options = ["--hosts", ",".join(hosts), "--address", host, "--cores", "1", "--data", tmp_path / str(index)]
+            options = [
+                "--hosts",
+                ",".join(hosts),
+                "--address",
+                host,
+                "--cores",
+                "1",
+                "--data",
+                tmp_path / str(index),
+            ]
             stack.enter_context(started("agent", *options, env=environment))
         cluster = ["--cluster", f"https://{hosts[0]}", "--credentials", credentials]
         tidewarp("run", PHOLD, *cluster, "--out", tmp_path / "first")

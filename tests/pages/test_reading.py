@@ -21,7 +21,11 @@ def output(*command):
 
 
 def features(path):
-    return list(csv.DictReader(io.StringIO(output("ogr2ogr", "-f", "CSV", "-lco", "GEOMETRY=AS_WKT", "/vsistdout/", path))))
+    return list(
+        csv.DictReader(
+            io.StringIO(output("ogr2ogr", "-f", "CSV", "-lco", "GEOMETRY=AS_WKT", "/vsistdout/", path))
+        )
+    )
 
 
 @pytest.fixture
@@ -50,15 +54,29 @@ def test_the_geometry_is_in_the_users_coordinates_and_joins_to_link_stats(answer
 
     subprocess.run(example("sh"), shell=True, check=True)
     joined = [feature for feature in features("peak.gpkg") if feature["volume"]]
-    volumes = duckdb.sql("SELECT link_id, volume::TEXT FROM 'peak.csv' JOIN 'morning/links.csv' USING (link)").fetchall()
+    volumes = duckdb.sql(
+        "SELECT link_id, volume::TEXT FROM 'peak.csv' JOIN 'morning/links.csv' USING (link)"
+    ).fetchall()
     assert sorted((feature["link_id"], feature["volume"]) for feature in joined) == sorted(volumes)
     (bridge,) = [feature for feature in joined if feature["link_id"] == BRIDGE]
     assert bridge["WKT"] == "LINESTRING (1504000 1007000,1505000 1007000)"
 
 
 def test_a_generated_city_has_geometry_on_request(tmp_path):
-    tidewarp("run", SMALL, "--sequential", "--out", tmp_path, "--set", "city.intersections=400", "--set", "demand.trips=500")
+    tidewarp(
+        "run",
+        SMALL,
+        "--sequential",
+        "--out",
+        tmp_path,
+        "--set",
+        "city.intersections=400",
+        "--set",
+        "demand.trips=500",
+    )
     tidewarp("report", tmp_path, "--geometry")
     volumes = {int(link["link"]): int(link["total_volume"]) for link in features(tmp_path / "links.fgb")}
-    expected = duckdb.sql(f"SELECT link, sum(volume) FROM '{tmp_path}/link_stats/*.parquet' GROUP BY link").fetchall()
+    expected = duckdb.sql(
+        f"SELECT link, sum(volume) FROM '{tmp_path}/link_stats/*.parquet' GROUP BY link"
+    ).fetchall()
     assert {link: volume for link, volume in volumes.items() if volume} == dict(expected)

@@ -20,10 +20,14 @@ def show(page, out):
 
 def delays(out):
     """Vehicle-hours by the user's name for each link, greatest first."""
-    return dict(duckdb.sql(f"""
+    return dict(
+        duckdb.sql(f"""
         SELECT [link_id, from_node_id, to_node_id], sum(volume * (mean_travel_ms - free_flow_ms)) / 3.6e6 AS hours
         FROM '{out}/link_stats/*.parquet' JOIN '{out}/links.csv' USING (link)
-        GROUP BY ALL ORDER BY hours DESC""").select("array_to_string(#1, '|'), hours").fetchall())
+        GROUP BY ALL ORDER BY hours DESC""")
+        .select("array_to_string(#1, '|'), hours")
+        .fetchall()
+    )
 
 
 def name(cell):
@@ -31,7 +35,9 @@ def name(cell):
 
 
 def red_pixels(page):
-    return sum(count for (red, green, _), count in colours(page.locator("#map")).items() if red > 220 and green < 120)
+    return sum(
+        count for (red, green, _), count in colours(page.locator("#map")).items() if red > 220 and green < 120
+    )
 
 
 def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
@@ -42,7 +48,11 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
     ).fetchall()[0]
     forced = json.loads((one_bridge / "summary.json").read_text())["model"]["forced_releases"]
     assert unfinished > 0
-    for label, value in {"Trips finished": finished, "Unfinished trips": unfinished, "Forced releases": forced}.items():
+    for label, value in {
+        "Trips finished": finished,
+        "Unfinished trips": unfinished,
+        "Forced releases": forced,
+    }.items():
         assert number(figure(page, label).inner_text()) == value
     expect(figure(page, "Mean delay")).to_have_text(f"{round(delay, 1):g} min")
 
@@ -79,7 +89,9 @@ def test_choosing_a_bottleneck_takes_the_map_to_it(page, one_bridge):
     # Just south of the middle is the eastbound side.
     page.locator("#map").hover(position={"x": size["width"] / 2, "y": size["height"] / 2 + 3})
     speed = round(100 * free_flow_ms / travel_ms)
-    expect(page.locator("#map-tip")).to_have_text(f"Link {BRIDGE}\n{volume} left, at {speed}% of free-flow speed")
+    expect(page.locator("#map-tip")).to_have_text(
+        f"Link {BRIDGE}\n{volume} left, at {speed}% of free-flow speed"
+    )
 
 
 def test_a_new_bridge_is_compared_by_the_users_ids(page, one_bridge, two_bridges):
@@ -100,8 +112,16 @@ def test_a_new_bridge_is_compared_by_the_users_ids(page, one_bridge, two_bridges
 
 
 def test_a_large_city_is_drawn_in_cells_with_its_jam_in_place(page, tmp_path):
-    settings = ["city.intersections=40000", "demand.trips=60000", "end=08:00", "incident=[]", "demand.mean_links=10"]
-    settings += ["demand.hotspot=[{role='destination', radius=0.005, path=[{at='07:00', x=0.8, y=0.25, share=0.5}, {at='09:00', x=0.8, y=0.25, share=0.5}]}]"]
+    settings = [
+        "city.intersections=40000",
+        "demand.trips=60000",
+        "end=08:00",
+        "incident=[]",
+        "demand.mean_links=10",
+    ]
+    settings += [
+        "demand.hotspot=[{role='destination', radius=0.005, path=[{at='07:00', x=0.8, y=0.25, share=0.5}, {at='09:00', x=0.8, y=0.25, share=0.5}]}]"
+    ]
     tidewarp("run", SMALL, "--sequential", "--out", tmp_path, *(f"--set={setting}" for setting in settings))
     show(page, tmp_path)
     expect(page.locator("#map-note")).to_contain_text("cell")
@@ -122,7 +142,9 @@ def test_another_model_gets_the_story_of_its_run(page, tmp_path):
     show(page, tmp_path / "3")
     expect(page.locator("#traffic")).to_be_hidden()
     expect(figure(page, "Workers").locator("..")).to_have_text("Workers3baseline 2")
-    expect(card(page, "Results")).to_contain_text(json.loads((tmp_path / "3/summary.json").read_text())["event_digest"])
+    expect(card(page, "Results")).to_contain_text(
+        json.loads((tmp_path / "3/summary.json").read_text())["event_digest"]
+    )
     assert colours(card(page, "Committed against undone work").locator("canvas"))[(0x1F, 0x6F, 0xB2)] > 1000
 
 

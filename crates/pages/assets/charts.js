@@ -1,29 +1,39 @@
 // The few kinds of chart that the pages use, drawn by uPlot.
 "use strict";
 
+const CHART_HEIGHT = 150;
 const COLOURS = { blue: "#1f6fb2", orange: "#e8833a", red: "#c93a3a", green: "#12805c", grey: "#7b8899" };
 
 /** The ways in which an axis writes its numbers, and the steps at which it may do so. */
 const AXES = {
   amount: { write: format.short },
-  count: { write: format.short, steps: [...Array(13).keys()].flatMap((power) => [1, 2, 5].map((step) => step * 10 ** power)) },
+  count: {
+    write: format.short,
+    steps: [...Array(13).keys()].flatMap((power) => [1, 2, 5].map((step) => step * 10 ** power)),
+  },
   share: { write: (share) => `${Number((100 * share).toFixed(1))}%` },
   seconds: { write: (seconds) => `${Number(seconds.toFixed(1))} s` },
   minutes: { write: (minutes) => `${Number(minutes.toFixed(2))} min` },
   mebibytes: { write: (mebibytes) => `${format.count(mebibytes)} MiB` },
   clock: {
     write: (ms) => format.clock(ms),
-    steps: [1, 10, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 86_400, 864_000].map((s) => s * 1000),
+    steps: [1, 10, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 86_400, 864_000].map(
+      (s) => s * 1000,
+    ),
   },
   /** For bars numbered from 0. */
-  named: (name) => ({ write: (index) => name(index) ?? "", steps: [1, 2, 5, 10, 20, 50, 100, 200], space: 44 }),
+  named: (name) => ({
+    write: (index) => name(index) ?? "",
+    steps: [1, 2, 5, 10, 20, 50, 100, 200],
+    space: 44,
+  }),
 };
 
 /**
  * Each series is `{label, colour}`, and may be `filled` or `dashed`. Bars are drawn over each other, in order.
  * Give it numbers with `setData([xs, ...ys])`.
  */
-function chart(parent, { x, y, series, bars = false, xRange, yRange, height = 170, hooks }) {
+function chart(parent, { x, y, series, bars = false, xRange, yRange }) {
   const axis = ({ write, steps, space }, more) => ({
     stroke: "#5d6b7d",
     font: "11px Inter, system-ui, sans-serif",
@@ -49,20 +59,22 @@ function chart(parent, { x, y, series, bars = false, xRange, yRange, height = 17
   const holder = parent.appendChild(element("div"));
   const options = {
     width: holder.clientWidth,
-    height,
+    height: CHART_HEIGHT,
     padding: [10, 16, 0, 0],
     cursor: { y: false, drag: { x: false }, ...(bars && { points: { show: false } }) },
     legend: { markers: { dash: (_, index) => (series[index - 1]?.dashed ? "dashed" : "solid") } },
     scales: {
-      x: { time: false, range: xRange ?? ((_, low, high) => (bars ? [low - 0.6, high + 0.6] : [0, high || 1])) },
+      x: {
+        time: false,
+        range: xRange ?? ((_, low, high) => (bars ? [low - 0.6, high + 0.6] : [0, high || 1])),
+      },
       y: { range: yRange ?? ((_, low, high) => [0, 1.08 * high || 1]) },
     },
     axes: [axis(x, { size: 26, ...(bars && { grid: { show: false } }) }), axis(y, { size: 58 })],
     series: [{ value: value(x) }, ...series.map(drawn)],
-    hooks,
   };
   const plot = new uPlot(options, [[], ...series.map(() => [])], holder);
-  new ResizeObserver(() => plot.setSize({ width: holder.clientWidth, height })).observe(holder);
+  new ResizeObserver(() => plot.setSize({ width: holder.clientWidth, height: CHART_HEIGHT })).observe(holder);
   return plot;
 }
 

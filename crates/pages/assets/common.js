@@ -64,11 +64,15 @@ const format = {
   },
   duration(ms) {
     if (ms < 90_000) return `${Number((ms / 1000).toFixed(ms < 10_000 ? 1 : 0))} s`;
-    return ms < 5_400_000 ? `${Number((ms / 60_000).toFixed(1))} min` : `${Number((ms / 3_600_000).toFixed(1))} h`;
+    return ms < 5_400_000
+      ? `${Number((ms / 60_000).toFixed(1))} min`
+      : `${Number((ms / 3_600_000).toFixed(1))} h`;
   },
-  hours: (ms) => (ms < 36_000_000 ? (ms / 3_600_000).toFixed(ms < 3_600_000 ? 2 : 1) : format.count(ms / 3_600_000)),
+  hours: (ms) =>
+    ms < 36_000_000 ? (ms / 3_600_000).toFixed(ms < 3_600_000 ? 2 : 1) : format.count(ms / 3_600_000),
   counted: (number, noun) => `${format.count(number)} ${noun}${number === 1 ? "" : "s"}`,
-  bytes: (bytes) => (bytes < 2 ** 30 ? `${Math.round(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`),
+  bytes: (bytes) =>
+    bytes < 2 ** 30 ? `${Math.round(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`,
   clock(ms, withSeconds = Math.floor(ms / 1000) % 60 > 0) {
     const fields = [ms / 3_600_000, (ms / 60_000) % 60, (ms / 1000) % 60].slice(0, withSeconds ? 3 : 2);
     return fields.map((field) => String(Math.floor(field)).padStart(2, "0")).join(":");

@@ -1,26 +1,43 @@
 // How the run itself went, which can be said of any model.
 "use strict";
 
+/** A run of a second or less has too few measurements to draw a line through. */
+const FEWEST_POINTS = 3;
+
 function showEngineFigures([{ summary }, baseline]) {
   if (!summary) return;
   const figures = [
     ["Wall time", (s) => format.duration(1000 * s.wall_s), `${format.short(summary.cpu_s)} core-seconds`],
-    ["Events committed", (s) => format.short(s.events_committed), `${format.short(summary.events_committed / (summary.wall_s || 1))} a second`],
-    ["Efficiency", (s) => format.percent(s.events_executed ? s.events_committed / s.events_executed : 1), "committed, of those executed"],
-    ["Workers", (s) => format.count(s.workers), `the largest used ${format.bytes(summary.peak_worker_rss_bytes)}`],
+    [
+      "Events committed",
+      (s) => format.short(s.events_committed),
+      `${format.short(summary.events_committed / (summary.wall_s || 1))} a second`,
+    ],
+    [
+      "Efficiency",
+      (s) => format.percent(s.events_executed ? s.events_committed / s.events_executed : 1),
+      "committed, of those executed",
+    ],
+    [
+      "Workers",
+      (s) => format.count(s.workers),
+      `the largest used ${format.bytes(summary.peak_worker_rss_bytes)}`,
+    ],
     ["LPs migrated", (s) => format.count(s.lps_migrated), ""],
     ["Recoveries", (s) => format.count(s.recoveries), format.counted(summary.checkpoints, "checkpoint")],
   ];
   for (const [label, write, remark] of figures) {
-    byId("engine-figures").append(figure(label, write(summary), baseline?.summary ? `baseline ${write(baseline.summary)}` : remark));
+    byId("engine-figures").append(
+      figure(label, write(summary), baseline?.summary ? `baseline ${write(baseline.summary)}` : remark),
+    );
   }
 }
 
 function showEngineCharts(runs) {
   const [{ outline, engine }] = runs;
-  if (!engine.points.length) return;
   /** Each series has a `value(point, seconds)`, given the seconds since the previous point. */
   const plot = (title, note, series, axis) => {
+    if (engine.points.length < FEWEST_POINTS) return;
     const tables = runs.map(({ engine: { points } }) => {
       const seconds = (index) => (points[index].wall_ms - (points[index - 1]?.wall_ms ?? 0) || 1) / 1000;
       const columns = series.map(({ value }) => points.map((point, index) => value(point, seconds(index))));
@@ -32,9 +49,16 @@ function showEngineCharts(runs) {
   };
   const gvt = { label: "GVT", colour: COLOURS.blue, value: ({ gvt }) => Math.min(gvt, outline.end) };
   plot("Progress", "Simulated time against wall time", [gvt], virtualTimeAxis(outline));
-  const work = WORK_SERIES.map((series) => ({ ...series, value: (point, seconds) => point[series.label] / seconds }));
+  const work = WORK_SERIES.map((series) => ({
+    ...series,
+    value: (point, seconds) => point[series.label] / seconds,
+  }));
   plot("Work", "Events a second", work, { y: AXES.amount });
-  const memory = { label: "resident", colour: COLOURS.green, value: (point) => point.largest_rss_bytes / 2 ** 20 };
+  const memory = {
+    label: "resident",
+    colour: COLOURS.green,
+    value: (point) => point.largest_rss_bytes / 2 ** 20,
+  };
   plot("Memory", "Of the largest worker", [memory], { y: AXES.mebibytes });
   if (engine.machines.length < 2) return;
 
@@ -58,7 +82,10 @@ function showResults(runs) {
   });
   const sides = [summary, baseline?.summary].filter(Boolean).map(facts);
   const cell = (value) => element("td", typeof value === "number" ? format.count(value) : (value ?? ""));
-  const lines = Object.keys(sides[0]).map((name) => element("tr", cell(name), ...sides.map((side) => cell(side[name]))));
-  const note = sides.length > 1 ? "This run, and the baseline" : "These do not depend on workers, placement or failures";
+  const lines = Object.keys(sides[0]).map((name) =>
+    element("tr", cell(name), ...sides.map((side) => cell(side[name]))),
+  );
+  const note =
+    sides.length > 1 ? "This run, and the baseline" : "These do not depend on workers, placement or failures";
   card(byId("engine"), "Results", note).append(element("div.scroll", element("table", ...lines)));
 }

@@ -1,7 +1,7 @@
 // The map, with its time slider.
 "use strict";
 
-const SLOWNESS = new Ramp("#2f5175", "#34709a", "#4fa5a6", "#e9d85f", "#f58a3c", "#f23a4e");
+const SLOWNESS = new Ramp("#376190", "#3a7ea8", "#4fa5a6", "#e9d85f", "#f58a3c", "#f23a4e");
 const CHANGE = new Ramp("#4fd1ff", "#3083b8", "#33435a", "#cf6a3c", "#ffb04a");
 /** The change in speed, in points of the free-flow speed, that gets the strongest colour. */
 const STRONG_CHANGE = 40;
@@ -55,9 +55,11 @@ class CongestionMap {
     this.marks = map.ids ? new Lines(map) : new Cells(map);
     this.camera = new Camera(this.canvas, this.marks.extent());
     this.frames = mornings.map(({ flows }) => flows.map((flow) => this.decode(flow)));
-    // It opens on the period with most delay, or with the greatest change in delay.
-    const delays = (period) => mornings.map(({ flows }) => flows[period]?.delay_ms ?? 0);
-    const interest = mornings[0].flows.map((_, period) => Math.abs(delays(period)[0] - (delays(period)[1] ?? 0)));
+    // It opens where traffic is both heavy and delayed, or where that differs most from the baseline.
+    const [now, then = []] = mornings.map(({ flows }) =>
+      flows.map((flow) => (flow ? flow.delay_ms * flow.vehicles : 0)),
+    );
+    const interest = now.map((strain, period) => Math.abs(strain - (then[period] ?? 0)));
     this.slider.max = periods.count - 1;
     this.slider.value = interest.indexOf(Math.max(...interest));
     this.views = this.makeViews();
@@ -88,7 +90,10 @@ class CongestionMap {
   /** Each `look` takes a period's frames, and gives what the marks draw. */
   makeViews() {
     const busy = this.highLevel((mark, { vehicles }) => vehicles[mark]);
-    const weight = ({ vehicles }) => (mark) => Math.min(1, Math.sqrt(vehicles[mark] / busy));
+    const weight =
+      ({ vehicles }) =>
+      (mark) =>
+        Math.min(1, Math.sqrt(vehicles[mark] / busy));
     const speed = {
       label: "Speed",
       title: "Speed against free flow",
@@ -105,7 +110,11 @@ class CongestionMap {
       title: "Vehicles that left links",
       ramp: HEAT,
       ends: ["none", `${format.short(busy)} or more, by square root`],
-      look: (now) => ({ value: (mark) => weight(now)(mark) || null, weight: weight(now), urgency: (value) => value }),
+      look: (now) => ({
+        value: (mark) => weight(now)(mark) || null,
+        weight: weight(now),
+        urgency: (value) => value,
+      }),
     };
     return [...(this.frames.length > 1 ? this.changeViews(weight) : []), speed, traffic];
   }
@@ -120,7 +129,8 @@ class CongestionMap {
       ramp: CHANGE,
       ends: [`${format.short(large)} fewer`, `${format.short(large)} more vehicles`],
       look: (now, then) => ({
-        value: (mark) => (now.vehicles[mark] || then.vehicles[mark] ? 0.5 + gained(mark, now, then) / large / 2 : null),
+        value: (mark) =>
+          now.vehicles[mark] || then.vehicles[mark] ? 0.5 + gained(mark, now, then) / large / 2 : null,
         weight: (mark) => Math.min(1, Math.sqrt(Math.abs(gained(mark, now, then)) / large)),
         urgency,
       }),
@@ -143,7 +153,11 @@ class CongestionMap {
   listen() {
     const { canvas, camera, slider } = this;
     const redrawing = (act) => (event) => (act(event), this.redraw());
-    choices(byId("views"), this.views.map(({ label }) => label), redrawing((view) => (this.view = view)));
+    choices(
+      byId("views"),
+      this.views.map(({ label }) => label),
+      redrawing((view) => (this.view = view)),
+    );
     slider.oninput = () => this.redraw();
     byId("play").onclick = () => this.togglePlay();
     byId("zoom-in").onclick = redrawing(() => camera.zoomBy(2));
@@ -189,7 +203,9 @@ class CongestionMap {
     const mark = this.marks.markAt(point, 8 / this.camera.scale);
     if (mark == null) return null;
     const [now, then] = this.shownFrames().map(({ vehicles, speeds }) =>
-      vehicles[mark] ? `${format.count(vehicles[mark])} left, at ${speeds[mark]}% of free-flow speed` : "no vehicle left",
+      vehicles[mark]
+        ? `${format.count(vehicles[mark])} left, at ${speeds[mark]}% of free-flow speed`
+        : "no vehicle left",
     );
     return `${this.marks.name(mark)}\n${now}${then ? `\nbaseline: ${then}` : ""}`;
   }
@@ -217,7 +233,12 @@ class CongestionMap {
   drawPins(context) {
     const drawn = [];
     const circle = (x, y, radius) => (context.beginPath(), context.arc(x, y, radius, 0, 2 * Math.PI));
-    Object.assign(context, { font: "600 11px Inter, system-ui, sans-serif", textAlign: "center", strokeStyle: "white", lineWidth: 1 });
+    Object.assign(context, {
+      font: "600 11px Inter, system-ui, sans-serif",
+      textAlign: "center",
+      strokeStyle: "white",
+      lineWidth: 1,
+    });
     this.pins.forEach(([east, north], index) => {
       const [x, y] = [this.camera.x(east) + 15, this.camera.y(north) - 15];
       if (drawn.some(([otherX, otherY]) => Math.hypot(x - otherX, y - otherY) < 24)) return;

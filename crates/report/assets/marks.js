@@ -27,7 +27,9 @@ class Lines {
     this.ids = ids;
     this.count = ids.length;
     this.sorted = [0, 1].map((axis) => Uint32Array.from(this.courses, (course) => course[axis]).sort());
-    const lengths = Float64Array.from(this.courses, (c) => Math.hypot(c[0] - c.at(-2), c[1] - c.at(-1))).sort();
+    const lengths = Float64Array.from(this.courses, (c) =>
+      Math.hypot(c[0] - c.at(-2), c[1] - c.at(-1)),
+    ).sort();
     this.typicalLength = lengths[this.count >> 1];
   }
 
@@ -46,13 +48,15 @@ class Lines {
   /** Lines that look alike are stroked together, and the urgent ones last. */
   draw(context, camera, view) {
     const groups = new Map();
-    const thickest = clamp(this.typicalLength * camera.scale * 0.45, 2, 6);
+    const thinnest = clamp(90 * Math.sqrt(camera.zoom / this.count), 0.45, 1.2);
+    const thickest = clamp(this.typicalLength * camera.scale * 0.35, 2.6, 3 + Math.min(camera.zoom, 3));
     this.courses.forEach((course, mark) => {
       const value = view.value(mark);
-      const [step, level] = value == null ? [-1, 0] : [Ramp.step(value), Math.round(view.weight(mark) * Lines.WIDTHS)];
+      const [step, level] =
+        value == null ? [-1, 0] : [Ramp.step(value), Math.round(view.weight(mark) * Lines.WIDTHS)];
       const key = step * (Lines.WIDTHS + 1) + level;
       if (!groups.has(key)) {
-        const width = 0.45 + (level / Lines.WIDTHS) * thickest;
+        const width = thinnest + (level / Lines.WIDTHS) * (thickest - thinnest);
         groups.set(key, { path: new Path2D(), width, value: value == null ? null : step / Ramp.STEPS });
       }
       const { path, width } = groups.get(key);
@@ -60,8 +64,10 @@ class Lines {
     });
     const order = ({ value, width }) => (value == null ? -1 : view.urgency(value) + width / 1000);
     context.lineCap = context.lineJoin = "round";
-    for (const { path, width, value } of [...groups.values()].sort((one, other) => order(one) - order(other))) {
-      context.strokeStyle = value == null ? "#1f2b3b" : `rgb(${view.ramp.at(value)})`;
+    for (const { path, width, value } of [...groups.values()].sort(
+      (one, other) => order(one) - order(other),
+    )) {
+      context.strokeStyle = value == null ? "#243143" : `rgb(${view.ramp.at(value)})`;
       context.lineWidth = width;
       context.stroke(path);
     }
@@ -72,7 +78,10 @@ class Lines {
     const [east, north] = [course.at(-2) - course[0], course.at(-1) - course[1]];
     const unit = shift / (Math.hypot(east, north) || 1);
     for (let at = 0; at < course.length; at += 2) {
-      path[at ? "lineTo" : "moveTo"](camera.x(course[at]) + north * unit, camera.y(course[at + 1]) + east * unit);
+      path[at ? "lineTo" : "moveTo"](
+        camera.x(course[at]) + north * unit,
+        camera.y(course[at + 1]) + east * unit,
+      );
     }
   }
 
@@ -84,7 +93,8 @@ class Lines {
         const [east, north] = [course[at + 2] - course[at], course[at + 3] - course[at + 1]];
         const [dx, dy] = [x - course[at], y - course[at + 1]];
         const along = clamp((dx * east + dy * north) / (east * east + north * north || 1), 0, 1);
-        const distance = Math.hypot(dx - along * east, dy - along * north) * (dx * north > dy * east ? 1 : 1.01);
+        const distance =
+          Math.hypot(dx - along * east, dy - along * north) * (dx * north > dy * east ? 1 : 1.01);
         if (distance < reach) [nearest, reach] = [mark, distance];
       }
     });
@@ -126,6 +136,8 @@ class Cells {
 
   markAt(point) {
     const [column, row] = point.map((along) => Math.floor(along / this.side));
-    return column >= 0 && column < this.columns && row >= 0 && row < this.rows ? row * this.columns + column : null;
+    return column >= 0 && column < this.columns && row >= 0 && row < this.rows
+      ? row * this.columns + column
+      : null;
   }
 }

@@ -8,7 +8,12 @@ function showHeader([{ name, model, scenario, overrides, outline }, baseline]) {
   document.title = `${byId("title").textContent} · Tidewarp`;
   const time = outline.time_of_day ? (ms) => format.clock(ms) : format.count;
   const size = `${format.count(outline.lps)} ${traffic ? "intersections" : `LPs of ${model}`}`;
-  byId("subtitle").textContent = [scenario, ...overrides, size, `${time(outline.start)} to ${time(outline.end)}`].join(" · ");
+  byId("subtitle").textContent = [
+    scenario,
+    ...overrides,
+    size,
+    `${time(outline.start)} to ${time(outline.end)}`,
+  ].join(" · ");
 }
 
 function warnIfIncomplete({ name, summary, outline }) {

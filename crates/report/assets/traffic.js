@@ -10,7 +10,9 @@ function table(parent, rows, columns, { visit, otherwise }) {
     return Object.assign(made, { tabIndex: 0, onclick: () => visit(row), onkeydown });
   };
   const headings = element("tr", ...columns.map(([heading]) => element("th", heading)));
-  parent.append(element("div.scroll", element("table", element("thead", headings), element("tbody", ...rows.map(line)))));
+  parent.append(
+    element("div.scroll", element("table", element("thead", headings), element("tbody", ...rows.map(line)))),
+  );
 }
 
 const withRemark = (text, remark) => element("div", element("span.name", text), element("small", remark));
@@ -23,7 +25,10 @@ function linkCell({ link, name }) {
 class TrafficReport {
   constructor(traffic, runs) {
     this.traffic = traffic;
-    this.mornings = traffic.mornings.map((morning, index) => ({ ...morning, ...this.totals(morning, runs[index]) }));
+    this.mornings = traffic.mornings.map((morning, index) => ({
+      ...morning,
+      ...this.totals(morning, runs[index]),
+    }));
     [this.morning, this.baseline] = this.mornings;
     byId("traffic").hidden = false;
     this.showFigures();
@@ -58,19 +63,37 @@ class TrafficReport {
       const difference = morning[name] - baseline[name];
       if (!difference) return difference === 0 ? "same as the baseline" : "the baseline has no figure";
       const share = baseline[name] ? ` (${format.signed(difference / baseline[name], format.percent)})` : "";
-      return element(sense * difference > 0 ? "span.good" : "span.bad", format.signed(difference, write) + share);
+      return element(
+        sense * difference > 0 ? "span.good" : "span.bad",
+        format.signed(difference, write) + share,
+      );
     };
     const figures = [
-      ["Trips finished", "finished", format.count, morning.isWhole ? `${format.percent(morning.finished / morning.departures)} of those begun` : "so far", 1],
+      [
+        "Trips finished",
+        "finished",
+        format.count,
+        morning.isWhole
+          ? `${format.percent(morning.finished / morning.departures)} of those begun`
+          : "so far",
+        1,
+      ],
       ["Mean trip", "meanTripMs", format.duration, "of finished trips"],
       ["Mean delay", "meanDelayMs", format.duration, "of finished trips, over free flow"],
       ["Delay on links", "linkDelayMs", (ms) => `${format.hours(ms)} h`, "over all vehicles"],
       ["Unfinished trips", "unfinished", format.count, "still under way at the end"],
-      ["Forced releases", "forced", format.count, `${format.percent(morning.forced / morning.traversals || 0)} of link traversals`],
+      [
+        "Forced releases",
+        "forced",
+        format.count,
+        `${format.percent(morning.forced / morning.traversals || 0)} of link traversals`,
+      ],
     ];
     for (const [label, name, write, remark, sense = -1] of figures) {
       if (Number.isNaN(morning[name]) || (name === "finished" && !morning.departures)) continue;
-      byId("traffic-figures").append(figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark));
+      byId("traffic-figures").append(
+        figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark),
+      );
     }
   }
 
@@ -82,13 +105,22 @@ class TrafficReport {
       ["Link", (row, index) => element("div.ranked", element("span.rank", index + 1), linkCell(row))],
       ["Delay, vehicle-hours", (row) => element("b", format.hours(row.delay_ms))],
       ["Vehicles", (row) => format.count(row.vehicles)],
-      ["Worst travel time", (row) => withRemark(format.duration(row.worst_ms), `free: ${format.duration(row.free_flow_ms)}`)],
+      [
+        "Worst travel time",
+        (row) => withRemark(format.duration(row.worst_ms), `free: ${format.duration(row.free_flow_ms)}`),
+      ],
       ["Worst from", (row) => format.clock(periods.start + row.worst_period * periods.length)],
       ["Longest queue", (row) => format.count(row.longest_queue)],
     ];
     const note = "The links on which most time was lost. Choose one to see it at its worst.";
-    table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, { visit, otherwise: "Nobody was delayed." });
-    this.map = new CongestionMap(this.traffic, bottlenecks.map((row) => row.at));
+    table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, {
+      visit,
+      otherwise: "Nobody was delayed.",
+    });
+    this.map = new CongestionMap(
+      this.traffic,
+      bottlenecks.map((row) => row.at),
+    );
     if (!this.baseline) return;
 
     byId("changes").hidden = false;
@@ -97,21 +129,32 @@ class TrafficReport {
       ["Where delay fell most", better, (row) => [row, row.other]],
     ];
     for (const [title, rows, sides] of lists) {
-      const both = (name, write) => (row) => sides(row).map((side) => write(side[name])).join(" → ");
+      const both = (name, write) => (row) =>
+        sides(row)
+          .map((side) => write(side[name]))
+          .join(" → ");
       const growth = (row) => sides(row)[1].delay_ms - sides(row)[0].delay_ms;
       const columns = [
         ["Link", linkCell],
-        ["Change, vehicle-hours", (row) => element(growth(row) > 0 ? "b.bad" : "b.good", format.signed(growth(row), format.hours))],
+        [
+          "Change, vehicle-hours",
+          (row) => element(growth(row) > 0 ? "b.bad" : "b.good", format.signed(growth(row), format.hours)),
+        ],
         ["Delay", both("delay_ms", format.hours)],
         ["Vehicles", both("vehicles", format.count)],
       ];
-      table(card(byId("changes"), title, "From the baseline to this run"), rows, columns, { visit, otherwise: "Nowhere." });
+      table(card(byId("changes"), title, "From the baseline to this run"), rows, columns, {
+        visit,
+        otherwise: "Nowhere.",
+      });
     }
   }
 
   /** Each line is `[label, colour, values(morning)]`. The baseline's is dashed. Nothing shows past what was saved. */
   plot(title, note, periods, y, lines, yRange) {
-    const ends = Array.from({ length: periods.count }, (_, index) => Math.min(periods.start + (index + 1) * periods.length, periods.end));
+    const ends = Array.from({ length: periods.count }, (_, index) =>
+      Math.min(periods.start + (index + 1) * periods.length, periods.end),
+    );
     const middles = ends.map((end, index) => (end + (ends[index - 1] ?? periods.start)) / 2);
     const series = this.mornings.flatMap((morning, dashed) =>
       lines.map(([label, colour, values]) => ({
@@ -119,29 +162,46 @@ class TrafficReport {
         colour: dashed && lines.length === 1 ? COLOURS.grey : colour,
         dashed,
         filled: !dashed && lines.length === 1,
-        values: values(morning).map((value, index) => (Number.isFinite(value) && ends[index] <= morning.savedUntil ? value : null)),
+        values: values(morning).map((value, index) =>
+          Number.isFinite(value) && ends[index] <= morning.savedUntil ? value : null,
+        ),
       })),
     );
-    const options = { x: AXES.clock, xRange: [periods.start, periods.end], y, yRange, series, height: 150 };
-    chart(card(byId("morning"), title, note), options).setData([middles, ...series.map(({ values }) => values)]);
+    const options = { x: AXES.clock, xRange: [periods.start, periods.end], y, yRange, series };
+    chart(card(byId("morning"), title, note), options).setData([
+      middles,
+      ...series.map(({ values }) => values),
+    ]);
   }
 
   showTrips() {
     const { periods } = this.morning.trips;
-    const each = (amount) => ({ trips }) => trips.sums.map(amount);
-    const minutes = (index) => Math.min(periods.length, periods.end - periods.start - index * periods.length) / 60_000;
+    const each =
+      (amount) =>
+      ({ trips }) =>
+        trips.sums.map(amount);
+    const minutes = (index) =>
+      Math.min(periods.length, periods.end - periods.start - index * periods.length) / 60_000;
     const rate = (name) => each((sums, index) => sums[name] / minutes(index));
-    const underWay = ({ trips }, count = 0) => trips.sums.map(({ departures, arrivals }) => (count += departures - arrivals));
+    const underWay = ({ trips }, count = 0) =>
+      trips.sums.map(({ departures, arrivals }) => (count += departures - arrivals));
     const arrivals = ["arrivals", COLOURS.green, rate("arrivals")];
     // Until a run ends, its table lacks the trips that are under way, and so their departures.
     if (this.mornings.every(({ isWhole }) => isWhole)) {
-      this.plot("Trips", "Departures and arrivals a minute", periods, AXES.amount, [["departures", COLOURS.blue, rate("departures")], arrivals]);
-      this.plot("Under way", "Trips that have departed and not arrived", periods, AXES.count, [["trips", COLOURS.blue, underWay]]);
+      this.plot("Trips", "Departures and arrivals a minute", periods, AXES.amount, [
+        ["departures", COLOURS.blue, rate("departures")],
+        arrivals,
+      ]);
+      this.plot("Under way", "Trips that have departed and not arrived", periods, AXES.count, [
+        ["trips", COLOURS.blue, underWay],
+      ]);
     } else {
       this.plot("Trips", "Arrivals a minute", periods, AXES.amount, [arrivals]);
     }
     const delay = ["mean delay", COLOURS.red, each((sums) => sums.delay_ms / sums.finished / 60_000)];
-    const bias = this.morning.isWhole ? "" : ". Too low towards the end, where only quick trips have finished";
+    const bias = this.morning.isWhole
+      ? ""
+      : ". Too low towards the end, where only quick trips have finished";
     this.plot("Delay", `Of finished trips, by time of departure${bias}`, periods, AXES.minutes, [delay]);
     this.showDelayClasses();
   }
@@ -149,10 +209,23 @@ class TrafficReport {
   showDelayClasses() {
     const starts = [0, ...this.morning.trips.delay_classes.ends_ms].map((ms) => ms / 60_000);
     const name = (index) => (index + 1 < starts.length ? `<${starts[index + 1]}` : `${starts[index]}+`);
-    const series = [{ label: "trips", colour: "#de7a72" }, { label: "baseline", colour: "#17212e", dashed: true }];
-    const options = { x: { ...AXES.named(name), space: 24 }, y: AXES.share, bars: true, height: 150, series: series.slice(0, this.mornings.length) };
-    const shares = this.mornings.map(({ trips, finished }) => trips.delay_classes.trips.map((count) => count / (finished || 1)));
-    chart(card(byId("morning"), "Spread of delay", "Share of finished trips, by minutes of delay"), options).setData([[...starts.keys()], ...shares]);
+    const series = [
+      { label: "trips", colour: "#de7a72" },
+      { label: "baseline", colour: "#17212e", dashed: true },
+    ];
+    const options = {
+      x: { ...AXES.named(name), space: 24 },
+      y: AXES.share,
+      bars: true,
+      series: series.slice(0, this.mornings.length),
+    };
+    const shares = this.mornings.map(({ trips, finished }) =>
+      trips.delay_classes.trips.map((count) => count / (finished || 1)),
+    );
+    chart(
+      card(byId("morning"), "Spread of delay", "Share of finished trips, by minutes of delay"),
+      options,
+    ).setData([[...starts.keys()], ...shares]);
   }
 
   showUnfinished() {
@@ -165,7 +238,10 @@ class TrafficReport {
     table(
       card(parent, "Where they were", "The intersections with most unfinished trips at or just before them"),
       trips.crowded,
-      [["Intersection", where], ["Trips", (row) => format.count(row.trips)]],
+      [
+        ["Intersection", where],
+        ["Trips", (row) => format.count(row.trips)],
+      ],
       listing,
     );
     table(
@@ -182,6 +258,8 @@ class TrafficReport {
     const note =
       "A vehicle that a full link holds up for too long is pushed into it, which breaks gridlock. " +
       "Where this is common, the delays shown are too low. The run counts these, but does not record whose they were.";
-    card(parent, "Forced releases", note).append(element("p", element("b", format.count(forced)), ` in ${format.count(traversals)} link traversals`));
+    card(parent, "Forced releases", note).append(
+      element("p", element("b", format.count(forced)), ` in ${format.count(traversals)} link traversals`),
+    );
   }
 }

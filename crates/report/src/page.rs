@@ -1,5 +1,7 @@
 //! Puts the sums into the page, whose scripts are in `assets/`.
 
+use std::path::{Component, Path};
+
 use anyhow::Result;
 use serde_json::{Value, json};
 
@@ -22,17 +24,22 @@ pub fn html(run: &Run, baseline: Option<&Run>, survey: Option<&Survey>) -> Resul
     Ok(tidewarp_pages::page(include_str!("../assets/report.html"), &serde_json::to_string(&data)?, &SCRIPTS))
 }
 
-/// Only the last part of each path is shown, since a report gets passed around.
 fn describe(Run { folder, scenario, outline }: &Run) -> Result<Value> {
-    let last_name =
-        |path: &std::path::Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     Ok(json!({
-        "name": last_name(&folder.path().canonicalize()?),
+        "name": short_name(folder.path()),
         "model": scenario.model,
-        "scenario": last_name(scenario.file.as_ref()),
+        "scenario": short_name(scenario.file.as_ref()),
         "overrides": scenario.overrides,
         "outline": outline,
         "summary": folder.summary()?,
         "engine": Engine::of(&folder.timeline()?),
     }))
+}
+
+/// A report gets passed around, so of a path from outside the working folder it shows only the end.
+fn short_name(path: &Path) -> String {
+    let is_inside = path.components().all(|part| matches!(part, Component::Normal(_)));
+    let whole = path.canonicalize().unwrap_or_else(|_| path.into());
+    let name = if is_inside { path.as_os_str() } else { whole.file_name().unwrap_or_default() };
+    name.to_string_lossy().into_owned()
 }

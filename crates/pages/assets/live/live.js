@@ -16,14 +16,19 @@ class Refusal extends Error {
 
 async function ask(path) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
-  const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(path, {
+    headers,
+    cache: "no-store",
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error);
   return body;
 }
 
 /** The coordinator has nothing to show of a run that has not begun, or that another has followed. */
-const unlessAbsent = (asking) => asking.catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+const unlessAbsent = (asking) =>
+  asking.catch((error) => (error.status === 404 ? null : Promise.reject(error)));
 
 class Dashboard {
   samples = [];
@@ -40,13 +45,17 @@ class Dashboard {
     [side, charts].forEach((holder) => holder.replaceChildren());
     document.querySelector("main").hidden = false;
     this.machines = machinesChart(
-      card(side, "Committed against undone work", "Events a second on each machine, over the last few seconds"),
+      card(
+        side,
+        "Committed against undone work",
+        "Events a second on each machine, over the last few seconds",
+      ),
       (index) => (index < this.samples.at(-1)?.overview.machines.length ? String(index) : null),
     );
     this.log = card(side, "Failures and recoveries", "Newest first, by time since the run was submitted");
     this.log = this.log.appendChild(element("ul.log"));
     const overTime = (title, note, options) =>
-      chart(card(charts, title, `${note}, since this page was opened`), { x: AXES.seconds, height: 150, ...options });
+      chart(card(charts, title, `${note}, since this page was opened`), { x: AXES.seconds, ...options });
     const gvts = [
       { label: "live", colour: "#7db2df" },
       { label: "published", colour: COLOURS.blue },
@@ -78,7 +87,11 @@ class Dashboard {
     const rows = sum(status.tables, (table) => table.rows);
     const figures = [
       figure("Progress", `${Math.floor(100 * share(gvt))}%`, `live GVT ${time(gvt)}`),
-      figure("Time left", isMoving ? format.duration((1000 * (status.end - gvt)) / pace.gvt) : "–", "at the present pace"),
+      figure(
+        "Time left",
+        isMoving ? format.duration((1000 * (status.end - gvt)) / pace.gvt) : "–",
+        "at the present pace",
+      ),
       figure("Published GVT", time(status.published_gvt), `${format.short(rows)} rows saved`),
     ];
     byId("figures").replaceChildren(...figures, ...(overview ? this.engineFigures(overview, pace) : []));
@@ -92,7 +105,11 @@ class Dashboard {
     const { workers, machines, recoveries, checkpoints } = statistics;
     const executed = committed + undone;
     return [
-      figure("Events a second", format.short(committed), `${format.short(events_committed)} committed in all`),
+      figure(
+        "Events a second",
+        format.short(committed),
+        `${format.short(events_committed)} committed in all`,
+      ),
       figure("Efficiency", executed ? format.percent(committed / executed) : "–", "of recent work, kept"),
       figure("Workers", format.count(workers), `on ${format.counted(machines, "machine")}`),
       figure("Recoveries", format.count(recoveries), format.counted(checkpoints, "checkpoint")),
@@ -102,9 +119,11 @@ class Dashboard {
   /** Adds a sample, and returns the recent amounts a second. An epoch counts from zero, so none spans two. */
   record(status, overview) {
     const latest = { ms: performance.now() - this.opened, overview, published: status.published_gvt };
-    const isRecent = (sample) => sample.overview.epoch === overview.epoch && latest.ms - sample.ms <= RATE_SPAN_MS;
+    const isRecent = (sample) =>
+      sample.overview.epoch === overview.epoch && latest.ms - sample.ms <= RATE_SPAN_MS;
     const earlier = this.samples.find(isRecent) ?? latest;
-    const rate = (amount) => Math.max(0, 1000 * (amount(overview) - amount(earlier.overview))) / (latest.ms - earlier.ms || 1);
+    const rate = (amount) =>
+      Math.max(0, 1000 * (amount(overview) - amount(earlier.overview))) / (latest.ms - earlier.ms || 1);
     const machines = overview.machines.map((_, index) => ({
       committed: rate(({ machines }) => machines[index].events_committed),
       undone: rate(({ machines }) => machines[index].events_undone),
@@ -136,7 +155,8 @@ class Dashboard {
     const known = this.incidents.size;
     incidents.forEach((incident) => this.incidents.set(JSON.stringify(incident), incident));
     if (this.incidents.size === known) return;
-    const line = ({ wall_ms, text }) => element("li", element("small", `${(wall_ms / 1000).toFixed(1)} s`), text);
+    const line = ({ wall_ms, text }) =>
+      element("li", element("small", `${(wall_ms / 1000).toFixed(1)} s`), text);
     this.log.replaceChildren(...[...this.incidents.values()].reverse().map(line));
   }
 
@@ -150,7 +170,11 @@ class Dashboard {
     this.tiles = { owners, epoch };
     machines.forEach(({ address }) => this.hues.has(address) || this.hues.set(address, this.hues.size));
     this.workers = machines.flatMap(({ address, workers }, machine) =>
-      Array.from({ length: workers }, (_, slot) => ({ address, machine, shade: workers > 1 ? (2 * slot) / (workers - 1) - 1 : 0 })),
+      Array.from({ length: workers }, (_, slot) => ({
+        address,
+        machine,
+        shade: workers > 1 ? (2 * slot) / (workers - 1) - 1 : 0,
+      })),
     );
     // The scale is in multiples of the mean, since a measurement has no fixed length.
     const mean = sum(loads) / loads.length || 1;
@@ -169,7 +193,10 @@ class Dashboard {
     const age = (tile) => (performance.now() - this.movedAt[tile]) / RATE_SPAN_MS;
     const byMachine = ({ address, shade } = {}) => distinctColour(this.hues.get(address), shade);
     const [colour, legend] = [
-      [(tile) => byMachine(this.workers[owners[tile]]), "A hue for each machine, a shade for each of its workers"],
+      [
+        (tile) => byMachine(this.workers[owners[tile]]),
+        "A hue for each machine, a shade for each of its workers",
+      ],
       [(tile) => distinctColour(owners[tile], (owners[tile] % 3) - 1), "A colour for each worker"],
       [(tile) => HEAT.at(1 - age(tile)), "Bright where a tile has just changed owner"],
     ][this.ownerColouring];
@@ -198,9 +225,12 @@ function askForToken() {
 function showSilence(error, dashboard) {
   byId("state").textContent = "No answer";
   const addresses = dashboard?.samples.at(-1)?.overview.machines.map(({ address }) => address) ?? [];
-  const link = (address) => Object.assign(element("a", address), { href: `//${address}/live#run=${dashboard.run}` });
+  const link = (address) =>
+    Object.assign(element("a", address), { href: `//${address}/live#run=${dashboard.run}` });
   const others = addresses.filter((address) => address !== location.host).slice(0, 3);
-  const cause = error.status ? `The agent says: ${error.message}.` : "The agent does not answer; those of a local run end with it.";
+  const cause = error.status
+    ? `The agent says: ${error.message}.`
+    : "The agent does not answer; those of a local run end with it.";
   const ways = others.flatMap((address, index) => [index ? ", " : " Other agents: ", link(address)]);
   warn(cause, dashboard ? " What is shown is the last that was heard." : "", ...ways);
 }
@@ -215,12 +245,13 @@ async function watch() {
       const path = `/runs/${encodeURIComponent(run)}`;
       const status = await ask(path);
       if (dashboard?.run !== status.run) dashboard = new Dashboard(status);
-      else if (status.state !== "running" && byId("state").textContent.toLowerCase() === status.state) continue;
+      else if (status.state !== "running" && byId("state").textContent.toLowerCase() === status.state)
+        continue;
       const live = ["overview", "tiles"].map((name) => unlessAbsent(ask(`${path}/${name}`)));
       dashboard.show(status, ...(await Promise.all(live)));
       status.reason ? warn(status.reason) : warn();
     } catch (error) {
-      if (error.status === 401) return warn("The token is wrong."), askForToken();
+      if (error.status === 401) return (warn("The token is wrong."), askForToken());
       showSilence(error, dashboard);
     }
   }

@@ -31,7 +31,11 @@ class TileMap {
     const squares = new Float32Array(nearest.length).fill(reach * reach);
     centres.forEach(([x, y], tile) => {
       for (let row = Math.max(0, Math.floor(y - reach)); row < Math.min(this.height, y + reach); row++) {
-        for (let column = Math.max(0, Math.floor(x - reach)); column < Math.min(this.width, x + reach); column++) {
+        for (
+          let column = Math.max(0, Math.floor(x - reach));
+          column < Math.min(this.width, x + reach);
+          column++
+        ) {
           const [pixel, square] = [row * this.width + column, (column + 0.5 - x) ** 2 + (row + 0.5 - y) ** 2];
           if (square < squares[pixel]) [squares[pixel], nearest[pixel]] = [square, tile];
         }
@@ -61,7 +65,9 @@ class TileMap {
     const scale = Math.min(clientWidth / this.width, clientHeight / this.height);
     const column = Math.floor((offsetX - clientWidth / 2) / scale + this.width / 2);
     const row = Math.floor((offsetY - clientHeight / 2) / scale + this.height / 2);
-    return column >= 0 && column < this.width ? (this.nearest[row * this.width + column] ?? NO_TILE) : NO_TILE;
+    return column >= 0 && column < this.width
+      ? (this.nearest[row * this.width + column] ?? NO_TILE)
+      : NO_TILE;
   }
 }
 
