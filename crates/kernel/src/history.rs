@@ -235,7 +235,20 @@ impl<M: Model> History<M> {
                 [_, queue] => QueueChange::Popped(queue, reader.value()?),
             });
         }
-        Ok(())
+        self.is_in_order().then_some(()).ok_or(Garbled)
+    }
+
+    /// Whether visits and entries mark off rising stretches of the log and the journal.
+    fn is_in_order(&self) -> bool {
+        let Some(end) = self.first.checked_add(self.log.len() as u64) else { return false };
+        let in_journal = |positions: &mut dyn Iterator<Item = JournalPosition>| {
+            let offsets =
+                positions.chain([self.journal_end()]).map(|position| self.journal_offsets(position));
+            offsets.is_sorted_by(|earlier, later| earlier.0 <= later.0 && earlier.1 <= later.1)
+        };
+        [self.first].into_iter().chain(self.visits.iter().map(|visit| visit.end)).chain([end]).is_sorted()
+            && in_journal(&mut self.visits.iter().map(|visit| visit.journal_end))
+            && in_journal(&mut self.log.iter().map(|done| done.start))
     }
 
     #[inline]

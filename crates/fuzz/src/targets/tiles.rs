@@ -1,0 +1,86 @@
+//! Events and tiles: between workers, and in checkpoints.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use tidewarp_kernel::{Kernel, Simulation, Sweep};
+use tidewarp_model::{Model, Scenario, TileId};
+use tidewarp_protocol::{Frame, encode};
+use tidewarp_traffic::SyntheticTraffic;
+
+const TOWN: &str = r#"model = "traffic"
+seed = 1
+start = "07:00"
+end = "07:10"
+city = { intersections = 64, rivers = 0 }
+demand = { trips = 400, mean_links = 4, profile = [["07:00", 1.0], ["07:10", 1.0]] }"#;
+
+/// Traffic, because its LPs have cells and queues as well as state.
+static MODEL: LazyLock<Arc<dyn Simulation>> = LazyLock::new(|| {
+    let scenario = Scenario::new("town.toml", TOWN, &[""; 0]).expect("the sample is valid");
+    Arc::new(SyntheticTraffic::from_scenario(&scenario).expect("the sample is valid"))
+});
+
+/// Worker 0, which owns the even tiles and has none yet.
+fn empty_kernel() -> Box<dyn Kernel> {
+    MODEL.clone().kernel(0, (0..MODEL.outline().tiles()).map(|tile| tile % 2).collect())
+}
+
+struct Samples {
+    events: Vec<u8>,
+    saved: Vec<(TileId, Vec<u8>)>,
+    /// With their history.
+    live: Vec<Vec<u8>>,
+}
+
+fn samples() -> Samples {
+    let (mut kernel, outline) = (empty_kernel(), MODEL.outline());
+    let own = || (0..outline.tiles()).step_by(2).take(3);
+    own().for_each(|tile| kernel.create(tile));
+    let sweep = Sweep { horizon: outline.start + 120_000, step: outline.typical_delay };
+    kernel.sweep(sweep, Duration::MAX, &mut Duration::default);
+    let events = kernel.take_batches().remove(0).events;
+    let saved = kernel.cut(outline.start + 60_000).tiles;
+    own().for_each(|tile| kernel.assign(tile, 1));
+    Samples { events, saved, live: kernel.release().into_iter().map(|tile| tile.bytes).collect() }
+}
+
+pub fn frames() -> Vec<Vec<u8>> {
+    let Samples { events, live, .. } = samples();
+    let frame = |events, tiles| encode(&Frame { epoch: 1, sequence: 0, colour: 1, clock: 9, events, tiles });
+    vec![frame(&events, Vec::new()), frame(&[], vec![&live[0]]), frame(&events, vec![&live[1], &live[2]])]
+}
+
+pub fn frame(input: &[u8]) -> bool {
+    let Ok(frame) = postcard::from_bytes::<Frame>(input) else { return false };
+    let mut kernel = empty_kernel();
+    kernel.create(MODEL.outline().tiles() - 1);
+    frame.tiles.iter().all(|tile| kernel.adopt(tile).is_ok()) && kernel.receive(frame.events).is_ok()
+}
+
+pub fn tiles() -> Vec<Vec<u8>> {
+    let Samples { saved, live, .. } = samples();
+    let compressed = saved.into_iter().map(|(_, tile)| tile).chain(live);
+    compressed.map(|tile| lz4_flex::decompress_size_prepended(&tile).expect("tiles are LZ4")).collect()
+}
+
+/// A tile that is accepted must also be fit to pass on.
+pub fn tile(input: &[u8]) -> bool {
+    let mut kernel = empty_kernel();
+    let accepted = kernel.adopt(&lz4_flex::compress_prepend_size(input)).is_ok();
+    (0..MODEL.outline().tiles()).for_each(|tile| kernel.assign(tile, 1));
+    for tile in kernel.release() {
+        empty_kernel().adopt(&tile.bytes).expect("what we encode decodes");
+    }
+    accepted
+}
+
+pub fn state_pieces() -> Vec<Vec<u8>> {
+    vec![encode(&samples().saved)]
+}
+
+pub fn state_piece(input: &[u8]) -> bool {
+    let Ok(tiles) = postcard::from_bytes::<Vec<(TileId, &[u8])>>(input) else { return false };
+    let mut kernel = empty_kernel();
+    tiles.iter().all(|(_, tile)| kernel.adopt(tile).is_ok())
+}
