@@ -52,6 +52,14 @@ them, because an empty disk forgets its promises. What remains rests only on whi
    I had given the news 400 ms. A voter that starts now waits until it has heard from every host, or from a serving member,
    or for 2 s.
 
+### etcd's port for clients
+
+I first let etcd listen for clients itself, with mutual TLS. Then I opened 900 connections to each port and left them in
+mid-handshake. After 12 s three ports had dropped them all; etcd's client port held all 900, at 30 KB each, and would have
+held any number. Members now take clients on a Unix socket, and the supervisor's port, which keeps at most 128 strangers,
+admits callers and relays them. The price is that a member serves no clients while its agent is stopped. The timings below
+are from before this change.
+
 ### Timing
 
 Three hosts and their clients on two cores, beside six spinning processes, while another process wrote and synced 200 MB

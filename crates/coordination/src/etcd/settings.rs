@@ -37,7 +37,7 @@ impl EtcdTls {
         Ok(Endpoint { address: format!("{host}:{}", uri.port_u16().unwrap_or(USUAL_PORT)), tls })
     }
 
-    pub(crate) fn load(&self) -> Result<Arc<ClientConfig>> {
+    fn load(&self) -> Result<Arc<ClientConfig>> {
         let missing = |what| Error::Settings(format!("reaching etcd over https needs {what}"));
         let authority = self.authority.as_ref().ok_or_else(|| missing("its authority's certificate"))?;
         let mut roots = RootCertStore::empty();

@@ -8,12 +8,12 @@ use crate::supervisor::{HostId, Identity};
 pub struct Host {
     /// A name or an address, without brackets.
     pub name: String,
-    /// The first of [`Host::PORTS`] in a row: the supervisor's, etcd's for peers, etcd's for clients.
+    /// The first of [`Host::PORTS`] in a row: the supervisor's, and etcd's for its peers.
     pub port: u16,
 }
 
 impl Host {
-    pub const PORTS: u16 = 3;
+    pub const PORTS: u16 = 2;
 
     pub(super) fn supervisor_address(&self) -> String {
         self.address(0)
@@ -21,10 +21,6 @@ impl Host {
 
     pub(super) fn peer_address(&self) -> String {
         self.address(1)
-    }
-
-    pub(super) fn client_address(&self) -> String {
-        self.address(2)
     }
 
     fn address(&self, offset: u16) -> String {

@@ -1,11 +1,12 @@
 //! An etcd that the agents run themselves: the I/O around [`crate::supervisor`].
 
-mod exchange;
 mod hosts;
 mod membership;
+mod port;
 mod process;
 mod shell;
 
+use std::fs::File;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,14 +16,17 @@ use std::time::{Duration, Instant};
 pub use hosts::Host;
 pub use process::find_etcd;
 use shell::Shell;
-use tidewarp_security::{AUTHORITY_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE};
+use tidewarp_security::Credentials;
 use tokio::sync::{mpsc, watch};
 
 use crate::etcd::EtcdRegister;
 use crate::supervisor::{Council, HostId};
-use crate::{Error, EtcdTls, Register, Result};
+use crate::{Error, Register, Result};
 
-const TLS_FOLDER: &str = "tls";
+/// Only its owner may enter. It holds the member's keys and its socket for clients.
+const PRIVATE_FOLDER: &str = "private";
+/// etcd wants even a socket's name to look like `host:port`.
+const CLIENT_SOCKET: &str = "clients:0";
 /// For the last life's sockets to close, and for a declaration to bear fruit.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -45,14 +49,12 @@ impl SupervisionSettings {
     }
 
     /// Writes a certificate that names every host, since etcd checks the name that it dials.
-    fn prepare_tls(&self) -> Result<EtcdTls> {
-        let folder = self.folder.join(TLS_FOLDER);
+    fn prepare_private_folder(&self) -> Result<File> {
+        let folder = self.folder.join(PRIVATE_FOLDER);
         process::remove_folder(&folder).map_err(Error::at(&folder))?;
         let names: Vec<&str> = self.hosts.iter().map(|host| host.name.as_str()).collect();
         self.credentials.for_hosts(&names)?.save(&folder)?;
-        let [authority, certificate, key] =
-            [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| Some(folder.join(name)));
-        Ok(EtcdTls { authority, certificate, key })
+        File::open(&folder).map_err(Error::at(&folder))
     }
 }
 
@@ -77,10 +79,10 @@ impl Supervision {
             return Err(Error::Settings("etcd needs a list of hosts, each with room for its ports".into()));
         }
         let listener = settings.listening_host().map(|host| take_ports(&host)).transpose()?;
-        let etcd_tls = settings.prepare_tls()?.load()?;
+        let private_folder = settings.prepare_private_folder()?;
 
         let settings = Arc::new(settings);
-        let shell = Shell::new(settings.clone(), etcd_tls);
+        let shell = Shell::new(settings.clone(), private_folder);
         let register = Register::in_etcd(EtcdRegister::new(shell.endpoints.subscribe(), "supervised"));
         let view = shell.view.subscribe();
         let (declarations, inbox) = mpsc::unbounded_channel();

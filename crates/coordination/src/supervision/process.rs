@@ -10,7 +10,7 @@ use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tidewarp_security::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 
 use super::hosts::{member_name, peer_urls};
-use super::{SupervisionSettings, TLS_FOLDER};
+use super::{CLIENT_SOCKET, PRIVATE_FOLDER, SupervisionSettings};
 use crate::supervisor::Identity;
 use crate::{Error, Result};
 
@@ -24,15 +24,17 @@ pub fn find_etcd() -> Result<PathBuf> {
     let checkouts = program.ancestors().filter(|folder| folder.join("Cargo.lock").is_file()).take(1);
     let search_path = std::env::var_os("PATH").unwrap_or_default();
     let folders = checkouts.map(|folder| folder.join(".tools")).chain(std::env::split_paths(&search_path));
-    folders.map(|folder| folder.join("etcd")).find(|path| path.is_file()).ok_or_else(|| {
-        Error::Settings(
-            "no etcd found: install etcd-server, run scripts/fetch-etcd.sh or set TIDEWARP_ETCD".into(),
-        )
-    })
+    folders.map(|folder| folder.join("etcd")).find(|path| path.is_absolute() && path.is_file()).ok_or_else(
+        || {
+            Error::Settings(
+                "no etcd found: install etcd-server, run scripts/fetch-etcd.sh or set TIDEWARP_ETCD".into(),
+            )
+        },
+    )
 }
 
 /// The reasons for these are in journal/coordination.md.
-const TUNING: [&str; 11] = [
+const TUNING: [&str; 12] = [
     "--heartbeat-interval=50",
     "--election-timeout=400",
     "--pre-vote",
@@ -45,6 +47,7 @@ const TUNING: [&str; 11] = [
     "--snapshot-count=500",
     "--max-wals=2",
     "--enable-grpc-gateway=false",
+    "--grpc-keepalive-interval=30s",
     "--logger=zap",
     // A member warns of every message to a dead peer and of every stranger, and would fill the disk.
     "--log-level=error",
@@ -65,8 +68,10 @@ impl MemberProcess {
         members: &[Identity],
         founding: bool,
     ) -> io::Result<Self> {
-        let data = settings.folder.join("data");
+        let data = std::path::absolute(settings.folder.join("data"))?;
         remove_folder(&data)?;
+        let private = settings.folder.join(PRIVATE_FOLDER);
+        let _ = fs::remove_file(private.join(CLIENT_SOCKET));
         let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
         let mut cluster = Vec::new();
         for &member in members {
@@ -75,23 +80,17 @@ impl MemberProcess {
         let listen = settings.listening_host().expect("only listed hosts are voters");
 
         let mut command = Command::new(&settings.etcd);
-        command.env_clear().env("GOMAXPROCS", "2").args(TUNING);
+        command.current_dir(private).env_clear().env("GOMAXPROCS", "2").args(TUNING);
         command.args(["--name", &member_name(me)]).arg("--data-dir").arg(data);
         // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
         command.args(["--initial-cluster", &cluster.join(",")]);
         command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
         command.args(["--initial-advertise-peer-urls", &urls(me)?.join(",")]);
-        command.arg(format!("--advertise-client-urls=https://{}", settings.hosts[me.host].client_address()));
         command.arg(format!("--listen-peer-urls=https://{}", listen.peer_address()));
-        command.arg(format!("--listen-client-urls=https://{}", listen.client_address()));
-        for side in ["", "peer-"] {
-            command.arg(format!("--{side}client-cert-auth"));
-            for (flag, file) in
-                [("trusted-ca", AUTHORITY_FILE), ("cert", CERTIFICATE_FILE), ("key", KEY_FILE)]
-            {
-                command.arg(format!("--{side}{flag}-file")).arg(settings.folder.join(TLS_FOLDER).join(file));
-            }
-        }
+        command.args(["--peer-client-cert-auth", "--peer-trusted-ca-file", AUTHORITY_FILE]);
+        command.args(["--peer-cert-file", CERTIFICATE_FILE, "--peer-key-file", KEY_FILE]);
+        command
+            .args(["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=unix://{CLIENT_SOCKET}")));
         let log = settings.folder.join("etcd.log");
         let _ = fs::rename(&log, settings.folder.join("etcd.previous.log"));
         let log = File::options().create(true).append(true).open(log)?;

@@ -7,15 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::ClientConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
-use super::exchange::Exchange;
 use super::hosts::fingerprint;
 use super::membership::{consult, probe};
+use super::port::{Caller, Port};
 use super::process::MemberProcess;
 use super::{SupervisionSettings, View};
 use crate::etcd::{Channel, Endpoint};
@@ -25,11 +24,12 @@ const COUNCIL_FILE: &str = "council";
 /// For one exchange with another supervisor or with a member.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// Beyond this the oldest caller is dropped, so idle strangers cannot keep real ones out.
-const MOST_CALLERS: usize = 128;
+/// Beyond this the oldest is dropped, so idle ones cannot keep real callers out.
+const MOST_STRANGERS: usize = 128;
 
 enum Outcome {
     Asked(HostId, Option<Report>),
+    Admitted(Option<Box<Caller>>),
     Answered(Option<Report>),
     Consulted(Identity, Option<Survey>),
     Probed(Identity, Option<Channel>),
@@ -39,18 +39,17 @@ pub(super) struct Shell {
     settings: Arc<SupervisionSettings>,
     supervisor: Supervisor,
     origin: Instant,
-    exchange: Exchange,
-    etcd_tls: Arc<ClientConfig>,
+    port: Arc<Port>,
     member: Option<(Identity, MemberProcess)>,
     tasks: JoinSet<Outcome>,
     asking: BTreeSet<HostId>,
-    callers: VecDeque<AbortHandle>,
+    strangers: VecDeque<AbortHandle>,
     pub view: watch::Sender<View>,
     pub endpoints: watch::Sender<Vec<Endpoint>>,
 }
 
 impl Shell {
-    pub fn new(settings: Arc<SupervisionSettings>, etcd_tls: Arc<ClientConfig>) -> Self {
+    pub fn new(settings: Arc<SupervisionSettings>, private_folder: File) -> Self {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
         let council = recall(&settings.folder, fingerprint).filter(|council| council.fits(hosts));
         let council = council.unwrap_or_else(|| Council::first(hosts));
@@ -58,13 +57,12 @@ impl Shell {
         let shell = Self {
             supervisor: Supervisor::new(Duration::ZERO, me, hosts, council.clone(), fastrand::u64(..)),
             origin: Instant::now(),
-            exchange: Exchange { credentials: settings.credentials.clone(), fingerprint },
+            port: Arc::new(Port::new(&settings.credentials, fingerprint, private_folder)),
             settings,
-            etcd_tls,
             member: None,
             tasks: JoinSet::new(),
             asking: BTreeSet::new(),
-            callers: VecDeque::new(),
+            strangers: VecDeque::new(),
             view: watch::Sender::new(View { council, member_pid: None }),
             endpoints: watch::Sender::default(),
         };
@@ -83,7 +81,7 @@ impl Shell {
         loop {
             tokio::select! {
                 _ = ticks.tick() => self.handle_tick(),
-                socket = accept(listener.as_ref()) => self.answer(socket),
+                socket = accept(listener.as_ref()) => self.admit(socket),
                 Some(finished) = self.tasks.join_next() => finished.into_iter().for_each(|outcome| self.handle(outcome)),
                 dead = declarations.recv() => match dead {
                     Some(dead) => self.supervisor.handle_declaration(self.origin.elapsed(), &dead),
@@ -116,7 +114,8 @@ impl Shell {
             Outcome::Asked(_, Some(report)) | Outcome::Answered(Some(report)) => {
                 self.supervisor.handle_report(now, report)
             }
-            Outcome::Asked(_, None) | Outcome::Answered(None) => {}
+            Outcome::Admitted(Some(caller)) => self.answer(*caller),
+            Outcome::Asked(_, None) | Outcome::Admitted(None) | Outcome::Answered(None) => {}
             Outcome::Consulted(asker, survey) => self.supervisor.handle_survey(now, asker, survey),
             Outcome::Probed(identity, channel) => {
                 if channel.is_some() {
@@ -157,7 +156,7 @@ impl Shell {
             }
             Action::Remember(council) => {
                 self.publish_endpoints();
-                if let Err(error) = remember(&self.settings.folder, self.exchange.fingerprint, &council) {
+                if let Err(error) = remember(&self.settings.folder, self.port.fingerprint, &council) {
                     tracing::warn!(%error, "cannot save which hosts run etcd; the others will remind us");
                 }
             }
@@ -166,24 +165,32 @@ impl Shell {
 
     fn ask(&mut self, host: HostId) {
         if self.asking.insert(host) {
-            let (exchange, ours) = (self.exchange.clone(), self.supervisor.report(self.origin.elapsed()));
+            let (port, ours) = (self.port.clone(), self.supervisor.report(self.origin.elapsed()));
             let address = self.settings.hosts[host].supervisor_address();
-            self.tasks
-                .spawn(async move { Outcome::Asked(host, in_time(exchange.ask(&address, ours)).await) });
+            self.tasks.spawn(async move { Outcome::Asked(host, in_time(port.ask(&address, ours)).await) });
         }
     }
 
-    fn answer(&mut self, socket: TcpStream) {
-        self.callers.retain(|caller| !caller.is_finished());
-        if self.callers.len() >= MOST_CALLERS
-            && let Some(oldest) = self.callers.pop_front()
+    fn admit(&mut self, socket: TcpStream) {
+        self.strangers.retain(|stranger| !stranger.is_finished());
+        if self.strangers.len() >= MOST_STRANGERS
+            && let Some(oldest) = self.strangers.pop_front()
         {
             oldest.abort();
         }
-        let (exchange, ours) = (self.exchange.clone(), self.supervisor.report(self.origin.elapsed()));
-        let caller =
-            self.tasks.spawn(async move { Outcome::Answered(in_time(exchange.answer(socket, ours)).await) });
-        self.callers.push_back(caller);
+        let port = self.port.clone();
+        let admission = async move { Outcome::Admitted(in_time(port.admit(socket)).await.map(Box::new)) };
+        self.strangers.push_back(self.tasks.spawn(admission));
+    }
+
+    fn answer(&mut self, caller: Caller) {
+        let port = self.port.clone();
+        if Port::wants_etcd(&caller) {
+            tokio::spawn(async move { port.join_to_member(caller).await });
+        } else {
+            let ours = self.supervisor.report(self.origin.elapsed());
+            self.tasks.spawn(async move { Outcome::Answered(in_time(port.swap(caller, ours)).await) });
+        }
     }
 
     fn probe(&mut self, identity: Identity, open: Option<Channel>) {
@@ -201,7 +208,8 @@ impl Shell {
     }
 
     fn endpoint(&self, host: HostId) -> Endpoint {
-        Endpoint { address: self.settings.hosts[host].client_address(), tls: Some(self.etcd_tls.clone()) }
+        let tls = Some(self.settings.credentials.node_client());
+        Endpoint { address: self.settings.hosts[host].supervisor_address(), tls }
     }
 }
 

@@ -143,7 +143,8 @@ impl Rig {
     pub fn expect_members(&self, hosts: &[usize]) {
         for &host in hosts {
             wait_until(&format!("host {host} has a healthy member"), || {
-                self.curl(host, "health", &[]).contains(r#""health":"true""#) && self.member(host).is_some()
+                self.curl(host, "health", &["--http1.1"]).contains(r#""health":"true""#)
+                    && self.member(host).is_some()
             });
         }
     }
@@ -154,7 +155,7 @@ impl Rig {
         curl.current_dir(self.folder.path().join("credentials")).args(arguments);
         curl.args(["--silent", "--include", "--insecure", "--noproxy", "*", "--max-time", "5"]);
         curl.args(["--cert", "node.crt", "--key", "node.key"]);
-        curl.arg(format!("https://{}:{}/{path}", self.addresses[host], PORT + 2));
+        curl.arg(format!("https://{}:{}/{path}", self.addresses[host], PORT));
         String::from_utf8_lossy(&curl.output().unwrap().stdout).into_owned()
     }
 

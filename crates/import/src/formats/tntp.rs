@@ -157,7 +157,8 @@ impl Net {
     ) -> Result<()> {
         let first_through = self.file.declared("FIRST THRU NODE").unwrap_or(0.0);
         // A zone without links still exists, so that its trips are listed as having no route.
-        let zones = 1..=self.file.declared("NUMBER OF ZONES").unwrap_or(0.0).min(1e6) as u32;
+        let plausible = (2 * self.rows.len() + 10_000) as f64;
+        let zones = 1..=self.file.declared("NUMBER OF ZONES").unwrap_or(0.0).min(plausible) as u32;
         let mut numbers: Vec<u32> = zones.chain(self.rows.iter().flat_map(|row| row.ends)).collect();
         numbers.sort_unstable();
         numbers.dedup();

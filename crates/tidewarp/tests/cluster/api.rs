@@ -96,25 +96,12 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
     assert_eq!(3 * rows, job.oracle_rows.len() as u64);
 }
 
-/// Agents', workers' and etcd's alike.
-fn listening_addresses(cluster: &Cluster) -> Vec<String> {
-    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
-    let listening = table.lines().filter_map(|line| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        let (ip, port) = fields[1].split_once(':').filter(|_| fields[3] == "0A")?;
-        let ip = std::net::Ipv4Addr::from(u32::from_str_radix(ip, 16).ok()?.to_ne_bytes());
-        let is_ours = cluster.api.addresses.contains(&format!("{ip}:7400"));
-        is_ours.then_some(format!("{ip}:{}", u16::from_str_radix(port, 16).ok()?))
-    });
-    listening.collect()
-}
-
 #[test]
 fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
     let cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
-    let addresses = listening_addresses(&cluster);
-    assert!(addresses.len() >= 3 * 5, "{addresses:?}");
+    let addresses = cluster.listening_addresses();
+    assert!(addresses.len() >= 3 * 4, "{addresses:?}");
     hold.release();
     let noise: Vec<u8> = (0..1 << 17).flat_map(|word| mix(word).to_le_bytes()).collect();
     let openings: [&[u8]; 6] = [

@@ -5,5 +5,6 @@
 mod api;
 mod disks;
 mod failures;
+mod intruders;
 mod job;
 mod rig;

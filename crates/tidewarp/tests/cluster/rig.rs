@@ -151,7 +151,20 @@ impl Cluster {
         (0..self.agents.len()).filter(|&machine| self.agents[machine].is_some()).collect()
     }
 
-    fn agent(&self, machine: usize) -> Value {
+    /// Agents', workers' and etcd's alike.
+    pub fn listening_addresses(&self) -> Vec<String> {
+        let table = fs::read_to_string("/proc/net/tcp").unwrap();
+        let listening = table.lines().filter_map(|line| {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            let (ip, port) = fields[1].split_once(':').filter(|_| fields[3] == "0A")?;
+            let ip = std::net::Ipv4Addr::from(u32::from_str_radix(ip, 16).ok()?.to_ne_bytes());
+            let is_ours = self.api.addresses.contains(&format!("{ip}:7400"));
+            is_ours.then_some(format!("{ip}:{}", u16::from_str_radix(port, 16).ok()?))
+        });
+        listening.collect()
+    }
+
+    pub fn agent(&self, machine: usize) -> Value {
         eventually("an agent's answer", || self.api.json(machine, "/agent"))
     }
 

@@ -1,0 +1,223 @@
+//! Deliberate attacks on a machine's ports, in the middle of a run.
+
+use std::fs;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use tidewarp_fuzz::Mutator;
+use tidewarp_security::Credentials;
+
+use crate::job::{Job, SCENARIO, settings};
+use crate::rig::{Cluster, eventually};
+
+type Tls = StreamOwned<ClientConnection, TcpStream>;
+
+/// A way in: an address, and what is said before the handshake.
+type Door = (String, &'static [u8]);
+
+fn credentials(cluster: &Cluster) -> Credentials {
+    Credentials::load(&cluster.path("credentials")).unwrap()
+}
+
+/// The first machine's doors for other nodes. The API shares its port with two of them.
+fn doors_for_nodes(cluster: &Cluster) -> Vec<Door> {
+    let api = &cluster.api.addresses[0];
+    let is_further = |address: &String| address != api && address.split(':').next() == api.split(':').next();
+    let mut doors: Vec<Door> = vec![(api.clone(), b"\xf0"), (api.clone(), b"\xf1")];
+    doors.extend(
+        cluster.listening_addresses().into_iter().filter(is_further).map(|address| (address, &b""[..])),
+    );
+    assert_eq!(doors.len(), 5, "two lanes, the supervisor, etcd and a worker: {doors:?}");
+    doors
+}
+
+fn knock((address, opening): &Door) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_nodelay(true).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.write_all(opening).unwrap();
+    socket
+}
+
+fn dial(door: &Door, config: &Arc<ClientConfig>) -> Tls {
+    StreamOwned::new(
+        ClientConnection::new(config.clone(), tidewarp_security::node_name()).unwrap(),
+        knock(door),
+    )
+}
+
+/// Checks nothing less than a client does, but speaks etcd's TLS 1.2 as well, and shows `holder`'s certificate.
+fn showing(cluster: &Cluster, holder: &ClientConfig) -> Arc<ClientConfig> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(PemObject::from_pem_file(cluster.path("credentials/ca.crt")).unwrap()).unwrap();
+    let builder = ClientConfig::builder_with_provider(tidewarp_security::provider());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    Arc::new(builder.with_client_cert_resolver(holder.client_auth_cert_resolver.clone()))
+}
+
+/// Whether the far end broke off the handshake. Hanging up on nonsense after it is not that.
+fn is_refused(mut stream: Tls) -> bool {
+    let outcome = stream.write_all(&[0xff; 1 << 17]).and_then(|()| stream.flush());
+    let alert = |error: io::Error| {
+        matches!(
+            error.get_ref().and_then(|cause| cause.downcast_ref()),
+            Some(rustls::Error::AlertReceived(_))
+        )
+    };
+    outcome.is_err_and(alert) || stream.read_to_end(&mut Vec::new()).is_err_and(alert)
+}
+
+#[test]
+fn only_this_clusters_certificate_opens_a_door_for_nodes() {
+    let cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    let (doors, ours) = (doors_for_nodes(&cluster), credentials(&cluster));
+    hold.release();
+    let none = showing(&cluster, &ours.client().unwrap().api_client());
+    let foreign = showing(&cluster, &Credentials::generate(&["localhost"]).unwrap().node_client());
+    for door in &doors {
+        assert!(is_refused(dial(door, &none)), "{door:?} took no certificate");
+        assert!(is_refused(dial(door, &foreign)), "{door:?} took a foreign certificate");
+        assert!(
+            !is_refused(dial(door, &showing(&cluster, &ours.node_client()))),
+            "{door:?} refuses everyone"
+        );
+    }
+    assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
+}
+
+fn peak_memory_mib(pid: u64) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+fn is_open(mut socket: &TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    socket.read(&mut [0; 64]).map_or_else(|error| error.kind() == ErrorKind::WouldBlock, |read| read > 0)
+}
+
+/// Sends `head` and then a gibibyte, and demands to be cut off long before its end.
+fn flood(mut stream: impl Write, head: &str) {
+    let filler = vec![b'a'; 1 << 20];
+    stream.write_all(head.as_bytes()).ok();
+    let sent = (0..1024).position(|_| stream.write_all(&filler).is_err());
+    assert!(sent.is_some_and(|mebibytes| mebibytes < 64), "{sent:?} MiB were taken after {head:?}");
+}
+
+#[test]
+fn crowds_and_floods_are_dropped_with_bounded_memory() {
+    /// More than any port lets wait.
+    const CROWD: usize = 1100;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+
+    let cluster = Cluster::start(3);
+    // The other machines' workers stay frozen, so that the run cannot end before the attack has begun.
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    cluster.signal_machine(0, Signal::CONT);
+    let (doors, agent) = (doors_for_nodes(&cluster), cluster.agent(0));
+    let pids = [&agent["pid"], &agent["etcd_pid"], &agent["worker_pids"][0]].map(|pid| pid.as_u64().unwrap());
+    let before = pids.map(peak_memory_mib);
+
+    let (api, client) =
+        ((cluster.api.addresses[0].clone(), &b""[..]), credentials(&cluster).client().unwrap());
+    for head in
+        ["GET /", "GET / HTTP/1.1\r\nLong: ", "PUT /runs/1 HTTP/1.1\r\nContent-Length: 1073741824\r\n\r\n"]
+    {
+        flood(dial(&api, &client.api_client()), head);
+    }
+    let unfinished_record = [&b"\x16\x03\x01\x3f\xff"[..], &[1; 16_000]].concat();
+    let mut crowd = Vec::new();
+    for door in doors.iter().skip(1).chain([&api]) {
+        flood(knock(door), "\x16\x03\x01\x3f\x7f\x01\x7f\x7f\x7f");
+        crowd.extend(
+            (0..CROWD).map(|_| knock(door)).inspect(|mut socket| _ = socket.write_all(&unfinished_record)),
+        );
+    }
+    let growth = [0, 1, 2].map(|process| peak_memory_mib(pids[process]) - before[process]);
+    println!("the agent, etcd and the worker grew by {growth:?} MiB");
+    assert!(growth.iter().all(|&mebibytes| mebibytes < 96), "{growth:?}");
+
+    hold.release();
+    eventually("the run to go on, and the crowded machine to say so", || {
+        cluster
+            .api
+            .json(0, &job.path)
+            .filter(|status| status["published_gvt"].as_u64() > Some(hold.manifest.gvt))
+    });
+    assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
+    eventually("the crowd to be turned out", || {
+        crowd.retain(is_open);
+        crowd.is_empty().then_some(())
+    });
+}
+
+/// Valid requests. Those that would change anything name another run than the one under way.
+fn sample_requests(run: &str, piece: &str) -> Vec<Vec<u8>> {
+    let reads = [
+        "/runs".into(),
+        "/metrics".into(),
+        format!("/pieces/{piece}?local=true"),
+        format!("{run}/manifest?after=0-0&wait_ms=1"),
+        format!("{run}/manifests/1-0"),
+        format!("{run}/tables/events?from=7&heartbeat=true"),
+        format!("{run}/tables/events/parts"),
+        format!("{run}/timeline?from=1&postcard=true"),
+        format!("{run}/tiles"),
+    ];
+    let scenario =
+        serde_json::json!({ "model": "phold", "file": "f", "text": SCENARIO, "overrides": [], "files": {} });
+    let commands = [
+        ("PUT /runs/1", serde_json::json!({ "scenario": scenario, "settings": settings() })),
+        ("POST /runs/1/cancel", serde_json::json!({ "reason": "lunch at 12" })),
+        ("POST /runs/1/resume", serde_json::json!({ "settings": { "workers": 2 }, "dead": ["127.0.0.1:9"] })),
+    ];
+    let reads =
+        reads.map(|path: String| format!("GET {path} HTTP/1.1\r\nHost: a:7400\r\nRange: bytes=0-9\r\n\r\n"));
+    let commands = commands
+        .map(|(line, body)| format!("{line} HTTP/1.1\r\nContent-Type: application/json\r\n\r\n{body}"));
+    reads.into_iter().chain(commands).map(Into::into).collect()
+}
+
+/// Adds the token and the body's length after the damage, so that most mutants get past the door.
+fn complete(request: &[u8], token: &str) -> Vec<u8> {
+    let Some(end) = request.windows(4).position(|window| window == b"\r\n\r\n") else {
+        return [request, b"\r\n\r\n"].concat();
+    };
+    let more = format!("\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", request.len() - end - 4);
+    [&request[..end], more.as_bytes(), &request[end..]].concat()
+}
+
+#[test]
+fn damaged_requests_with_the_token_upset_no_agent() {
+    let cluster = Cluster::start(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    let samples = sample_requests(&job.path, &hold.manifest.parts[0][0].piece.id.to_string());
+    let config = credentials(&cluster).client().unwrap().api_client();
+    let rounds = std::env::var("TIDEWARP_FUZZ_REQUESTS").map_or(1500, |count| count.parse().unwrap());
+
+    let (mut mutator, mut statuses) = (Mutator::new(0), std::collections::BTreeMap::<String, usize>::new());
+    for round in 0..rounds {
+        let mut stream = dial(&(cluster.api.addresses[round % 3].clone(), b""), &config);
+        // Some rightly wait, for more of the request or for a checkpoint.
+        stream.sock.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        let (request, mut line) = (complete(&mutator.mutant(&samples), &cluster.api.token), [0; 12]);
+        if stream.write_all(&request).and_then(|()| stream.read_exact(&mut line)).is_ok() {
+            *statuses.entry(String::from_utf8_lossy(&line[9..]).into()).or_default() += 1;
+        }
+    }
+    println!("{statuses:?}");
+    assert!(["200", "400", "404", "409"].iter().all(|&status| statuses.contains_key(status)), "{statuses:?}");
+    for machine in 0..3 {
+        assert!(!fs::read_to_string(cluster.path(&format!("{machine}.log"))).unwrap().contains("panicked"));
+    }
+    hold.release();
+    job.finish(&cluster);
+}
