@@ -101,5 +101,7 @@ impl Connection {
             }
             Ok(())
         })
+        // Sends the alert that tells a refused caller why.
+        .inspect_err(|_| drop(self.flush()))
     }
 }

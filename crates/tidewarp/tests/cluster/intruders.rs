@@ -1,7 +1,8 @@
 //! Deliberate attacks on a machine's ports, in the middle of a run.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,16 +62,16 @@ fn showing(cluster: &Cluster, holder: &ClientConfig) -> Arc<ClientConfig> {
     Arc::new(builder.with_client_cert_resolver(holder.client_auth_cert_resolver.clone()))
 }
 
-/// Whether the far end broke off the handshake. Hanging up on nonsense after it is not that.
-fn is_refused(mut stream: Tls) -> bool {
-    let outcome = stream.write_all(&[0xff; 1 << 17]).and_then(|()| stream.flush());
-    let alert = |error: io::Error| {
+/// Whether the far end answers the handshake with an alert. Nothing else is sent, since unread bytes would make
+/// it reset the connection instead.
+fn is_refused(mut stream: Tls, patience: Duration) -> bool {
+    stream.sock.set_read_timeout(Some(patience)).unwrap();
+    stream.read_to_end(&mut Vec::new()).is_err_and(|error| {
         matches!(
             error.get_ref().and_then(|cause| cause.downcast_ref()),
             Some(rustls::Error::AlertReceived(_))
         )
-    };
-    outcome.is_err_and(alert) || stream.read_to_end(&mut Vec::new()).is_err_and(alert)
+    })
 }
 
 #[test]
@@ -78,17 +79,16 @@ fn only_this_clusters_certificate_opens_a_door_for_nodes() {
     let cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     let (doors, ours) = (doors_for_nodes(&cluster), credentials(&cluster));
-    hold.release();
+    cluster.signal_machine(0, Signal::CONT);
     let none = showing(&cluster, &ours.client().unwrap().api_client());
     let foreign = showing(&cluster, &Credentials::generate(&["localhost"]).unwrap().node_client());
+    let (own, minute) = (showing(&cluster, &ours.node_client()), Duration::from_secs(60));
     for door in &doors {
-        assert!(is_refused(dial(door, &none)), "{door:?} took no certificate");
-        assert!(is_refused(dial(door, &foreign)), "{door:?} took a foreign certificate");
-        assert!(
-            !is_refused(dial(door, &showing(&cluster, &ours.node_client()))),
-            "{door:?} refuses everyone"
-        );
+        assert!(is_refused(dial(door, &none), minute), "{door:?} took no certificate");
+        assert!(is_refused(dial(door, &foreign), minute), "{door:?} took a foreign certificate");
+        assert!(!is_refused(dial(door, &own), Duration::from_millis(300)), "{door:?} refuses everyone");
     }
+    hold.release();
     assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
 }
 
@@ -160,17 +160,17 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
 }
 
 /// Valid requests. Those that would change anything name another run than the one under way.
-fn sample_requests(run: &str, piece: &str) -> Vec<Vec<u8>> {
+fn sample_requests() -> Vec<Vec<u8>> {
     let reads = [
-        "/runs".into(),
-        "/metrics".into(),
-        format!("/pieces/{piece}?local=true"),
-        format!("{run}/manifest?after=0-0&wait_ms=1"),
-        format!("{run}/manifests/1-0"),
-        format!("{run}/tables/events?from=7&heartbeat=true"),
-        format!("{run}/tables/events/parts"),
-        format!("{run}/timeline?from=1&postcard=true"),
-        format!("{run}/tiles"),
+        "/runs",
+        "/metrics",
+        "/pieces/PIECE?local=true",
+        "/RUN/manifest?after=0-0&wait_ms=1",
+        "/RUN/manifests/1-0",
+        "/RUN/tables/events?from=7&heartbeat=true",
+        "/RUN/tables/events/parts",
+        "/RUN/timeline?from=1&postcard=true",
+        "/RUN/tiles",
     ];
     let scenario =
         serde_json::json!({ "model": "phold", "file": "f", "text": SCENARIO, "overrides": [], "files": {} });
@@ -179,15 +179,18 @@ fn sample_requests(run: &str, piece: &str) -> Vec<Vec<u8>> {
         ("POST /runs/1/cancel", serde_json::json!({ "reason": "lunch at 12" })),
         ("POST /runs/1/resume", serde_json::json!({ "settings": { "workers": 2 }, "dead": ["127.0.0.1:9"] })),
     ];
-    let reads =
-        reads.map(|path: String| format!("GET {path} HTTP/1.1\r\nHost: a:7400\r\nRange: bytes=0-9\r\n\r\n"));
+    let reads = reads.map(|path| format!("GET {path} HTTP/1.1\r\nHost: a:7400\r\nRange: bytes=0-9\r\n\r\n"));
     let commands = commands
         .map(|(line, body)| format!("{line} HTTP/1.1\r\nContent-Type: application/json\r\n\r\n{body}"));
     reads.into_iter().chain(commands).map(Into::into).collect()
 }
 
-/// Adds the token and the body's length after the damage, so that most mutants get past the door.
-fn complete(request: &[u8], token: &str) -> Vec<u8> {
+/// Names, the token and the body's length go in after the damage. So the mutants are the same every time, and most
+/// get past the door.
+fn complete(request: &[u8], run: &str, piece: &str, token: &str) -> Vec<u8> {
+    let read = str::from_utf8(request).ok().filter(|text| text.starts_with("GET"));
+    let named = read.map(|text| text.replacen("/RUN", run, 1).replacen("PIECE", piece, 1));
+    let request = named.as_ref().map_or(request, |text| text.as_bytes());
     let Some(end) = request.windows(4).position(|window| window == b"\r\n\r\n") else {
         return [request, b"\r\n\r\n"].concat();
     };
@@ -199,16 +202,17 @@ fn complete(request: &[u8], token: &str) -> Vec<u8> {
 fn damaged_requests_with_the_token_upset_no_agent() {
     let cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
-    let samples = sample_requests(&job.path, &hold.manifest.parts[0][0].piece.id.to_string());
+    let (samples, piece) = (sample_requests(), hold.manifest.parts[0][0].piece.id.to_string());
     let config = credentials(&cluster).client().unwrap().api_client();
     let rounds = std::env::var("TIDEWARP_FUZZ_REQUESTS").map_or(1500, |count| count.parse().unwrap());
 
-    let (mut mutator, mut statuses) = (Mutator::new(0), std::collections::BTreeMap::<String, usize>::new());
+    let (mut mutator, mut statuses) = (Mutator::new(0), BTreeMap::<String, usize>::new());
     for round in 0..rounds {
         let mut stream = dial(&(cluster.api.addresses[round % 3].clone(), b""), &config);
         // Some rightly wait, for more of the request or for a checkpoint.
         stream.sock.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
-        let (request, mut line) = (complete(&mutator.mutant(&samples), &cluster.api.token), [0; 12]);
+        let request = complete(&mutator.mutant(&samples), &job.path, &piece, &cluster.api.token);
+        let mut line = [0; 12];
         if stream.write_all(&request).and_then(|()| stream.read_exact(&mut line)).is_ok() {
             *statuses.entry(String::from_utf8_lossy(&line[9..]).into()).or_default() += 1;
         }
