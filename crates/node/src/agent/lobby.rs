@@ -60,3 +60,23 @@ impl Guest {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_crowd_turns_out_the_oldest_strangers_and_never_an_admitted_guest() {
+        let mut lobby = Lobby::default();
+        let member = lobby.enter();
+        member.admit();
+        let crowd: Vec<_> = (0..MOST_GUESTS + 10).map(|_| lobby.enter()).collect();
+        let is_out = |guest: &Arc<Guest>| {
+            tokio::task::unconstrained(guest.attend(std::future::pending::<()>())).now_or_never().is_some()
+        };
+        assert!(!is_out(&member));
+        assert!(crowd[..10].iter().all(is_out) && !crowd[10..].iter().any(is_out));
+    }
+}

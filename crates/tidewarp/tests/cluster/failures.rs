@@ -46,6 +46,18 @@ fn the_coordinator_is_killed() {
 }
 
 #[test]
+fn the_operators_etcd_outlives_every_machine_but_one() {
+    let mut cluster = Cluster::with_operators_etcd(2);
+    let (mut job, hold) = Job::held(&cluster, &settings());
+    let victim = cluster.coordinator();
+    cluster.kill(victim);
+    // A supervised etcd would have lost its majority.
+    assert!(job.manifest(&cluster).gvt >= hold.manifest.gvt);
+    cluster.boot(victim);
+    job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
 fn the_coordinator_sleeps_until_it_is_replaced_and_never_answers_from_the_past() {
     let cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());

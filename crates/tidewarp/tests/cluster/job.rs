@@ -101,6 +101,10 @@ impl Job {
     pub fn finish(&mut self, cluster: &Cluster) -> Manifest {
         let manifest = self.wait_for_end(cluster);
         assert_eq!(manifest.outcome, Outcome::Finished);
+        // The run recovers from a failed audit, which would otherwise pass for the test's own fault.
+        assert!(
+            !(0..cluster.api.addresses.len()).any(|machine| cluster.log(machine).contains("AUDIT FAILED"))
+        );
         assert_eq!(manifest.event_digest, self.oracle_event_digest);
         assert_eq!(manifest.digests(), [tidewarp_rows::RowDigest::of_rows(3, &self.oracle_rows)]);
         let reader = self.reader.take().unwrap();

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -71,11 +71,38 @@ pub struct Cluster {
     pub api: Api,
     hosts: usize,
     agents: Vec<Option<Child>>,
+    operators_etcd: Option<(Child, String)>,
     pub folder: TempDir,
 }
 
 impl Cluster {
     pub fn start(hosts: usize) -> Self {
+        Self::new(hosts).booted()
+    }
+
+    /// With one etcd member that is not the agents' own.
+    pub fn with_operators_etcd(hosts: usize) -> Self {
+        let mut cluster = Self::new(hosts);
+        let url = |port| format!("http://{}", cluster.api.addresses[hosts].replace("7400", port));
+        let (peers, clients) = (url("2380"), url("2379"));
+        let etcd = Command::new(tidewarp_coordination::find_etcd().unwrap())
+            .current_dir(cluster.folder.path())
+            .args(["--initial-cluster", &format!("default={peers}")])
+            .args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers])
+            .args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients])
+            .stderr(Stdio::null())
+            .spawn();
+        cluster.operators_etcd = Some((etcd.unwrap(), clients));
+        cluster.booted()
+    }
+
+    fn booted(mut self) -> Self {
+        (0..self.hosts).for_each(|machine| self.boot(machine));
+        (0..self.hosts).for_each(|machine| self.wait_until_healthy(machine));
+        self
+    }
+
+    fn new(hosts: usize) -> Self {
         // A network of its own within 127/8 keeps parallel tests, and their fixed ports, apart.
         let [a, b, c, ..] = RandomState::new().hash_one(()).to_le_bytes();
         let address = |machine| format!("127.{}.{b}.{}:7400", a | 1, usize::from(c & 0xf0) + machine + 1);
@@ -88,10 +115,11 @@ impl Cluster {
             token: credentials.token().reveal().into(),
             addresses: (0..=hosts).map(address).collect(),
         };
-        let mut cluster = Self { api, hosts, agents: (0..=hosts).map(|_| None).collect(), folder };
-        (0..hosts).for_each(|machine| cluster.boot(machine));
-        (0..hosts).for_each(|machine| cluster.wait_until_healthy(machine));
-        cluster
+        Self { api, hosts, agents: (0..=hosts).map(|_| None).collect(), operators_etcd: None, folder }
+    }
+
+    pub fn log(&self, machine: usize) -> String {
+        fs::read_to_string(self.path(&format!("{machine}.log"))).unwrap_or_default()
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -115,6 +143,7 @@ impl Cluster {
             .args(["--hosts", &self.api.addresses[..self.hosts].join(",")])
             .args(["--address", &self.api.addresses[machine], "--cores", "1"])
             .args(["--parent", &std::process::id().to_string()])
+            .args(self.operators_etcd.iter().flat_map(|(_, url)| ["--etcd", url]))
             .arg("--data")
             .arg(self.data(machine))
             .stderr(log.unwrap())
@@ -186,9 +215,11 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.running().into_iter().for_each(|machine| self.kill(machine));
+        if let Some((etcd, _)) = &mut self.operators_etcd {
+            etcd.kill().and_then(|()| etcd.wait()).ok();
+        }
         for machine in (0..=self.hosts).filter(|_| std::thread::panicking()) {
-            let log = fs::read_to_string(self.path(&format!("{machine}.log"))).unwrap_or_default();
-            eprintln!("--- agent {machine}, {}\n{log}", self.api.addresses[machine]);
+            eprintln!("--- agent {machine}, {}\n{}", self.api.addresses[machine], self.log(machine));
         }
     }
 }
