@@ -45,6 +45,11 @@ impl<E: Pod + Ord> Agenda<E> {
         self.next = 0;
     }
 
+    /// The events that were due when the visit began, in no order.
+    pub fn due(&self) -> &[Envelope<E>] {
+        &self.due
+    }
+
     pub fn len(&self) -> usize {
         self.order.len() - self.next + self.added.len()
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Journal, Model, QueueChange, Time};
+use tidewarp_model::{Journal, Model, QueueChange, Time, prefetch};
 
 use crate::codec::{Garbled, Reader, Writer};
 use crate::envelope::Envelope;
@@ -83,6 +83,11 @@ impl<M: Model> History<M> {
             journal_first: JournalPosition::zeroed(),
             survivors: 0,
         }
+    }
+
+    #[inline]
+    pub fn foresee(&self, index: usize) {
+        prefetch(&self.newest[index]);
     }
 
     #[inline]

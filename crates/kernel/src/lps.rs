@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Journal, LpId, Memory, Model, QueueChange};
+use tidewarp_model::{Journal, LpId, Memory, Model, QueueChange, prefetch};
 
 use crate::codec::{Garbled, Reader, Writer};
 
@@ -57,6 +57,15 @@ impl<M: Model> Lps<M> {
         let index = self.index(id);
         let cells = &mut self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
         Memory { id, terrain, state: &mut self.states[index], cells, queues: &mut self.queues[index] }
+    }
+
+    /// Starts loading what an event will read.
+    #[inline]
+    pub fn foresee(&self, model: &M, terrain: &M::Terrain, lp: LpId, event: &M::Event) {
+        let index = self.index(lp);
+        prefetch(&self.states[index]);
+        let cells = &self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
+        model.foresee(terrain, lp, cells, event);
     }
 
     /// Takes an LP back to where it was before its newest event.

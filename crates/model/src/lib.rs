@@ -8,6 +8,7 @@
 mod context;
 pub mod hash;
 mod outline;
+mod prefetch;
 mod scenario;
 
 use std::ops::Range;
@@ -15,6 +16,7 @@ use std::ops::Range;
 pub use bytemuck::{Pod, Zeroable};
 pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
 pub use outline::{Column, ColumnKind, Outline, Table, Total, TotalFormat};
+pub use prefetch::prefetch;
 pub use scenario::*;
 
 /// Virtual time, in ticks of the model's choosing.
@@ -74,6 +76,10 @@ pub trait Model: Sized + Send + Sync + 'static {
 
     /// Sets up an LP. It may send only to itself, though with no delay if it likes, and may emit no rows.
     fn start(&self, lp: &mut Context<Self>);
+
+    /// Warns of an event that will soon be handled, so that the model can [`prefetch`] the cells and terrain
+    /// that it will read. It is worth having only if they are too many to stay in the cache.
+    fn foresee(&self, _terrain: &Self::Terrain, _lp: LpId, _cells: &[Self::Cell], _event: &Self::Event) {}
 
     /// Takes one event.
     fn handle(&self, lp: &mut Context<Self>, event: &Self::Event);

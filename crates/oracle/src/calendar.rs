@@ -62,6 +62,11 @@ impl<Content: Copy + Ord> Calendar<Content> {
         }
     }
 
+    /// Most of the events that come next, in order.
+    pub fn upcoming(&self) -> impl Iterator<Item = &Event<Content>> {
+        self.sorted.iter().rev()
+    }
+
     /// Takes every event, in no order.
     pub fn drain(&mut self) -> impl Iterator<Item = Event<Content>> {
         let later = std::mem::take(&mut self.later).into_values().flatten();

@@ -12,6 +12,8 @@ use tidewarp_model::{Context, Effects, Journal, LpId, Memory, Model, Outline, Ph
 
 use crate::calendar::{Calendar, Event};
 
+const FORESEEN_EVENTS: u64 = 64;
+
 /// The model reported an impossible state, or panicked.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("the model failed at time {time} in LP {lp}: {reason}")]
@@ -101,6 +103,15 @@ impl<'a, M: Model> Oracle<'a, M> {
         Ok(oracle)
     }
 
+    /// Lets the processor wait for the memory of several events at once. It has no effect on the results.
+    fn foresee(&self) {
+        for event in self.calendar.upcoming().take(FORESEEN_EVENTS as usize) {
+            let terrain = &self.terrains[self.outline.tile_of(event.lp) as usize];
+            let cells = &self.cells[self.lps[event.lp as usize].cells.clone()];
+            self.model.foresee(terrain, event.lp, cells, &event.content);
+        }
+    }
+
     fn close(&mut self) -> Result<(), Fault> {
         let mut unhandled = vec![Vec::new(); self.lps.len()];
         for event in self.calendar.drain() {
@@ -135,6 +146,9 @@ impl<M: Model> Sequential for Oracle<'_, M> {
         let (model, enough) = (self.model, self.outcome.events.saturating_add(events));
         let mut horizon = self.outline.end;
         while let Some(Event { time, lp, content, sent }) = self.calendar.pop_before(horizon) {
+            if self.outcome.events.is_multiple_of(FORESEEN_EVENTS) {
+                self.foresee();
+            }
             self.now = time;
             self.call(lp, Phase::Event, |lp| model.handle(lp, &content))?;
             let fingerprint = event_fingerprint(time, sent, lp, &content);

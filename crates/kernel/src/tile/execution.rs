@@ -13,6 +13,8 @@ use crate::lps::Changes;
 
 /// A visit ends after this many events beyond those that were due, so that memory is checked in time.
 const MOST_EXTRA_EVENTS: usize = 4096;
+/// After this many events most of a tile is in the cache anyway.
+const FORESEEN_EVENTS: usize = 128;
 /// A visit that takes this much longer than usual was interrupted by another process, and is not charged for it.
 const INTERRUPTION_FACTOR: f64 = 3.0;
 const INTERRUPTION_NS: f64 = 20_000.0;
@@ -30,6 +32,10 @@ impl<M: Model> Tile<M> {
         let before = bench.activity;
         let mut latest = 0;
         self.pending.take_due(sweep, &mut bench.agenda);
+        for &Envelope { lp, payload, .. } in bench.agenda.due().iter().take(FORESEEN_EVENTS) {
+            self.history.foresee(self.lps.index(lp));
+            self.lps.foresee(&bench.model, &self.terrain, lp, &payload);
+        }
         std::mem::swap(&mut self.rows, &mut bench.effects.rows);
         for _ in 0..bench.agenda.len() + MOST_EXTRA_EVENTS {
             let Some(event) = bench.agenda.pop() else { break };

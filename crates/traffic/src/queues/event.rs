@@ -100,9 +100,15 @@ impl Message {
 }
 
 impl Event {
+    /// The link or queue that it concerns.
+    #[inline(always)]
+    pub fn place(&self) -> u16 {
+        self.label % (1 << PLACE_BITS)
+    }
+
     #[inline(always)]
     pub fn unpack(&self) -> Message {
-        let (place, vehicle) = (self.label % (1 << PLACE_BITS), self.vehicle);
+        let (place, vehicle) = (self.place(), self.vehicle);
         match self.label >> PLACE_BITS {
             0 => Message::BinEnds,
             1 => Message::Credit { exit: place, places: vehicle.links },

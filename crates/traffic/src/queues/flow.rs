@@ -10,29 +10,30 @@ use tidewarp_model::Time;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::memory::{BOOKING_HORIZON_MS, Head, Outflow};
-use crate::Network;
 use crate::incident::next_opening;
+use crate::{Network, Route};
 
 impl<N: Network> Intersection<'_, '_, N> {
     #[inline(always)]
-    pub fn arrive(&mut self, approach: u16, crowded: bool, mut vehicle: Vehicle) {
-        let exit = self.choose_exit(&mut vehicle);
-        let waiting = Waiting { since: Stamp::of(self.now()), vehicle, exit };
+    pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: Vehicle) {
+        let (exit, route) = self.choose_exit(vehicle.route);
+        let since = Stamp::of(self.now());
+        // Made apart in each branch, so that the usual one can keep it in registers.
+        let waiting = || Waiting { since, vehicle: Vehicle { route, ..vehicle }, exit };
         if self.outflow(approach).owed != Outflow::QUEUED {
             let ready = self.ready_time(approach, exit);
             if self.may_book(approach, exit, ready) {
-                return self.leave(approach, waiting, ready, crowded);
+                return self.leave(approach, waiting(), ready, crowded);
             }
         }
-        self.join_queue(approach, waiting);
+        self.join_queue(approach, waiting());
     }
 
+    /// The exit that a vehicle takes here, and the rest of its route.
     #[inline(always)]
-    pub fn choose_exit(&self, vehicle: &mut Vehicle) -> u16 {
-        let mut route = vehicle.route;
+    pub fn choose_exit(&self, mut route: Route) -> (u16, Route) {
         let exit = self.model.network.next_exit(&self.lp.terrain.guide, self.lp.id(), &mut route);
-        vehicle.route = route;
-        exit.unwrap_or(TRIP_ENDS)
+        (exit.unwrap_or(TRIP_ENDS), route)
     }
 
     /// When an approach's first vehicle could leave, were there room on its exit. One whose trip ends here
@@ -89,8 +90,11 @@ impl<N: Network> Intersection<'_, '_, N> {
             outflow.count(travel_ms);
         }
         if exit != TRIP_ENDS {
-            outflow.booked = if time == now { 0 } else { outflow.standing(now, road.headway_ms) + 1 };
-            outflow.note_queue(outflow.booked.into());
+            let booked = if time == now { 0 } else { outflow.standing(now, road.headway_ms) + 1 };
+            if booked > 0 {
+                outflow.note_queue(booked.into());
+            }
+            outflow.booked = booked;
             outflow.set_last_exit(time);
         }
         if outflow.owed == Outflow::QUEUED {

@@ -9,7 +9,8 @@ use super::event::Stamp;
 /// How far ahead a vehicle's leaving may be booked: enough to cover a red light and the queue at it.
 pub const BOOKING_HORIZON_MS: u64 = 90_000;
 
-pub type Cell = [u64; 2];
+/// Words of 32 bits, so that a saved cell and its position make a journal entry without padding.
+pub type Cell = [u32; 4];
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -22,7 +23,7 @@ pub struct Totals {
 
 /// The downstream end of a link.
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed(4))]
 pub struct Outflow {
     /// This bin's vehicles, above the sum of their travel times.
     tally: u64,

@@ -13,7 +13,7 @@ mod terrain;
 
 use std::ops::Range;
 
-use tidewarp_model::{Context, LpId, Model, Outline, Scenario, ScenarioError, Time};
+use tidewarp_model::{Context, LpId, Model, Outline, Scenario, ScenarioError, Time, prefetch};
 
 use crate::{Network, Settings};
 use event::{Event, Message, Waiting};
@@ -82,6 +82,17 @@ impl<N: Network> Model for Traffic<N> {
 
     fn start(&self, lp: &mut Context<Self>) {
         Intersection::new(self, lp).schedule_first_departure();
+    }
+
+    /// Nearly all events are arrivals, and the exit is not known yet, so this asks for the approach and
+    /// for both ends of the exits.
+    #[inline]
+    fn foresee(&self, terrain: &Self::Terrain, lp: LpId, cells: &[Self::Cell], event: &Event) {
+        let ((approaches, exits), place) = (terrain.links_at(lp), usize::from(event.place()));
+        let spaces = &cells[approaches.len()..][..exits.len()];
+        approaches.get(place).inspect(|approach| prefetch(*approach));
+        [exits.first(), exits.last()].into_iter().flatten().for_each(prefetch);
+        [cells.get(place), spaces.first(), spaces.last()].into_iter().flatten().for_each(prefetch);
     }
 
     #[inline]

@@ -38,9 +38,8 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     fn start_trip(&mut self, trip: u32, route: Route) {
-        let since = Stamp::of(self.now());
-        let mut vehicle = Vehicle { trip, origin: self.lp.id(), departed: since, route, ..Vehicle::zeroed() };
-        let exit = self.choose_exit(&mut vehicle);
+        let (since, (exit, route)) = (Stamp::of(self.now()), self.choose_exit(route));
+        let vehicle = Vehicle { trip, origin: self.lp.id(), departed: since, route, ..Vehicle::zeroed() };
         if exit == TRIP_ENDS {
             return self.finish_trip(vehicle);
         }
