@@ -86,13 +86,13 @@ impl<M: Model> History<M> {
     }
 
     #[inline]
-    pub fn foresee(&self, index: usize) {
-        prefetch(&self.newest[index]);
+    pub fn may_be_straggler(&self, index: usize, time: Time) -> bool {
+        time < self.newest[index].safe_from
     }
 
     #[inline]
-    pub fn may_be_straggler(&self, index: usize, time: Time) -> bool {
-        time < self.newest[index].safe_from
+    pub fn foresee(&self, index: usize) {
+        prefetch(&self.newest[index]);
     }
 
     #[inline]
@@ -117,6 +117,9 @@ impl<M: Model> History<M> {
         let previous = std::mem::replace(&mut self.newest[index], newest).position;
         self.log.push_back(Done { event, state_before, sent_sum, previous, start });
         self.survivors += 1;
+        // A store that misses the cache holds up the loads behind it, so the logs' next lines are sent for early.
+        prefetch_after(&self.log, 4);
+        prefetch_after(&self.journal.cells, 8);
     }
 
     /// Takes an LP's newest event off its chain, if `is_wrong` says so.
@@ -274,5 +277,14 @@ impl<M: Model> History<M> {
         let end =
             self.journal_offsets(self.log.get(offset + 1).map_or(self.journal_end(), |next| next.start));
         Changes { cells: start.0..end.0, queues: start.1..end.1 }
+    }
+}
+
+#[inline(always)]
+fn prefetch_after<T>(entries: &VecDeque<T>, distance: usize) {
+    if let Some(last) = entries.back() {
+        let ahead = std::ptr::from_ref(last).wrapping_add(distance);
+        prefetch(ahead);
+        prefetch(ahead.wrapping_byte_add(size_of::<T>() / 2));
     }
 }

@@ -4,7 +4,7 @@
 //! three rungs keep those scans short.
 
 use bytemuck::Pod;
-use tidewarp_model::Time;
+use tidewarp_model::{Time, prefetch};
 
 use crate::Sweep;
 use crate::agenda::Agenda;
@@ -53,7 +53,7 @@ impl<E: Pod + Ord> Pending<E> {
 
     /// Moves the events before the horizon to the agenda.
     pub fn take_due(&mut self, Sweep { horizon, step }: Sweep, agenda: &mut Agenda<E>) {
-        let (due, positions) = agenda.start();
+        let (due, positions) = agenda.start(self.earliest(), horizon);
         if horizon.saturating_add(step) > self.far_from {
             self.far_from = horizon.saturating_add(step.saturating_mul(SOON_STEPS));
             self.far.take_before(self.far_from, positions, |event| self.soon.push(event));
@@ -62,7 +62,6 @@ impl<E: Pod + Ord> Pending<E> {
             rung.take_before(horizon, positions, |event| due.push(event));
         }
         self.soon_from = horizon;
-        agenda.sort();
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
@@ -95,6 +94,7 @@ impl<E: Pod> Rung<E> {
     fn push(&mut self, event: Envelope<E>) {
         self.earliest = self.earliest.min(event.time);
         self.events.push(event);
+        prefetch(self.events.as_ptr_range().end.wrapping_add(2));
     }
 
     #[inline]

@@ -1,15 +1,15 @@
 //! A hint to the processor's cache.
 
-/// Starts loading the cache line in which a value begins, without waiting for it.
+/// Starts loading the cache line at an address, which need not hold anything yet. It changes no result.
 #[inline(always)]
-#[allow(unsafe_code)]
-pub fn prefetch<T>(value: &T) {
-    let address = std::ptr::from_ref(value);
-    // SAFETY: the instruction cannot fault and changes nothing that a program can see, and every x86-64
-    // processor has it. The gain is in journal/traffic-speed.md.
+pub fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code, reason = "measured in journal/cache-misses.md")]
+    // SAFETY: the instruction reads nothing and cannot fault, whatever the address, and it needs only SSE,
+    // which every x86-64 processor has.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
+    #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }

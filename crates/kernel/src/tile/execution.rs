@@ -13,8 +13,6 @@ use crate::lps::Changes;
 
 /// A visit ends after this many events beyond those that were due, so that memory is checked in time.
 const MOST_EXTRA_EVENTS: usize = 4096;
-/// After this many events most of a tile is in the cache anyway.
-const FORESEEN_EVENTS: usize = 128;
 /// A visit that takes this much longer than usual was interrupted by another process, and is not charged for it.
 const INTERRUPTION_FACTOR: f64 = 3.0;
 const INTERRUPTION_NS: f64 = 20_000.0;
@@ -32,13 +30,15 @@ impl<M: Model> Tile<M> {
         let before = bench.activity;
         let mut latest = 0;
         self.pending.take_due(sweep, &mut bench.agenda);
-        for &Envelope { lp, payload, .. } in bench.agenda.due().iter().take(FORESEEN_EVENTS) {
-            self.history.foresee(self.lps.index(lp));
-            self.lps.foresee(&bench.model, &self.terrain, lp, &payload);
+        // A tile has left the cache since its last visit. Asked for together, its lines come during the sort.
+        for event in bench.agenda.events() {
+            self.history.foresee(self.lps.index(event.lp));
+            self.lps.foresee(&bench.model, &self.terrain, event.lp, &{ event.payload });
         }
+        bench.agenda.sort();
         std::mem::swap(&mut self.rows, &mut bench.effects.rows);
         for _ in 0..bench.agenda.len() + MOST_EXTRA_EVENTS {
-            let Some(event) = bench.agenda.pop() else { break };
+            let Some(&event) = bench.agenda.pop() else { break };
             let index = self.lps.index(event.lp);
             let is_plain = !event.is_anti()
                 && self.orphans.is_empty()
@@ -49,7 +49,7 @@ impl<M: Model> Tile<M> {
             }
         }
         std::mem::swap(&mut self.rows, &mut bench.effects.rows);
-        while let Some(event) = bench.agenda.pop() {
+        while let Some(&event) = bench.agenda.pop() {
             self.pending.push(event);
         }
         let after = bench.activity;

@@ -89,10 +89,12 @@ impl<N: Network> Model for Traffic<N> {
     #[inline]
     fn foresee(&self, terrain: &Self::Terrain, lp: LpId, cells: &[Self::Cell], event: &Event) {
         let ((approaches, exits), place) = (terrain.links_at(lp), usize::from(event.place()));
-        let spaces = &cells[approaches.len()..][..exits.len()];
-        approaches.get(place).inspect(|approach| prefetch(*approach));
-        [exits.first(), exits.last()].into_iter().flatten().for_each(prefetch);
-        [cells.get(place), spaces.first(), spaces.last()].into_iter().flatten().for_each(prefetch);
+        prefetch(approaches.as_ptr().wrapping_add(place));
+        prefetch(exits.as_ptr());
+        prefetch(exits.as_ptr_range().end.wrapping_sub(1));
+        for cell in [place, approaches.len(), (approaches.len() + exits.len()).wrapping_sub(1)] {
+            prefetch(cells.as_ptr().wrapping_add(cell));
+        }
     }
 
     #[inline]
