@@ -104,7 +104,7 @@ impl<M: Model> History<M> {
     }
 
     /// Records an event that has just run. `start` is where the journal ended before it did.
-    #[inline]
+    #[inline(always)]
     pub fn push(
         &mut self,
         index: usize,

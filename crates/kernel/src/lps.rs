@@ -52,7 +52,7 @@ impl<M: Model> Lps<M> {
         self.index(lp) < self.states.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn memory<'a>(&'a mut self, id: LpId, terrain: &'a M::Terrain) -> Memory<'a, M> {
         let index = self.index(id);
         let cells = &mut self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];

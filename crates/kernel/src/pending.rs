@@ -33,7 +33,7 @@ impl<E: Pod + Ord> Pending<E> {
     }
 
     /// Says whether memory had to grow.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, event: Envelope<E>) -> bool {
         let rung = if event.time < self.soon_from {
             &mut self.late
@@ -90,7 +90,7 @@ impl<E: Pod> Rung<E> {
         Self { events: Vec::new(), earliest: Time::MAX }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, event: Envelope<E>) {
         self.earliest = self.earliest.min(event.time);
         self.events.push(event);

@@ -70,7 +70,7 @@ impl<M: Model> TimeWarp<M> {
     }
 
     /// Says whether the event is for another worker.
-    #[inline]
+    #[inline(always)]
     fn deliver(&mut self, event: Envelope<M::Event>) -> bool {
         let tile = self.bench.outline.tile_of(event.lp);
         let slot = self.slots[tile as usize] as usize;

@@ -130,7 +130,7 @@ pub struct Memory<'a, M: Model> {
 
 impl<M: Model> Memory<'_, M> {
     /// Calls into the model, and turns a panic into a fault among the effects.
-    #[inline]
+    #[inline(always)]
     pub fn run(
         self,
         phase: Phase,

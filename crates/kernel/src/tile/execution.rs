@@ -104,7 +104,7 @@ impl<M: Model> Tile<M> {
         bench.activity.executed += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn dispatch(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) {
         if !self.lps.contains(event.lp) {
             bench.outgoing.push(event);
