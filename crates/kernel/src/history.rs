@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Journal, Model, QueueChange, Time, prefetch};
+use tidewarp_model::{Journal, Model, QueueChange, Time, prefetch, prefetch_run};
 
 use crate::codec::{Garbled, Reader, Writer};
 use crate::envelope::Envelope;
 use crate::lps::Changes;
+
+/// How many events ahead the logs are brought into the cache.
+const LOOK_AHEAD: usize = 8;
 
 /// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -90,6 +93,13 @@ impl<M: Model> History<M> {
         time < self.newest[index].safe_from
     }
 
+    /// Starts loading the ends of the logs, which a visit begins with.
+    pub fn foresee_visit(&self) {
+        self.visits.front().into_iter().chain(self.visits.back()).for_each(|visit| prefetch(visit));
+        self.log.back().inspect(|last| prefetch_run(*last, LOOK_AHEAD));
+        self.journal.cells.back().inspect(|last| prefetch_run(*last, 2 * LOOK_AHEAD));
+    }
+
     #[inline]
     pub fn foresee(&self, index: usize) {
         prefetch(&self.newest[index]);
@@ -117,9 +127,9 @@ impl<M: Model> History<M> {
         let previous = std::mem::replace(&mut self.newest[index], newest).position;
         self.log.push_back(Done { event, state_before, sent_sum, previous, start });
         self.survivors += 1;
-        // A store that misses the cache holds up the loads behind it, so the logs' next lines are sent for early.
-        prefetch_after(&self.log, 4);
-        prefetch_after(&self.journal.cells, 8);
+        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
+        prefetch_after(&self.log, LOOK_AHEAD);
+        prefetch_after(&self.journal.cells, 2 * LOOK_AHEAD);
     }
 
     /// Takes an LP's newest event off its chain, if `is_wrong` says so.

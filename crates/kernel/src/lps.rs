@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Journal, LpId, Memory, Model, QueueChange, prefetch};
+use tidewarp_model::{Journal, LpId, Memory, Model, QueueChange, prefetch, prefetch_run};
 
 use crate::codec::{Garbled, Reader, Writer};
+
+/// A visit to a larger tile reads too few of its LPs for all to be worth loading.
+const FORESEEN_LPS: usize = 80;
 
 pub struct Lps<M: Model> {
     first: LpId,
@@ -57,6 +60,10 @@ impl<M: Model> Lps<M> {
         let index = self.index(id);
         let cells = &mut self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
         Memory { id, terrain, state: &mut self.states[index], cells, queues: &mut self.queues[index] }
+    }
+
+    pub fn foresee_visit(&self) {
+        prefetch_run(self.cell_starts.as_ptr(), self.cell_starts.len().min(FORESEEN_LPS));
     }
 
     /// Starts loading what an event will read.

@@ -4,7 +4,7 @@
 //! three rungs keep those scans short.
 
 use bytemuck::Pod;
-use tidewarp_model::{Time, prefetch};
+use tidewarp_model::{Time, prefetch, prefetch_run};
 
 use crate::Sweep;
 use crate::agenda::Agenda;
@@ -12,6 +12,7 @@ use crate::envelope::Envelope;
 
 /// Events within this many steps are scanned at every visit, and the rest about once in this many visits.
 const SOON_STEPS: Time = 10;
+const FORESEEN_EVENTS: usize = 160;
 
 pub struct Pending<E> {
     /// Behind the last horizon, so that a visit for a straggler scans nothing else.
@@ -49,6 +50,11 @@ impl<E: Pod + Ord> Pending<E> {
 
     pub fn earliest(&self) -> Time {
         self.late.earliest.min(self.soon.earliest).min(self.far.earliest)
+    }
+
+    /// Starts loading the first events that a visit scans. The processor follows a longer run by itself.
+    pub fn foresee_visit(&self) {
+        prefetch_run(self.soon.events.as_ptr(), self.soon.events.len().min(FORESEEN_EVENTS));
     }
 
     /// Moves the events before the horizon to the agenda.

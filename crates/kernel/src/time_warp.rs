@@ -194,6 +194,9 @@ impl<M: Model> Kernel for TimeWarp<M> {
                 return true;
             };
             self.cursor = slot + 1;
+            if self.next_times.get(self.cursor).is_some_and(|&time| time < sweep.horizon) {
+                self.tiles[self.cursor].foresee_visit();
+            }
             self.tiles[slot].collect_fossils(self.gvt);
             let visited = self.tiles[slot].visit(sweep, &mut self.bench);
             self.settle(slot);

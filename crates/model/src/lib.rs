@@ -16,7 +16,7 @@ use std::ops::Range;
 pub use bytemuck::{Pod, Zeroable};
 pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
 pub use outline::{Column, ColumnKind, Outline, Table, Total, TotalFormat};
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_run};
 pub use scenario::*;
 
 /// Virtual time, in ticks of the model's choosing.

@@ -13,3 +13,12 @@ pub fn prefetch<T>(address: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Starts loading a run of values, which need not exist yet.
+#[inline(always)]
+pub fn prefetch_run<T>(first: *const T, count: usize) {
+    const CACHE_LINE: usize = 64;
+    (0..count * size_of::<T>())
+        .step_by(CACHE_LINE)
+        .for_each(|offset| prefetch(first.wrapping_byte_add(offset)));
+}

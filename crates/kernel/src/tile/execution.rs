@@ -25,6 +25,13 @@ pub struct Visited {
 }
 
 impl<M: Model> Tile<M> {
+    /// Starts loading what a visit reads first, while another tile has its turn.
+    pub fn foresee_visit(&self) {
+        self.history.foresee_visit();
+        self.lps.foresee_visit();
+        self.pending.foresee_visit();
+    }
+
     /// Runs the events before the horizon.
     pub fn visit(&mut self, sweep: Sweep, bench: &mut Workbench<M>) -> Visited {
         let before = bench.activity;
