@@ -81,10 +81,11 @@ def digests(summary):
 
 
 def describe(way, summary, timeline):
+    """The shares of events undone are for the least, the median and the most wasteful worker."""
     undone = timeline.undone_shares()
     text = (
         f"{way}: {summary['wall_s']:.2f} s, {summary['events_committed'] / summary['wall_s'] / 1e6:.1f}M events/s, "
-        f"{summary['cpu_s']:.0f} core-s, undone {statistics.median(undone):.0%} (worst worker {undone.max():.0%}), "
+        f"{summary['cpu_s']:.0f} core-s, undone {undone.min():.0%}/{statistics.median(undone):.0%}/{undone.max():.0%}, "
         f"imbalance {timeline.imbalance():.2f}, {summary['lps_migrated']} LPs moved"
     )
     if way == "churn":
@@ -106,6 +107,7 @@ def main():
     parser.add_argument("--workers", default="30", help="each should have a core, with two to spare")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="changes the scenario; without --oracle, runs are then checked only against each other")
     parser.add_argument("--oracle", action="store_true", help="runs the sequential engine first")
+    parser.add_argument("--flags", default="", help="more flags for every run, as in --flags='--lead 4'")
     parser.add_argument("--scratch", help="a folder for the results, which are deleted")
     options = parser.parse_args()
     case = CASES[options.case]
@@ -116,7 +118,7 @@ def main():
     seconds = {way: [] for way in options.ways or case.ways.split()}
     for _ in range(options.rounds):
         for way, times in seconds.items():
-            summary, timeline = run(options, case, ["--workers", options.workers, *WAYS[way].split()])
+            summary, timeline = run(options, case, ["--workers", options.workers, *f"{WAYS[way]} {options.flags}".split()])
             expected = expected or digests(summary)
             if digests(summary) != expected:
                 raise SystemExit(f"{way} gave the digests {digests(summary)}, and not {expected}")

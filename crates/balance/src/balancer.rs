@@ -5,18 +5,24 @@ use tidewarp_model::TileId;
 use crate::capacity::CapacityMeter;
 use crate::demand::DemandMeter;
 use crate::layout::Layout;
-use crate::median::median;
+use crate::noise::Noise;
 use crate::problem::Problem;
 use crate::recut::Recut;
 use crate::shift::Shift;
 use crate::{Map, Metric, Move, NoRoom, Planner, WorkerId, WorkerLoad, memory};
 
+/// A period lasts until some worker has done this much work that counts. While GVT creeps, as it does during a
+/// checkpoint, single reports hold a few bursts and nothing else, and moves would only slow it further.
+const PERIOD_NS: u64 = 50_000_000;
 /// The processor time that moving a tile takes, at each end.
-const MOVE_NS: f64 = 150_000.0;
-/// The most tiles that one worker sends and receives in a period, which bounds the dip that moves cause.
-const MOVE_LIMIT: usize = 128;
+const MOVE_NS: f64 = 100_000.0;
+const MOVE_NS_PER_BYTE: f64 = 2.0;
+/// The most that one worker spends on moves, as a part of a period's work. It bounds the dip that they cause.
+const MOVING_SHARE: f64 = 0.3;
 /// An overload smaller than this is left alone, however steady the measurements.
 const LEAST_TOLERANCE: f64 = 0.03;
+/// The tolerance grows by this multiple of the noise.
+const NOISE_TOLERANCE: f64 = 4.0;
 /// An overload larger than this is relieved, however noisy they are.
 const MOST_TOLERANCE: f64 = 0.25;
 
@@ -29,8 +35,21 @@ pub struct Balancer {
     demand: DemandMeter,
     capacity: CapacityMeter,
     bytes: Vec<u64>,
-    /// How much a typical worker's demand changes from one report to the next, as a part of it.
-    noise: Option<f64>,
+    period: Period,
+    noise: Noise,
+}
+
+/// Sums over the reports since the last plan.
+struct Period {
+    work_ns: Vec<u64>,
+    virtual_span: f64,
+    system_ns: f64,
+}
+
+impl Period {
+    fn new(workers: usize) -> Self {
+        Self { work_ns: vec![0; workers], virtual_span: 0.0, system_ns: 0.0 }
+    }
 }
 
 enum Method {
@@ -59,7 +78,8 @@ impl Balancer {
             demand: DemandMeter::new(tiles, metric),
             capacity: CapacityMeter::new(&layout.crew),
             bytes: vec![0; tiles],
-            noise: None,
+            period: Period::new(layout.crew.workers()),
+            noise: Noise::default(),
             layout,
         }
     }
@@ -72,7 +92,9 @@ impl Balancer {
         }
         if self.metric != Metric::None {
             self.measure(loads);
-            self.improve(loads);
+            if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= PERIOD_NS) {
+                self.end_period();
+            }
         }
         memory::relieve(&mut self.layout, &self.bytes, self.memory_budget)?;
 
@@ -80,33 +102,34 @@ impl Balancer {
         Ok(changes.map(|(tile, (_, &to))| Move { tile: tile as TileId, to }).collect())
     }
 
-    fn speed_of(&self, load: &WorkerLoad) -> f64 {
-        self.capacity.speed(self.layout.crew.machine_of[load.worker as usize])
-    }
-
     fn measure(&mut self, loads: &[WorkerLoad]) {
         self.capacity.absorb(&self.layout.crew, loads);
-        let surprises: Vec<f64> =
-            loads.iter().filter_map(|load| self.demand.absorb(load, self.speed_of(load))).collect();
-        // Medians, since neither a rise that everyone shares nor a hot spot on a few is noise.
-        let Some(common) = median(surprises.clone()).filter(|&common| common > 0.0) else { return };
-        let deviations: Vec<f64> = surprises.iter().map(|surprise| (surprise / common - 1.0).abs()).collect();
-        if let Some(latest) = median(deviations) {
-            self.noise = Some(self.noise.map_or(latest, |noise| 0.7 * noise + 0.3 * latest));
+        for load in loads {
+            let speed = self.capacity.speed(self.layout.crew.machine_of[load.worker as usize]);
+            self.period.work_ns[load.worker as usize] += self.demand.absorb(load, speed);
+            self.period.virtual_span += load.virtual_span as f64 / loads.len() as f64;
+            self.period.system_ns += load.host.system_ns as f64 * speed;
         }
     }
 
-    fn improve(&mut self, loads: &[WorkerLoad]) {
-        let virtual_span =
-            loads.iter().map(|load| load.virtual_span as f64).sum::<f64>() / loads.len() as f64;
-        let Some(noise) = self.noise.filter(|_| virtual_span > 0.0) else { return };
+    fn end_period(&mut self) {
+        let period = std::mem::replace(&mut self.period, Period::new(self.layout.crew.workers()));
+        let demand = self.demand.end_period(period.virtual_span);
+        let Some(noise) = self.noise.observe(&self.layout, &demand) else { return };
+
+        // Busy tiles are the ones that move, and they are larger than most.
+        let total: f64 = demand.iter().sum();
+        let bytes =
+            demand.iter().zip(&self.bytes).map(|(demand, &bytes)| demand * bytes as f64).sum::<f64>() / total;
+        let move_cost = MOVE_NS + MOVE_NS_PER_BYTE * bytes;
+        let period_ns = (total / self.layout.crew.workers() as f64).max(PERIOD_NS as f64);
         let problem = Problem {
-            demand: &self.demand.over(virtual_span),
+            demand: &demand,
             capacity: &self.capacity.estimate(&self.layout.crew),
-            frame_cost: self.frame_cost(loads),
-            move_cost: MOVE_NS,
-            tolerance: (LEAST_TOLERANCE + 4.0 * noise).min(MOST_TOLERANCE),
-            move_limit: MOVE_LIMIT,
+            frame_cost: self.frame_cost(period.system_ns),
+            move_cost,
+            tolerance: (LEAST_TOLERANCE + NOISE_TOLERANCE * noise).min(MOST_TOLERANCE),
+            move_limit: (MOVING_SHARE * period_ns / move_cost).ceil() as usize,
             bytes: &self.bytes,
             byte_limit: memory::comfortable(self.memory_budget),
         };
@@ -118,14 +141,13 @@ impl Balancer {
 
     /// What a neighbour costs here. Packets differ tenfold in cost between a loopback and a cloud's
     /// network, so the price is taken from the time spent in the operating system.
-    fn frame_cost(&self, loads: &[WorkerLoad]) -> f64 {
+    fn frame_cost(&self, system_ns: f64) -> f64 {
         // Without a map the real neighbours are unknown, and are often everyone.
         let frames: f64 = if self.layout.lattice.is_a_row() {
             self.layout.crew.workers().pow(2) as f64
         } else {
             (0..self.layout.crew.workers()).map(|worker| self.layout.frames(worker)).sum()
         };
-        let system_ns: f64 = loads.iter().map(|load| load.host.system_ns as f64 * self.speed_of(load)).sum();
         // Never nothing, so that of two equal moves the one that adds no neighbour wins.
         (system_ns / frames.max(1.0)).max(1.0)
     }

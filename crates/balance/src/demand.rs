@@ -5,7 +5,7 @@
 
 use crate::{Metric, WorkerLoad};
 
-/// The weight that the past keeps at each report.
+/// The weight that the past keeps from one period to the next.
 const COUNT_MEMORY: f64 = 0.5;
 const TIMING_MEMORY: f64 = 0.9;
 
@@ -17,11 +17,14 @@ struct Ratio {
 }
 
 impl Ratio {
-    fn add(&mut self, numerator: f64, denominator: f64, memory: f64) {
-        // While GVT stands still, or a tile is idle, there is nothing new to weigh the past against.
-        let memory = if denominator == 0.0 { 1.0 } else { memory };
-        self.numerator = self.numerator * memory + numerator;
-        self.denominator = self.denominator * memory + denominator;
+    fn add(&mut self, numerator: f64, denominator: f64) {
+        self.numerator += numerator;
+        self.denominator += denominator;
+    }
+
+    fn fade(&mut self, memory: f64) {
+        self.numerator *= memory;
+        self.denominator *= memory;
     }
 
     fn value(&self) -> f64 {
@@ -35,12 +38,6 @@ struct History {
     ns_per_event: Ratio,
 }
 
-impl History {
-    fn ns_per_tick(&self) -> f64 {
-        self.events_per_tick.value() * self.ns_per_event.value()
-    }
-}
-
 /// Estimates demand, in nanoseconds of a core of average speed.
 pub struct DemandMeter {
     metric: Metric,
@@ -52,9 +49,9 @@ impl DemandMeter {
         Self { metric, histories: vec![History::default(); tiles] }
     }
 
-    /// Takes in a report from a machine of this speed. Gives the factor by which its tiles' demand changed.
-    pub fn absorb(&mut self, load: &WorkerLoad, speed: f64) -> Option<f64> {
-        let (mut before, mut after) = (0.0, 0.0);
+    /// Takes in a report from a machine of this speed, and gives the processor time in it that counts.
+    pub fn absorb(&mut self, load: &WorkerLoad, speed: f64) -> u64 {
+        let mut total_ns = 0;
         for tile in &load.tiles {
             // This is the whole difference between the two metrics.
             let (events, ns) = match self.metric {
@@ -62,16 +59,20 @@ impl DemandMeter {
                 _ => (tile.committed_events, tile.committed_ns),
             };
             let history = &mut self.histories[tile.tile as usize];
-            before += history.ns_per_tick();
-            history.events_per_tick.add(events as f64, load.virtual_span as f64, COUNT_MEMORY);
-            history.ns_per_event.add(ns as f64 * speed, events as f64, TIMING_MEMORY);
-            after += history.ns_per_tick();
+            history.events_per_tick.add(events as f64, load.virtual_span as f64);
+            history.ns_per_event.add(ns as f64 * speed, events as f64);
+            total_ns += ns;
         }
-        (before > 0.0).then(|| after / before)
+        total_ns
     }
 
-    /// What each tile will cost over a span of virtual time.
-    pub fn over(&self, virtual_span: f64) -> Vec<f64> {
-        self.histories.iter().map(|history| history.ns_per_tick() * virtual_span).collect()
+    /// Gives what each tile will cost over a span of virtual time, and lets the past fade.
+    pub fn end_period(&mut self, virtual_span: f64) -> Vec<f64> {
+        let end = |History { events_per_tick, ns_per_event }: &mut History| {
+            events_per_tick.fade(COUNT_MEMORY);
+            ns_per_event.fade(TIMING_MEMORY);
+            events_per_tick.value() * ns_per_event.value() * virtual_span
+        };
+        self.histories.iter_mut().map(end).collect()
     }
 }

@@ -15,6 +15,7 @@ mod layout;
 mod load;
 mod median;
 mod memory;
+mod noise;
 mod placement;
 mod problem;
 mod recut;

@@ -94,7 +94,7 @@ impl Round<'_> {
         for tile in 0..self.homes.len() {
             let (from, home) = (self.layout.owner(tile), self.homes[tile] as usize);
             if from != home
-                && self.moves[from].max(self.moves[home]) < self.problem.move_limit / 8
+                && self.moves[from].max(self.moves[home]) < self.problem.move_limit.div_ceil(8)
                 && self.may_take(home, 1, self.problem.bytes[tile])
                 && self.problem.demand[tile] <= self.room(home, from, self.ideal)
             {

@@ -68,6 +68,9 @@ impl<M: Model> Tile<M> {
         let meter = &mut self.meter;
         // Undoing an event runs its handler again, so it costs about as much as executing it did.
         let handled = (visited.executed + visited.undone).max(1) as f64;
+        if meter.usual_ns_per_event == 0.0 {
+            meter.usual_ns_per_event = took.as_nanos() as f64 / handled;
+        }
         let believable = INTERRUPTION_FACTOR * meter.usual_ns_per_event * handled + INTERRUPTION_NS;
         let ns = (took.as_nanos() as f64).min(believable);
         meter.usual_ns_per_event += (ns / handled - meter.usual_ns_per_event) / 4.0;
