@@ -65,3 +65,7 @@ lanes, and inner arterials carry 1,050.
 
 The script takes "at 08:00" as the bin that ends then, the core as one radius around the first hot spot, and a link as
 full when its queue reaches 70% of its storage.
+
+These are the findings on the sequential engine's output. At commit 985fcb5 it took 1,483 s and 1.9 GiB on a busy
+machine, for 2,361,236,298 events, with the row digest `38ff4c2c0e93688d` and the event digest `c309b3557841ad94`. The
+tuning runs above used a throwaway lock-step driver on 12 threads, whose last run gave the same totals.
