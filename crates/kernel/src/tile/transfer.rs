@@ -1,5 +1,6 @@
 //! How a tile leaves a worker: as it was at a cut, or whole, to run on elsewhere.
 
+use tidewarp_model::hash::mix;
 use tidewarp_model::{Model, Phase, TileId, Time};
 
 use super::{Sums, Tile, Workbench};
@@ -24,6 +25,8 @@ impl<M: Model> Tile<M> {
     pub fn cut(&mut self, time: Time, bench: &mut Workbench<M>, cut: &mut Cut) {
         let mut past = self.look_back(time);
         let signed = |event: &Envelope<M::Event>| match event.is_anti() {
+            // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
+            _ if event.time < time.min(bench.outline.end) => mix(event.fingerprint()),
             true => event.fingerprint().wrapping_neg(),
             false => event.fingerprint(),
         };
@@ -31,10 +34,7 @@ impl<M: Model> Tile<M> {
             events: past.sums.events,
             event_digest: past.sums.event_fingerprints,
             sent: past.sums.sent_fingerprints,
-            // An event that is overdue shows that GVT was wrong. Leaving it out fails the audit.
-            pending: (past.events.iter().filter(|event| event.time >= time.min(bench.outline.end)))
-                .map(signed)
-                .fold(0, u64::wrapping_add),
+            pending: past.events.iter().map(signed).fold(0, u64::wrapping_add),
             totals: Vec::new(),
             fault: self
                 .faults

@@ -204,7 +204,7 @@ impl Job {
             Some(Outcome::Finished) if !matches!(setback, Setback::Missing(_)) => Outcome::Finished,
             Some(stopped @ Outcome::Stopped { .. }) if !self.intent.resume => stopped,
             _ => {
-                tracing::error!("giving up: {reason}");
+                tracing::error!(run = %self.run, "giving up: {reason}");
                 Outcome::Stopped { reason: reason.clone() }
             }
         };
