@@ -57,6 +57,7 @@ pub enum Mark {
     /// It could not, until missing machines came back or the operator resumed.
     WaitedForWitnesses,
     Recomputing,
+    OtherRunFinished,
     AgentUnsure,
     /// The register and the last manifest were both lost, which the promises do not cover.
     HistoryLost,

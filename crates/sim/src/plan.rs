@@ -47,6 +47,8 @@ pub struct Blow {
     pub after: Option<Mark>,
     pub delay: Duration,
     pub fault: Fault,
+    /// If not, it strikes at the closing cut at the latest.
+    pub may_follow_finish: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,17 +85,19 @@ pub enum Fault {
     NewMachine,
     Cancel,
     Resume,
+    /// Somebody else submits a run, which is taken if the cluster is idle.
+    OtherRun,
 }
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 28] = {
+    pub const ALL: [Self; 29] = {
         use Fault::*;
         [
             SlowNetwork, SlowDisk, BrokenLink, BrokenChannel, Isolation, Split, OneWaySplit, PartialPartition,
             CutFromRegister, RegisterDown, FlakyRegister, FreshRegister, PausedWorker, PausedAgent, PausedMachine,
             KilledWorker, KilledAgent, PowerCut, PowerCutOnAll, OldDisk, EmptyDisk, CorruptFiles, FullDisk,
-            DestroyedMachine, LostPiece, NewMachine, Cancel, Resume,
+            DestroyedMachine, LostPiece, NewMachine, Cancel, Resume, OtherRun,
         ]
     };
 }
@@ -127,7 +131,7 @@ impl Plan {
         }
         settings.step = dice.one_in(3).then(|| typical_delay.div_ceil(dice.pick(&[1, 1, 2])));
         // A few kinds of fault at a time meet each other more often than all kinds would.
-        let kinds: Vec<_> = (0..dice.pick(&[2, 3, 5, 28])).map(|_| dice.pick(&Fault::ALL)).collect();
+        let kinds: Vec<_> = (0..dice.pick(&[2, 3, 5, 30])).map(|_| dice.pick(&Fault::ALL)).collect();
         let blows =
             (0..dice.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_blow(dice, &kinds)).collect();
         Self { seed, subject, settings, cluster, blows }
@@ -164,7 +168,7 @@ fn draw_blow(dice: &mut Dice, kinds: &[Fault]) -> Blow {
         [Gathering, Loading, Repair, Cut, Cut, Assembly, ManifestSent, Published, Published, Migration];
     let after = (!dice.one_in(4)).then(|| dice.pick(&moments));
     let longest = dice.pick(if after.is_some() { &[0, 3, 20, 100] } else { &[0, 100, 1000, 4000] });
-    Blow { after, delay: dice.millis(0..longest), fault: dice.pick(kinds) }
+    Blow { after, delay: dice.millis(0..longest), fault: dice.pick(kinds), may_follow_finish: dice.one_in(6) }
 }
 
 impl fmt::Display for Plan {

@@ -82,7 +82,7 @@ fn stress<const WORDS: usize>(dice: &mut Dice, squeezed: Option<u64>) -> Subject
         * (dice.within(100..=if squeezed.is_some() { 250 } else { 800 }) / lps).clamp(3, 60);
     let end = start + span;
     let doom = if dice.one_in(12) { start + dice.within(0..=span) } else { end };
-    let echo_rows = if squeezed.is_some() && dice.one_in(25) { 100 } else { dice.within(0..=2) };
+    let echo_rows = if squeezed.is_some() && dice.one_in(25) { 600 } else { dice.within(0..=2) };
     let tiles_each = |workers| lps.div_ceil(1 << tile_bits).div_ceil(workers);
     let tile_bytes =
         squeezed.map_or(0, |workers| TIGHT_MEMORY * dice.within(15..=65) / 100 / tiles_each(workers));

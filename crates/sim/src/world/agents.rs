@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tidewarp_protocol::{AgentInput, AgentOutput, Broadcast, Chore, ChoreResult, Message, ToAgent};
+use tidewarp_store::Outcome;
 
 use super::machine::{Life, MachineId, machine_at};
 use super::register::Operation;
-use super::{Event, World};
+use super::{Event, RUN, World};
 use crate::{Mark, logs};
 
 const SLOW_CHORE: Duration = Duration::from_millis(400);
@@ -93,7 +94,9 @@ impl World<'_> {
             let mark = Mark::of_log_line(&line);
             assert!(mark != Some(Mark::FailedAudit) || self.script.has_tampered(), "{line}");
             mark.into_iter().for_each(|mark| self.mark(mark));
-            if let Some((_, reason)) = line.split_once("giving up: ") {
+            if let Some((_, reason)) =
+                line.split_once("giving up: ").filter(|_| line.ends_with(&RUN.to_string()))
+            {
                 self.judge_stop(machine, reason);
             }
         }
@@ -114,10 +117,23 @@ impl World<'_> {
                         self.enter_phase(Mark::Loading, *epoch, 0);
                     }
                 }
-                Broadcast::Poll(poll) if poll.cut.is_some() => self.enter_phase(Mark::Cut, *epoch, poll.gvt),
+                Broadcast::Poll(poll) if poll.cut.is_some() => {
+                    self.enter_phase(Mark::Cut, *epoch, poll.gvt);
+                    if poll.gvt > self.plan.subject.truth.outline.end {
+                        self.hurry();
+                    }
+                }
                 Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.referee.gvt()),
                 Broadcast::Manifest(manifest) => {
-                    self.referee.manifests.insert(manifest.stamp, manifest.clone());
+                    if manifest.run == RUN {
+                        self.referee.manifests.insert(manifest.stamp, manifest.clone());
+                    } else {
+                        self.mark_times(
+                            Mark::OtherRunFinished,
+                            (manifest.outcome == Outcome::Finished).into(),
+                        );
+                        self.check_prefix(manifest);
+                    }
                     self.enter_phase(Mark::ManifestSent, *epoch, manifest.snapshot.time);
                 }
                 _ => {}

@@ -42,6 +42,14 @@ impl World<'_> {
         }
     }
 
+    /// Called at the closing cut, which is a blow's last chance to find the run at work.
+    pub(super) fn hurry(&mut self) {
+        if self.plan.blows.get(self.nemesis.next).is_some_and(|blow| !blow.may_follow_finish) {
+            let delay = self.dice.up_to(4 * self.plan.cluster.latency);
+            self.after(delay, Event::Strike(self.nemesis.next));
+        }
+    }
+
     pub(super) fn strike(&mut self, blow: usize) {
         if blow != self.nemesis.next {
             return;
@@ -52,7 +60,7 @@ impl World<'_> {
         let (length, victim) = (self.dice.millis(lengths.0..lengths.1), self.choose_victim());
         (self.nemesis.next, self.nemesis.awaited) = (blow + 1, None);
         self.mark_circumstances();
-        let touched = self.inflict(fault, victim, self.now + length);
+        let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
         self.mark(Mark::Struck(fault));
 
@@ -63,10 +71,10 @@ impl World<'_> {
     }
 
     /// The coordinator more often than chance would have it.
-    fn choose_victim(&mut self) -> MachineId {
+    fn choose_victim(&mut self) -> Option<MachineId> {
         let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
-        let other = self.dice.pick_any(self.survivors()).unwrap_or_default();
-        coordinator.filter(|_| self.dice.one_in(4)).unwrap_or(other)
+        let coordinator = coordinator.filter(|&machine| !self.machines[machine].is_destroyed);
+        coordinator.filter(|_| self.dice.one_in(4)).or(self.dice.pick_any(self.survivors()))
     }
 
     fn mark_circumstances(&mut self) {
@@ -166,10 +174,11 @@ impl World<'_> {
                     }
                 }
             }
-            Fault::NewMachine | Fault::Cancel | Fault::Resume => {
+            Fault::NewMachine | Fault::Cancel | Fault::Resume | Fault::OtherRun => {
                 match fault {
                     Fault::NewMachine => self.add_machine(),
                     Fault::Cancel => self.cancel(),
+                    Fault::OtherRun => self.submit_other_run(),
                     _ => self.resume_differently(),
                 }
                 return Vec::new();

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_protocol::{AgentInput, Command, Refusal};
-use tidewarp_store::{Manifest, Outcome, Settings, manifest_name};
+use tidewarp_store::{Manifest, Outcome, RunId, Settings, manifest_name};
 
-use super::machine::{Machine, machine_at};
+use super::machine::{Life, Machine, machine_at};
 use super::stops::{CANCELLED, SETTLING};
 use super::{Event, RUN, World};
 use crate::{Ending, Mark, Plan};
@@ -35,7 +35,7 @@ impl Operator {
         Self {
             has_cancelled: false,
             has_resumed: false,
-            command: Some(submission(plan)),
+            command: Some(submission(plan, RUN)),
             requests: 0..0,
             next_send: Duration::ZERO,
             refusals: 0,
@@ -44,13 +44,28 @@ impl Operator {
     }
 }
 
-fn submission(plan: &Plan) -> Command {
-    Command::Submit { run: RUN, scenario: plan.subject.scenario.clone(), settings: plan.settings.clone() }
+fn submission(plan: &Plan, run: RunId) -> Command {
+    Command::Submit { run, scenario: plan.subject.scenario.clone(), settings: plan.settings.clone() }
 }
 
 impl World<'_> {
     pub(super) fn cancel(&mut self) {
         self.give(Command::Cancel { run: RUN, reason: CANCELLED.into() });
+    }
+
+    /// Nobody waits for the answer.
+    pub(super) fn submit_other_run(&mut self) {
+        let command = submission(&self.plan, RunId(self.dice.word()));
+        if let Some(life) = self.find_coordinator() {
+            self.tell(Duration::ZERO, life, AgentInput::Command { request: u64::MAX, command });
+        }
+    }
+
+    /// As some agent sees it.
+    fn find_coordinator(&mut self) -> Option<Life> {
+        let asked = self.dice.pick_any(self.living_agents())?;
+        let coordinator = machine_at(self.agent(asked)?.state.coordinator()?);
+        self.machines[coordinator].life()
     }
 
     pub(super) fn resume_differently(&mut self) {
@@ -74,10 +89,7 @@ impl World<'_> {
         else {
             return;
         };
-        let asked = self.dice.pick_any(self.living_agents()).and_then(|life| self.agent(life));
-        let coordinator =
-            asked.and_then(|agent| agent.state.coordinator()).map(|address| machine_at(address));
-        let Some(life) = coordinator.and_then(|machine| self.machines[machine].life()) else { return };
+        let Some(life) = self.find_coordinator() else { return };
         let request = self.operator.requests.end;
         self.operator.requests.end += 1;
         self.operator.next_send = self.now + RESEND_INTERVAL;
@@ -98,9 +110,8 @@ impl World<'_> {
         }
         match result {
             Err(Refusal::NotCoordinator) => self.operator.next_send = self.now,
-            Err(refusal @ (Refusal::Busy(_) | Refusal::BadInput(_))) => {
-                assert!(self.operator.has_cancelled, "a good command was refused: {refusal}");
-            }
+            Err(Refusal::Busy(other)) => assert_ne!(other, RUN, "the run was refused for its own sake"),
+            Err(Refusal::BadInput(reason)) => panic!("a good command was refused: {reason}"),
             result => {
                 let Some(command) = self.operator.command.take() else { return };
                 let is_recorded = result.is_err() || self.referee.published.is_some();
@@ -140,7 +151,7 @@ impl World<'_> {
             }
             _ if !self.is_settled() => {}
             (_, None) if !self.machines.iter().any(|machine| self.has_manifest(machine)) => {
-                self.give(submission(&self.plan));
+                self.give(submission(&self.plan, RUN));
             }
             (_, published) => self.resume_by_steps(published.as_deref()),
         }

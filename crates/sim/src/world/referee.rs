@@ -103,7 +103,7 @@ impl World<'_> {
             && (has_stranger || self.operator.has_resumed || faults.into_iter().any(misleads))
     }
 
-    fn check_prefix(&self, manifest: &Manifest) {
+    pub(super) fn check_prefix(&self, manifest: &Manifest) {
         let (truth, gvt) = (&self.plan.subject.truth, manifest.gvt);
         assert!(
             truth.fault.as_ref().is_none_or(|fault| gvt <= fault.time),
