@@ -23,13 +23,17 @@ use crate::worker::Setup;
 
 /// Left alone, glibc raises both thresholds as far as 32 MiB after a large block is freed, and then keeps such
 /// blocks resident. A worker's resident memory has to follow what it uses.
-const ALLOCATOR_SETTINGS: [(&str, &str); 2] =
-    [("MALLOC_MMAP_THRESHOLD_", "1048576"), ("MALLOC_TRIM_THRESHOLD_", "2097152")];
+const ALLOCATOR_SETTINGS: &str = "glibc.malloc.mmap_threshold=1048576:glibc.malloc.trim_threshold=2097152";
+/// Huge pages save a tenth of a large worker's time, but come in steps too coarse for a small budget.
+const LEAST_BUDGET_FOR_HUGE_PAGES: u64 = 256 << 20;
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
 const LAST_WORDS_BYTES: usize = 2048;
 
-type Birth = oneshot::Sender<io::Result<(Child, UnixStream)>>;
+struct Birth {
+    budget_bytes: u64,
+    news: oneshot::Sender<io::Result<(Child, UnixStream)>>,
+}
 
 /// The ids of the workers that are running.
 #[derive(Clone, Default)]
@@ -59,8 +63,8 @@ impl Workers {
         // A worker dies with the thread that started it, so that thread must last as long as the agent.
         std::thread::Builder::new().name("spawner".into()).spawn(move || {
             let _runtime = runtime.enter();
-            for birth in wanted.iter().filter(|birth| !birth.is_closed()) {
-                birth.send(spawn()).ok();
+            for birth in wanted.iter().filter(|birth| !birth.news.is_closed()) {
+                birth.news.send(spawn(birth.budget_bytes)).ok();
             }
         })?;
         let setup = framing::encode(setup).into();
@@ -68,8 +72,8 @@ impl Workers {
     }
 
     pub(super) fn start(&mut self, assignment: Box<Assignment>) {
-        let (birth, born) = oneshot::channel();
-        self.births.send(birth).ok();
+        let (news, born) = oneshot::channel();
+        self.births.send(Birth { budget_bytes: assignment.settings.memory, news }).ok();
         let (orders, queue) = mpsc::unbounded_channel();
         self.orders.push(orders);
         let (agent, setup, generation) = (self.agent.clone(), self.setup.clone(), self.generation);
@@ -119,14 +123,17 @@ impl Workers {
     }
 }
 
-fn spawn() -> io::Result<(Child, UnixStream)> {
+fn spawn(budget_bytes: u64) -> io::Result<(Child, UnixStream)> {
+    let huge_pages = u8::from(budget_bytes >= LEAST_BUDGET_FOR_HUGE_PAGES);
+    // The operator's own settings come last, and so prevail.
+    let operators = std::env::var("GLIBC_TUNABLES").unwrap_or_default();
     let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
     socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
     ours.set_nonblocking(true)?;
     let child = Command::new(EXECUTABLE)
         .arg0(std::env::args_os().next().unwrap_or_default())
         .arg("worker")
-        .envs(ALLOCATOR_SETTINGS)
+        .env("GLIBC_TUNABLES", format!("{ALLOCATOR_SETTINGS}:glibc.malloc.hugetlb={huge_pages}:{operators}"))
         .stdin(OwnedFd::from(theirs))
         .stderr(Stdio::piped())
         .kill_on_drop(true)
