@@ -107,10 +107,11 @@ impl CapacityMeter {
     }
 }
 
+/// All the time that the worker was not kept from a core. Running time over runnable time would be the exact
+/// share, but for a worker that often sleeps it measures only how long waking takes. This errs upwards until
+/// the worker is busy, which is when it matters.
 fn share(host: &HostSample) -> f64 {
-    // A worker that hardly runs tells little, and gets the benefit of the doubt.
-    let running = host.cpu_ns as f64 + 0.02 * host.wall_ns as f64;
-    (running / (running + host.run_queue_ns as f64)).max(LEAST_SHARE)
+    (1.0 - host.run_queue_ns as f64 / host.wall_ns as f64).max(LEAST_SHARE)
 }
 
 fn attainable_cores(workers: &[HostSample], cores: f64) -> f64 {
@@ -122,5 +123,5 @@ fn attainable_cores(workers: &[HostSample], cores: f64) -> f64 {
     // this, relieving such a machine would lower its capacity, and so on down to nothing.
     let asleep = 1.0 - rates(|host| host.cpu_ns + host.run_queue_ns).fold(0.0, f64::max);
     let attainable = ours_or_idle + (cores - ours_or_idle) * asleep.max(0.0);
-    attainable.min(workers.iter().map(share).sum()).clamp(LEAST_SHARE * cores, cores)
+    attainable.clamp(LEAST_SHARE * cores, cores)
 }
