@@ -22,7 +22,7 @@ pub use message::{
 };
 pub use outbox::AgentOutput;
 pub use overview::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
-pub use record::{Entry, NoAnswer, Record};
+pub use record::{Doubt, Entry, NoAnswer, Record};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use worker::{Assignment, Frame, Host, Notice, Order, Rest, Worker, WorkerCut, WorkerOutput};
 

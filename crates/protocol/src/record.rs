@@ -20,7 +20,9 @@ pub struct Record {
     /// Runs whose newest manifest is no newer than this have been forgotten on purpose.
     pub forgotten: Stamp,
     /// Why a run that has no entry may exist all the same, as it may when etcd has been formed afresh.
-    pub doubt: Option<String>,
+    pub doubt: Option<Doubt>,
+    /// Whether a coordinator has made way for a better connected one, since anything was last entered.
+    pub has_made_way: bool,
     /// Oldest first.
     pub runs: Vec<Entry>,
 }
@@ -37,6 +39,18 @@ pub struct Entry {
     pub settled: Stamp,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Doubt {
+    #[error("the coordinator has yet to hear what the disks hold")]
+    DisksUnheard,
+    #[error(
+        "etcd was formed afresh, and a later checkpoint of run {run} may be on {}: \
+         bring them back, or resume to go on without them",
+        absent.join(", ")
+    )]
+    LaterCheckpoint { run: RunId, absent: Vec<Address> },
+}
+
 /// Why an agent cannot tell a client what a run has published.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum NoAnswer {
@@ -50,7 +64,7 @@ pub enum NoAnswer {
 impl Record {
     /// What an empty register stands for.
     pub(crate) fn fresh() -> Self {
-        Self { doubt: Some("the coordinator has yet to hear what the disks hold".into()), ..Self::default() }
+        Self { doubt: Some(Doubt::DisksUnheard), ..Self::default() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
@@ -71,7 +85,14 @@ impl Record {
         manifest > self.entry(run).map_or(self.forgotten, |entry| entry.settled)
     }
 
+    /// Whether the two say the same, apart from the beat.
+    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
+        (self.epoch, &self.runs, &self.doubt, self.has_made_way)
+            == (other.epoch, &other.runs, &other.doubt, other.has_made_way)
+    }
+
     pub(crate) fn enter(&mut self, entry: Entry) {
+        self.has_made_way = false;
         match self.runs.iter_mut().find(|old| old.run == entry.run) {
             Some(old) => *old = entry,
             None => self.runs.push(entry),

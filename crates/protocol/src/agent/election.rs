@@ -2,7 +2,8 @@
 //!
 //! The coordinator swaps the record several times a second, and learns from a conflict that it has been
 //! replaced. An agent that stops hearing from it watches the record, and takes over only if that stands still
-//! too. So one agent that is cut off cannot unseat a coordinator that works, and no clock needs to be right.
+//! too. So one agent that is cut off cannot unseat a coordinator that works, and no clock needs to be right. If it
+//! is the coordinator that is cut off from the agents, it lets the record stand still on purpose.
 
 use std::time::Duration;
 
@@ -97,9 +98,8 @@ impl Election {
             return;
         }
         let wanted = office.coordinator.record();
-        let has_changed = (wanted.epoch, &wanted.runs, &wanted.doubt)
-            != (office.recorded.epoch, &office.recorded.runs, &office.recorded.doubt);
-        if has_changed || now >= office.recorded_at + HEARTBEAT {
+        let is_beat_due = now >= office.recorded_at + HEARTBEAT && !office.coordinator.is_making_way(now);
+        if is_beat_due || !wanted.agrees_with(&office.recorded) {
             let record = Record { beat: office.recorded.beat + 1, ..wanted.clone() };
             outbox.push(AgentOutput::SwapRegister {
                 expected: Some(office.recorded.encode()),

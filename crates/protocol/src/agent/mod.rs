@@ -201,7 +201,7 @@ impl Agent {
     pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
         let is_behind = self.newest_manifests.get(&run).is_some_and(|&newest| record.is_behind(run, newest));
         match (record.entry(run), &record.doubt) {
-            (None, Some(doubt)) => Err(NoAnswer::Unsure(doubt.clone())),
+            (None, Some(doubt)) => Err(NoAnswer::Unsure(doubt.to_string())),
             _ if is_behind => {
                 Err(NoAnswer::Unsure("this agent's disk is ahead of the cluster's record".into()))
             }

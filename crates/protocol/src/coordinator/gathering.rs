@@ -11,7 +11,7 @@ use tidewarp_store::{Address, Manifest, Outcome, RunId, Stamp};
 use super::Desk;
 use super::job::{Base, Intent, Setback};
 use crate::agent::{PROBE_TIMEOUT, Survey, Task};
-use crate::{Message, Record, Stock, ToAgent, ToCoordinator};
+use crate::{Doubt, Message, Record, Stock, ToAgent, ToCoordinator};
 
 /// A machine is left out if it has not joined the epoch by the first of these, or read its files by the second.
 const JOINING_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
@@ -54,8 +54,8 @@ pub struct Gathered {
     pub machines: Vec<Candidate>,
     /// `None` for a new run.
     pub manifest: Option<Arc<Manifest>>,
-    pub scenario: Scenario,
-    pub survey: Survey,
+    /// Without it the run must stop, but its manifest still says what it has published.
+    pub model: Result<(Scenario, Survey), Setback>,
 }
 
 impl Gathering {
@@ -111,23 +111,26 @@ impl Gathering {
             (None, ..) if submission.is_none() => Step::Manifest,
             (_, None, _) => Step::Scenario,
             (_, Some(_), None) => Step::Survey,
-            (_, Some(_), Some(Err(reason))) => return Err(Setback::Fatal(reason.clone())),
-            (manifest, Some(scenario), Some(Ok(survey))) => {
-                return Ok(Some(Gathered {
-                    epoch: self.epoch,
-                    run: self.run,
-                    machines: std::mem::take(&mut self.candidates),
-                    manifest: manifest.clone(),
-                    scenario: scenario.clone(),
-                    survey: survey.clone(),
-                }));
+            (_, Some(scenario), Some(survey)) => {
+                let model = survey.clone().map(|survey| (scenario.clone(), survey));
+                return Ok(Some(self.conclude(model.map_err(Setback::Fatal))));
             }
         };
-        match self.step {
+        let progress = match self.step {
             Some((step, since)) if step == next => self.await_step(step, since, desk),
             _ => self.begin_step(next, desk),
+        };
+        match progress {
+            Err(missing @ Setback::Missing(_)) if next == Step::Scenario => {
+                Ok(Some(self.conclude(Err(missing))))
+            }
+            progress => progress.map(|()| None),
         }
-        .map(|()| None)
+    }
+
+    fn conclude(&mut self, model: Result<(Scenario, Survey), Setback>) -> Gathered {
+        let (machines, manifest) = (std::mem::take(&mut self.candidates), self.manifest.clone());
+        Gathered { epoch: self.epoch, run: self.run, machines, manifest, model }
     }
 
     /// Of all the manifests that were found.
@@ -231,7 +234,7 @@ impl Gathered {
 
     /// With no entry in the record, the manifest that was found may not be the last that was published. Says why
     /// not, if the machines that are missing could have got further by themselves.
-    pub(super) fn doubt(&self, desk: &Desk) -> Option<String> {
+    pub(super) fn doubt(&self, desk: &Desk) -> Option<Doubt> {
         let manifest = self.manifest.as_ref().filter(|_| desk.record.entry(self.run).is_none())?;
         let is_absent = |address: &&Address| self.machines.iter().all(|machine| machine.address != **address);
         let absent: BTreeSet<&Address> =
@@ -242,14 +245,8 @@ impl Gathered {
             let mut manifests = desk.roster.hello(address).into_iter().flat_map(|hello| &hello.manifests);
             manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)
         };
-        (could_go_on || absent.iter().any(has_later)).then(|| {
-            let names = Vec::from_iter(absent.iter().map(|address| &***address)).join(", ");
-            format!(
-                "etcd was formed afresh, and a later checkpoint of run {} may be on {names}: \
-                 bring them back, or resume to go on without them",
-                self.run
-            )
-        })
+        (could_go_on || absent.iter().any(has_later))
+            .then(|| Doubt::LaterCheckpoint { run: self.run, absent: absent.into_iter().cloned().collect() })
     }
 
     pub fn base(&self, intent: &Intent, record: &Record) -> Option<Base> {

@@ -17,6 +17,8 @@ use crate::{Broadcast, Entry, Refusal, ToAgent, ToCoordinator};
 const MOST_FAILURES: u32 = 10;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const REST_WHILE_LACKING: Duration = Duration::from_secs(1);
+/// Long enough for another agent to see the record stand still, and claim it.
+const MAKING_WAY: Duration = Duration::from_millis(2500);
 
 /// What a client has asked for that is not yet in a published manifest.
 #[derive(Clone, PartialEq)]
@@ -32,6 +34,7 @@ impl Intent {
 }
 
 /// Why an epoch ends early.
+#[derive(Clone)]
 pub enum Setback {
     /// Something failed, and another epoch may do better.
     Trouble(String),
@@ -170,6 +173,14 @@ impl Job {
                 (reason, (!is_hopeless).then(|| REST_AFTER_FAILURE * (failures - 1).min(MOST_FAILURES)))
             }
             Setback::Lacking(reason) if !is_wanted => (reason, None),
+            // Only once, or two that are both cut off would take turns for ever, and neither would stop the run.
+            Setback::Lacking(reason) | Setback::Missing(reason) | Setback::Doubt(reason)
+                if desk.roster.is_outnumbered() && !desk.record.has_made_way =>
+            {
+                (desk.record.has_made_way, desk.roster.making_way_until) = (true, now + MAKING_WAY);
+                self.lacking_since.get_or_insert(now);
+                (reason, Some(MAKING_WAY))
+            }
             Setback::Lacking(reason) | Setback::Missing(reason) | Setback::Doubt(reason) => {
                 let may_wait = now < *self.lacking_since.get_or_insert(now) + self.settings.patience;
                 (reason, may_wait.then_some(REST_WHILE_LACKING))
@@ -268,9 +279,9 @@ impl Job {
                 let Some(gathered) = gathering.advance(&self.intent, desk)? else { return Ok(false) };
                 if let Some(doubt) = gathered.doubt(desk).filter(|_| !self.intent.resume) {
                     (self.base, desk.record.doubt) = (None, Some(doubt.clone()));
-                    return Err(Setback::Doubt(doubt));
+                    return Err(Setback::Doubt(doubt.to_string()));
                 }
-                self.model = Some((gathered.scenario.clone(), gathered.survey.clone()));
+                self.model = gathered.model.clone().ok();
                 self.base = gathered.base(&self.intent, desk.record);
                 let saved_settings = gathered.manifest.as_ref().map(|manifest| manifest.settings.clone());
                 self.settings = self.intent.settings.clone().or(saved_settings).unwrap_or_default();

@@ -27,7 +27,7 @@ use tidewarp_store::{Address, Outcome, RunId};
 
 use crate::agent::Survey;
 use crate::outbox::Outbox;
-use crate::{AgentConfig, AgentOutput, Command, Message, Record, Refusal};
+use crate::{AgentConfig, AgentOutput, Command, Doubt, Message, Record, Refusal};
 
 pub(crate) struct Coordinator {
     /// What it wants the register to hold.
@@ -86,6 +86,10 @@ impl Coordinator {
 
     pub fn next_poll(&self) -> Option<Duration> {
         self.job.as_ref()?.next_poll()
+    }
+
+    pub fn is_making_way(&self, now: Duration) -> bool {
+        now < self.roster.making_way_until
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
@@ -243,8 +247,11 @@ impl Coordinator {
     ) -> Result<bool, Refusal> {
         let is_submission = |job: &Job| job.run == run && job.intent.submission.is_some();
         if self.record.entry(run).is_none() && !self.job.as_ref().is_some_and(is_submission) {
-            // It is known only from the disks so far, and will be in the record shortly.
-            return Err(Refusal::NotCoordinator);
+            return Err(match &self.record.doubt {
+                Some(doubt @ Doubt::LaterCheckpoint { .. }) => Refusal::Stopped(doubt.to_string()),
+                // It is known only from the disks so far, and will be in the record shortly.
+                _ => Refusal::NotCoordinator,
+            });
         }
         let own = self.job.take_if(|job| job.run == run);
         if own.is_some() {

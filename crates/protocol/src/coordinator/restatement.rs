@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewarp_balance::{Map, WorkerId};
+use tidewarp_model::{Outline, Scenario};
 use tidewarp_store::{
-    Address, Held, Manifest, Outcome, PieceId, PieceKind, Settings, Snapshot, Stamp, Statistics,
+    Address, Held, Manifest, Outcome, PieceId, PieceKind, RunId, Settings, Snapshot, Stamp, Statistics,
 };
 
 use super::Desk;
@@ -36,12 +37,13 @@ pub(super) fn restate(
     recompute: bool,
     desk: &Desk,
 ) -> Result<Restatement, Setback> {
+    let (scenario, survey) = gathered.model.clone()?;
     let stamp = Stamp { epoch: gathered.epoch, sequence: 0 };
     let members: Vec<&Candidate> = gathered.machines.iter().filter(|machine| machine.is_writable()).collect();
     let holders = holders(&gathered.machines);
     let (mut manifest, scenario_piece) = match &gathered.manifest {
         Some(base) => (Manifest { stamp, parent: Some(base.stamp), ..(**base).clone() }, None),
-        None => first_manifest(&gathered, stamp, desk.roster.build),
+        None => first_manifest(gathered.run, &scenario, &survey.outline, stamp, desk.roster.build),
     };
     if desk.record.entry(manifest.run).is_some_and(|entry| entry.gvt > manifest.gvt) {
         return Err(Setback::Fatal("the disks and etcd disagree about the last checkpoint".into()));
@@ -60,10 +62,10 @@ pub(super) fn restate(
             "too few machines: {count} can take part, and {copies} copies are needed"
         )));
     }
-    let work =
-        (manifest.outcome == Outcome::Running).then(|| share_out(&gathered, &manifest, &members, &holders));
+    let work = (manifest.outcome == Outcome::Running)
+        .then(|| share_out(scenario, &survey.map, &manifest, &members, &holders));
     let tree = Tree { members: members.iter().map(|member| member.address.clone()).collect(), copies };
-    Ok(Restatement { manifest, tree, map: gathered.survey.map, holders, scenario_piece, work })
+    Ok(Restatement { manifest, tree, map: survey.map, holders, scenario_piece, work })
 }
 
 fn holders(machines: &[Candidate]) -> BTreeMap<PieceId, Vec<Address>> {
@@ -76,14 +78,20 @@ fn holders(machines: &[Candidate]) -> BTreeMap<PieceId, Vec<Address>> {
     holders
 }
 
-fn first_manifest(gathered: &Gathered, stamp: Stamp, build: u64) -> (Manifest, Option<Bytes>) {
-    let (scenario, outline) = (Bytes::from(encode(&gathered.scenario)), &gathered.survey.outline);
+fn first_manifest(
+    run: RunId,
+    scenario: &Scenario,
+    outline: &Outline,
+    stamp: Stamp,
+    build: u64,
+) -> (Manifest, Option<Bytes>) {
+    let scenario = Bytes::from(encode(scenario));
     let manifest = Manifest {
-        run: gathered.run,
+        run,
         stamp,
         parent: None,
         build,
-        scenario: PieceId::of(gathered.run, stamp, PieceKind::Scenario, &scenario).into(),
+        scenario: PieceId::of(run, stamp, PieceKind::Scenario, &scenario).into(),
         outline: outline.clone(),
         settings: Settings::default(),
         machines_planned: 0,
@@ -145,7 +153,8 @@ fn describe(missing: &[&Held]) -> String {
 }
 
 fn share_out(
-    gathered: &Gathered,
+    scenario: Scenario,
+    map: &Map,
     manifest: &Manifest,
     members: &[&Candidate],
     holders: &BTreeMap<PieceId, Vec<Address>>,
@@ -159,7 +168,7 @@ fn share_out(
     };
     let workers_per_machine: Vec<u32> = (0..).zip(members).map(workers_on).collect();
 
-    let (map, placement) = (&gathered.survey.map, manifest.settings.placement);
+    let placement = manifest.settings.placement;
     let mut previous: Vec<Option<WorkerId>> = vec![None; map.tiles as usize];
     let mut sources = Vec::new();
     for state in &manifest.snapshot.pieces {
@@ -183,6 +192,6 @@ fn share_out(
         true => tidewarp_balance::inherit(map, &workers_per_machine, placement, &previous),
         false => tidewarp_balance::place(map, &workers_per_machine, placement),
     };
-    let (scenario, settings) = (gathered.scenario.clone(), manifest.settings.clone());
+    let settings = manifest.settings.clone();
     Work { scenario, settings, gvt: manifest.snapshot.time, workers_per_machine, owners, sources }
 }

@@ -27,6 +27,8 @@ pub struct Roster {
     has_changed: bool,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
+    /// Until then it writes nothing, so that an agent which cannot hear it may take over.
+    pub making_way_until: Duration,
     last_probe: u64,
 }
 
@@ -47,6 +49,7 @@ impl Roster {
             last_tick: now,
             has_changed: false,
             failures: 0,
+            making_way_until: now,
             last_probe: mix(config.incarnation ^ now.as_nanos() as u64),
         }
     }
@@ -113,6 +116,11 @@ impl Roster {
             }
         };
         self.known().filter_map(describe).collect()
+    }
+
+    /// Whether most machines are out of hearing, so that it may be the coordinator that is cut off.
+    pub fn is_outnumbered(&self) -> bool {
+        2 * self.alive().len() < self.known().count()
     }
 
     pub fn highest_epoch(&self) -> u64 {
