@@ -41,8 +41,8 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Doubt {
-    #[error("the coordinator has yet to hear what the disks hold")]
-    DisksUnheard,
+    #[error("the cluster's record has yet to catch up with its disks")]
+    NotCaughtUp,
     #[error(
         "etcd was formed afresh, and a later checkpoint of run {run} may be on {}: \
          bring them back, or resume to go on without them",
@@ -64,7 +64,7 @@ pub enum NoAnswer {
 impl Record {
     /// What an empty register stands for.
     pub(crate) fn fresh() -> Self {
-        Self { doubt: Some(Doubt::DisksUnheard), ..Self::default() }
+        Self { doubt: Some(Doubt::NotCaughtUp), ..Self::default() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -101,6 +101,11 @@ impl Gathering {
         if self.step.is_none() && !self.settle_candidates(desk) {
             return Ok(None);
         }
+        let is_choosing = matches!(self.step, Some((Step::Manifest, _)));
+        if is_choosing && let Some(published) = self.fallback(desk) {
+            self.manifest = None;
+            return self.fetch_manifest(published, desk).map(|()| None);
+        }
         // A submission may be a repeat, of a run that only the disks remember.
         let is_new = desk.record.entry(self.run).is_none() && self.stamps().next().is_none();
         let submission = intent.submission.as_ref().filter(|_| is_new);
@@ -143,7 +148,7 @@ impl Gathering {
     }
 
     /// Leaves out machines that do not answer, and says whether the rest all have.
-    fn settle_candidates(&mut self, desk: &Desk) -> bool {
+    fn settle_candidates(&mut self, desk: &mut Desk) -> bool {
         let waited = desk.now - self.began;
         self.candidates.retain(|candidate| {
             let Some(hello) = desk.roster.hello(&candidate.address) else { return false };
@@ -157,6 +162,9 @@ impl Gathering {
         }
         while let Some(position) = self.worst_connected() {
             self.candidates.remove(position);
+        }
+        if self.candidates.len() < desk.roster.alive().len() {
+            desk.roster.note_exclusion(desk.now);
         }
         true
     }
@@ -188,12 +196,26 @@ impl Gathering {
             _ => {
                 let unrecorded = self.stamps().filter(|&stamp| desk.record.is_behind(self.run, stamp)).max();
                 let published = desk.record.entry(self.run).map(|entry| entry.manifest);
-                let stamp = unrecorded.or(published).unwrap_or(Stamp::default());
-                let holder = self.holder(|stock| stock.manifests.contains(&stamp), "the last manifest")?;
-                desk.outbox.tell(holder, self.epoch, ToAgent::SendManifest(stamp));
+                self.fetch_manifest(unrecorded.or(published).unwrap_or_default(), desk)?;
             }
         }
         Ok(())
+    }
+
+    fn fetch_manifest(&self, stamp: Stamp, desk: &mut Desk) -> Result<(), Setback> {
+        let holder = self.holder(|stock| stock.manifests.contains(&stamp), "the last manifest")?;
+        desk.outbox.tell(holder, self.epoch, ToAgent::SendManifest(stamp));
+        Ok(())
+    }
+
+    /// The published manifest, if the one that was fetched never got that far and has lost a piece.
+    fn fallback(&self, desk: &Desk) -> Option<Stamp> {
+        let published = desk.record.entry(self.run)?.manifest;
+        let manifest = self.manifest.as_ref().filter(|manifest| manifest.stamp != published)?;
+        let stocks = self.candidates.iter().flat_map(|candidate| &candidate.stock);
+        let held: BTreeSet<_> = stocks.flat_map(|stock| &stock.pieces).collect();
+        let is_whole = manifest.pieces().all(|piece| held.contains(&piece.id));
+        (!is_whole && self.stamps().any(|stamp| stamp == published)).then_some(published)
     }
 
     fn await_step(&self, step: Step, since: Duration, desk: &Desk) -> Result<(), Setback> {

@@ -162,11 +162,11 @@ impl Coordinator {
     /// Acts on whatever has been received since the last call.
     pub fn advance(&mut self, now: Duration, recorded: &Record, outbox: &mut Outbox) {
         let is_review_due = std::mem::take(&mut self.is_review_due);
-        if is_review_due && self.roster.take_change() {
+        if self.roster.take_change() {
             self.unchecked.extend(self.record.runs.iter().map(|entry| entry.run));
         }
-        if is_review_due && self.record.doubt.is_some() && self.has_entered_every_run(now) {
-            self.record.doubt = None;
+        if is_review_due {
+            self.review_doubt(now);
         }
         if is_review_due && self.job.is_none() {
             self.job = self.next_run().map(|run| Job::new(now, run, Intent::NONE));
@@ -202,10 +202,14 @@ impl Coordinator {
             || self.roster.manifests().any(|(known, _)| known == run)
     }
 
-    fn has_entered_every_run(&self, now: Duration) -> bool {
-        let is_entered =
-            |(run, stamp)| self.record.entry(run).is_some() || !self.record.is_behind(run, stamp);
-        self.roster.is_complete(now, true) && self.roster.manifests().all(is_entered)
+    fn review_doubt(&mut self, now: Duration) {
+        let is_unentered =
+            |(run, stamp)| self.record.entry(run).is_none() && self.record.is_behind(run, stamp);
+        if self.roster.manifests().any(is_unentered) {
+            self.record.doubt.get_or_insert(Doubt::NotCaughtUp);
+        } else if self.roster.is_complete(now, true) {
+            self.record.doubt = None;
+        }
     }
 
     fn running(&self) -> Option<RunId> {

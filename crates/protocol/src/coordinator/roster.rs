@@ -16,6 +16,7 @@ const BRIEF_GRACE: Duration = Duration::from_secs(1);
 const LONG_GRACE: Duration = Duration::from_secs(6);
 /// A gap between ticks this long means that the coordinator itself was not listening.
 const OWN_PAUSE: Duration = Duration::from_millis(500);
+const RECHECK: Duration = Duration::from_secs(10);
 
 pub struct Roster {
     pub build: u64,
@@ -25,6 +26,8 @@ pub struct Roster {
     last_arrival: Duration,
     last_tick: Duration,
     has_changed: bool,
+    /// When to act as if it had, because a machine that was left out may be reachable by then.
+    recheck_at: Option<Duration>,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
     /// Until then it writes nothing, so that an agent which cannot hear it may take over.
@@ -48,6 +51,7 @@ impl Roster {
             last_arrival: now,
             last_tick: now,
             has_changed: false,
+            recheck_at: None,
             failures: 0,
             making_way_until: now,
             last_probe: mix(config.incarnation ^ now.as_nanos() as u64),
@@ -70,6 +74,7 @@ impl Roster {
 
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
+        self.has_changed |= self.recheck_at.take_if(|due| now >= *due).is_some();
         let silence = SILENCE + SILENCE * self.failures.saturating_sub(1).min(6) / 2;
         for machine in self.machines.values_mut().filter(|machine| machine.is_alive) {
             if gap > OWN_PAUSE {
@@ -78,6 +83,11 @@ impl Roster {
             machine.is_alive = now < machine.heard_at + silence;
             self.has_changed |= !machine.is_alive;
         }
+    }
+
+    /// A machine that is alive was left out of an epoch. No heartbeat will show when the cause has gone.
+    pub fn note_exclusion(&mut self, now: Duration) {
+        self.recheck_at.get_or_insert(now + RECHECK);
     }
 
     /// Whether any machine has come or gone since the last call.
