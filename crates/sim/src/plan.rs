@@ -59,6 +59,8 @@ pub enum Fault {
     BrokenChannel,
     /// One machine from all others and from the register.
     Isolation,
+    /// One machine from all others, but not from the register.
+    CutFromPeers,
     Split,
     OneWaySplit,
     /// Between two machines that both still reach the rest.
@@ -91,10 +93,10 @@ pub enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 29] = {
+    pub const ALL: [Self; 30] = {
         use Fault::*;
         [
-            SlowNetwork, SlowDisk, BrokenLink, BrokenChannel, Isolation, Split, OneWaySplit, PartialPartition,
+            SlowNetwork, SlowDisk, BrokenLink, BrokenChannel, Isolation, CutFromPeers, Split, OneWaySplit, PartialPartition,
             CutFromRegister, RegisterDown, FlakyRegister, FreshRegister, PausedWorker, PausedAgent, PausedMachine,
             KilledWorker, KilledAgent, PowerCut, PowerCutOnAll, OldDisk, EmptyDisk, CorruptFiles, FullDisk,
             DestroyedMachine, LostPiece, NewMachine, Cancel, Resume, OtherRun,

@@ -16,8 +16,9 @@ const DISK_DISTRUST: Duration = Duration::from_secs(25);
 #[derive(Default)]
 pub struct Nemesis {
     /// The number of the next blow, and the moment that it is still waiting for.
-    next: usize,
+    pub next: usize,
     awaited: Option<Mark>,
+    pub struck_at: Duration,
     /// When the last of the faults so far ends.
     pub calm_at: Duration,
     /// What the coordinator was last heard to be doing, in which epoch and at what virtual time.
@@ -56,9 +57,10 @@ impl World<'_> {
         }
         let fault = self.plan.blows[blow].fault;
         let lengths =
-            self.dice.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 45_000)]);
+            self.dice.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)]);
         let (length, victim) = (self.dice.millis(lengths.0..lengths.1), self.choose_victim());
         (self.nemesis.next, self.nemesis.awaited) = (blow + 1, None);
+        self.nemesis.struck_at = self.now;
         self.mark_circumstances();
         let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
@@ -100,8 +102,10 @@ impl World<'_> {
             Fault::CutFromRegister => extend(&mut machine.cut_from_register_until, until),
             Fault::BrokenLink => return self.break_any_link().into_iter().flatten().collect(),
             Fault::BrokenChannel => return self.break_any_channel().into_iter().flatten().collect(),
-            Fault::Isolation => {
-                extend(&mut machine.cut_from_register_until, until);
+            Fault::Isolation | Fault::CutFromPeers => {
+                if fault == Fault::Isolation {
+                    extend(&mut machine.cut_from_register_until, until);
+                }
                 self.partition(&[victim], &everyone, until);
                 self.partition(&everyone, &[victim], until);
             }

@@ -143,8 +143,9 @@ impl<'a> World<'a> {
 
         let paused_until = self.paused_until(&event);
         if now < paused_until {
-            let waking = self.dice.millis(0..2);
-            return self.calendar.add(paused_until + waking, event);
+            // It looks again every so often, in case the process has been killed and another has taken its place.
+            let delay = (paused_until - now).min(Duration::from_millis(500)) + self.dice.millis(0..2);
+            return self.after(delay, event);
         }
         match event {
             Event::Boot(machine) => self.boot(machine),

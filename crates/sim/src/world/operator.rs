@@ -15,10 +15,12 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
 /// Once all is calm, the published GVT must rise, or the seed end, within this long.
 const LONGEST_WAIT: Duration = Duration::from_secs(240);
+/// While a fault lasts, a run that can do without its victims must save something this often.
+const LONGEST_STALL: Duration = Duration::from_secs(40);
 
 pub struct Operator {
     pub has_cancelled: bool,
-    pub has_resumed: bool,
+    has_resumed: bool,
     /// It is sent until it is carried out or refused.
     command: Option<Command>,
     /// The numbers of the requests that carried it.
@@ -28,6 +30,8 @@ pub struct Operator {
     refusals: u32,
     /// The snapshot's time, and when it last changed.
     progress: (u64, Duration),
+    /// When the run last had a good reason to stand still.
+    excused_at: Duration,
 }
 
 impl Operator {
@@ -40,7 +44,13 @@ impl Operator {
             next_send: Duration::ZERO,
             refusals: 0,
             progress: (0, Duration::ZERO),
+            excused_at: Duration::ZERO,
         }
+    }
+
+    /// Whether it has told the cluster to go on from whatever can be found.
+    pub fn has_overruled(&self) -> bool {
+        self.has_resumed || matches!(self.command, Some(Command::Submit { .. }))
     }
 }
 
@@ -132,10 +142,10 @@ impl World<'_> {
         self.send_command();
         let published = self.referee.published.clone();
         let snapshot_time = published.as_ref().map_or(0, |manifest| manifest.snapshot.time);
-        if !self.is_calm() || snapshot_time != self.operator.progress.0 {
+        if snapshot_time != self.operator.progress.0 {
             self.operator.progress = (snapshot_time, self.now);
         }
-        assert!(self.now < self.operator.progress.1 + LONGEST_WAIT, "the cluster is stuck");
+        self.check_liveness();
         if !self.is_calm()
             || (self.is_settled() && self.replace_machines())
             || self.operator.command.is_some()
@@ -155,6 +165,17 @@ impl World<'_> {
             }
             (_, published) => self.resume_by_steps(published.as_deref()),
         }
+    }
+
+    fn check_liveness(&mut self) {
+        let since = self.operator.progress.1.max(self.nemesis.struck_at);
+        assert!(self.now < since.max(self.nemesis.calm_at) + LONGEST_WAIT, "the cluster is stuck");
+        let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
+        if !is_running || (self.now > since + SETTLING && !self.can_go_on()) {
+            self.operator.excused_at = self.now;
+        }
+        let stall = self.now - since.max(self.operator.excused_at);
+        assert!(stall < LONGEST_STALL, "the run waits for a fault to end, though it could go on without");
     }
 
     pub(super) fn has_manifest(&self, machine: &Machine) -> bool {

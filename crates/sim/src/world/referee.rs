@@ -100,7 +100,7 @@ impl World<'_> {
         let faults =
             [Fault::OldDisk, Fault::EmptyDisk, Fault::LostPiece, Fault::CorruptFiles, Fault::FullDisk];
         !self.sound_machines().any(|machine| machine.disk.holds(&name))
-            && (has_stranger || self.operator.has_resumed || faults.into_iter().any(misleads))
+            && (has_stranger || self.operator.has_overruled() || faults.into_iter().any(misleads))
     }
 
     pub(super) fn check_prefix(&self, manifest: &Manifest) {
@@ -139,6 +139,10 @@ impl World<'_> {
         let is_presumed = self.register.entry().is_none() && entry.settled > entry.manifest;
         check(manifest_name(RUN, manifest.stamp), manifest.stamp.epoch, if is_presumed { 1 } else { copies });
         let saved = self.referee.published.iter().flat_map(|last| last.pieces().map(|piece| piece.id));
+        if is_presumed && self.referee.is_history_lost {
+            // It is an old manifest, whose state was deleted when a later one was published.
+            return;
+        }
         // A run that is stopped may list pieces that were lost after they had been saved.
         let excused: Vec<PieceId> = saved.filter(|_| is_stopped).collect();
         for piece in needed_pieces(manifest).filter(|piece| !excused.contains(piece)) {

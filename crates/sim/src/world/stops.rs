@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tidewarp_store::manifest_name;
+use tidewarp_store::{Manifest, manifest_name};
 
 use super::machine::{Machine, MachineId};
 use super::referee::needed_pieces;
 use super::{RUN, World};
 use crate::models::TIGHT_MEMORY;
-use crate::{Mark, Stop};
+use crate::{Fault, Mark, Stop};
 
 pub const CANCELLED: &str = "the operator cancelled it";
 /// A machine that has been healthy for this long must be counted on.
@@ -17,8 +17,9 @@ pub const SETTLING: Duration = Duration::from_secs(8);
 impl World<'_> {
     pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &str) {
         let subject = &self.plan.subject;
-        // A coordinator that was itself paused or cut off acts on old news.
-        let is_confused = !self.is_sound(&self.machines[coordinator]);
+        // A coordinator that is itself in trouble may act on old news, but one partition alone must not mislead it.
+        let is_merely_cut_off = self.nemesis.next == 1 && self.plan.blows[0].fault == Fault::CutFromPeers;
+        let is_confused = !self.is_sound(&self.machines[coordinator]) && !is_merely_cut_off;
         let (stop, is_true) = if reason.starts_with(CANCELLED) {
             (Stop::Cancelled, self.operator.has_cancelled)
         } else if reason.starts_with("the model failed") {
@@ -48,6 +49,13 @@ impl World<'_> {
         self.mark(Mark::Stopped(stop));
     }
 
+    /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
+    pub(super) fn can_go_on(&self) -> bool {
+        self.now > self.register.down_until.max(self.register.flaky_until)
+            && self.sound_machines().count() >= self.plan.settings.copies as usize
+            && !self.lacks_a_piece()
+    }
+
     fn is_sound(&self, machine: &Machine) -> bool {
         let has_settled = machine.disturbed_until.is_zero() || self.now >= machine.disturbed_until + SETTLING;
         machine.agent.is_some() && has_settled
@@ -57,12 +65,15 @@ impl World<'_> {
         self.machines.iter().filter(|machine| self.is_sound(machine))
     }
 
-    /// Whether part of the published checkpoint is on no sound machine.
+    /// Whether part of the published checkpoint is on no sound machine. A register that was formed afresh must take
+    /// any later one for published too.
     fn lacks_a_piece(&self) -> bool {
-        let Some(manifest) = &self.referee.published else { return true };
-        let mut names = needed_pieces(manifest)
-            .map(|piece| piece.to_string())
-            .chain([manifest_name(RUN, manifest.stamp)]);
-        names.any(|name| !self.sound_machines().any(|machine| machine.disk.holds(&name)))
+        let Some(published) = &self.referee.published else { return true };
+        let is_lost = |name: String| !self.sound_machines().any(|machine| machine.disk.holds(&name));
+        let lacks = |manifest: &Manifest| needed_pieces(manifest).any(|piece| is_lost(piece.to_string()));
+        let mut later = self.referee.manifests.range(published.stamp..).map(|(_, manifest)| &**manifest);
+        is_lost(manifest_name(RUN, published.stamp))
+            || lacks(published)
+            || (self.register.entry().is_none() && later.any(lacks))
     }
 }
