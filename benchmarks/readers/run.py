@@ -39,17 +39,19 @@ def start_readers(run, out, options):
 def measure(options, with_readers):
     with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
         out = pathlib.Path(folder) / "out"
-        command = [options.program, "run", *options.run, "--out", out]
+        command = [options.program, "run", *options.run, "--no-report", "--out", out]
         run = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         readers = start_readers(run, out, options) if with_readers else []
         if run.wait() != 0:
             raise SystemExit(f"the run failed with exit code {run.returncode}")
         summary = json.loads((out / "summary.json").read_text())
+    summary["agent_cpu_s"] = summary["statistics"]["counters"]["agent_cpu_ns"] / 1e9
     summary["bytes"] = sum(int(reader.stdout.read()) for reader in readers)
     summary["complete"] = sum(reader.wait() == 0 for reader in readers)
     print(
         f"{len(readers):4} readers, {summary['complete']:4} complete, {summary['bytes'] / 1e9:6.2f} GB:",
         f"saved {summary['saved_s']:7.2f} s, wall {summary['wall_s']:7.2f} s, CPU {summary['cpu_s']:7.1f} s,",
+        f"of which agents {summary['agent_cpu_s']:6.1f} s,",
         f"digest {summary['digest']}",
         flush=True,
     )
@@ -67,7 +69,7 @@ def main():
     options = parser.parse_args()
 
     alone, read = zip(*[(measure(options, False), measure(options, True)) for _ in range(options.repeats)])
-    for key in ["saved_s", "wall_s", "cpu_s"]:
+    for key in ["saved_s", "wall_s", "cpu_s", "agent_cpu_s"]:
         without, with_readers = (statistics.median(run[key] for run in runs) for runs in (alone, read))
         print(f"{key}: median {without:.2f} alone, {with_readers:.2f} with readers ({with_readers / without - 1:+.1%})")
     if len({run["digest"] for run in alone + read}) > 1:
