@@ -110,6 +110,8 @@ impl Rounds {
         children: usize,
     ) -> Poll {
         self.round += 1;
+        // Workers may retreat to the GVT that they are told, so a later one that was held back no longer stands.
+        self.gvt.time = self.gvt.time.min(gvt);
         self.is_closed = cut.is_some() && gvt > self.end;
         (self.tally, self.polled_at, self.next_poll) = (Some(Tally::new(self.round, children)), now, None);
         let interval = MEASURE_INTERVAL.max(MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32);
