@@ -18,7 +18,7 @@ pub const FULL_SIZE_EVERY: u64 = 5000;
 const MOST_LOCK_STEPS: u64 = 100;
 
 /// With pacing off, wrong work can multiply with every delay up to the end, so the end must be this near.
-const MOST_UNPACED_DELAYS: u64 = 20;
+const MOST_UNPACED_DELAYS: u64 = 12;
 
 pub struct Plan {
     /// For the chances that are left: every delay, and each fault's victim and length.

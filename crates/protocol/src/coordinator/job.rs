@@ -17,8 +17,6 @@ use crate::{Broadcast, Entry, Refusal, ToAgent, ToCoordinator};
 const MOST_FAILURES: u32 = 10;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const REST_WHILE_LACKING: Duration = Duration::from_secs(1);
-/// Long enough for another agent to see the record stand still, and claim it.
-const MAKING_WAY: Duration = Duration::from_millis(2500);
 
 /// What a client has asked for that is not yet in a published manifest.
 #[derive(Clone, PartialEq)]
@@ -173,15 +171,8 @@ impl Job {
                 (reason, (!is_hopeless).then(|| REST_AFTER_FAILURE * (failures - 1).min(MOST_FAILURES)))
             }
             Setback::Lacking(reason) if !is_wanted => (reason, None),
-            // Only once, or two that are both cut off would take turns for ever, and neither would stop the run.
-            Setback::Lacking(reason) | Setback::Missing(reason) | Setback::Doubt(reason)
-                if desk.roster.is_outnumbered() && !desk.record.has_made_way =>
-            {
-                (desk.record.has_made_way, desk.roster.making_way_until) = (true, now + MAKING_WAY);
-                self.lacking_since.get_or_insert(now);
-                (reason, Some(MAKING_WAY))
-            }
             Setback::Lacking(reason) | Setback::Missing(reason) | Setback::Doubt(reason) => {
+                desk.roster.consider_making_way(now, desk.record);
                 let may_wait = now < *self.lacking_since.get_or_insert(now) + self.settings.patience;
                 (reason, may_wait.then_some(REST_WHILE_LACKING))
             }
@@ -192,7 +183,7 @@ impl Job {
         self.is_recovering |=
             !matches!(setback, Setback::Regroup(_)) && matches!(self.stage, Stage::Running(_));
         self.members.clear();
-        self.stage = Stage::Resting { until: now + rest };
+        self.stage = Stage::Resting { until: (now + rest).max(desk.roster.making_way_until) };
         None
     }
 

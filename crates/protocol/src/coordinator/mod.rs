@@ -207,8 +207,9 @@ impl Coordinator {
             |(run, stamp)| self.record.entry(run).is_none() && self.record.is_behind(run, stamp);
         if self.roster.manifests().any(is_unentered) {
             self.record.doubt.get_or_insert(Doubt::NotCaughtUp);
-        } else if self.roster.is_complete(now, true) {
-            self.record.doubt = None;
+        } else if self.record.doubt.is_some() && self.roster.is_complete(now, true) {
+            self.roster.consider_making_way(now, &mut self.record);
+            self.record.doubt.take_if(|_| self.roster.hears_majority());
         }
     }
 

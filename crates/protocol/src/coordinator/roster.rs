@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewarp_model::hash::mix;
 use tidewarp_store::{Address, RunId, Stamp};
 
-use crate::{AgentConfig, Hello};
+use crate::{AgentConfig, Hello, Record};
 
 /// A machine is taken for lost after this long without a heartbeat.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -16,6 +16,9 @@ const BRIEF_GRACE: Duration = Duration::from_secs(1);
 const LONG_GRACE: Duration = Duration::from_secs(6);
 /// A gap between ticks this long means that the coordinator itself was not listening.
 const OWN_PAUSE: Duration = Duration::from_millis(500);
+/// Long enough for another agent to see the record stand still, and claim it.
+const MAKING_WAY: Duration = Duration::from_millis(2500);
+/// How long after leaving a machine out it looks at the saved runs again.
 const RECHECK: Duration = Duration::from_secs(10);
 
 pub struct Roster {
@@ -128,9 +131,17 @@ impl Roster {
         self.known().filter_map(describe).collect()
     }
 
-    /// Whether most machines are out of hearing, so that it may be the coordinator that is cut off.
-    pub fn is_outnumbered(&self) -> bool {
-        2 * self.alive().len() < self.known().count()
+    pub fn hears_majority(&self) -> bool {
+        2 * self.alive().len() > self.known().count()
+    }
+
+    /// If most machines are out of hearing, it may be the coordinator that is cut off, so it lets another take over.
+    /// Only once, or two that are both cut off would take turns for ever, and neither would stop the run.
+    pub fn consider_making_way(&mut self, now: Duration, record: &mut Record) {
+        if 2 * self.alive().len() < self.known().count() && !std::mem::replace(&mut record.has_made_way, true)
+        {
+            self.making_way_until = now + MAKING_WAY;
+        }
     }
 
     pub fn highest_epoch(&self) -> u64 {

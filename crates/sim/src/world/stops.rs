@@ -26,8 +26,7 @@ impl World<'_> {
             let fault = subject.truth.fault.as_ref();
             (Stop::ModelFault, fault.is_some_and(|fault| reason.starts_with(&fault.to_string())))
         } else if reason.contains("no room") {
-            let tiles_each = subject.truth.outline.tiles().div_ceil(self.referee.workers);
-            (Stop::NoRoom, u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2)
+            (Stop::NoRoom, self.is_cramped())
         } else if reason.starts_with("too few machines") {
             (
                 Stop::TooFewMachines,
@@ -54,6 +53,13 @@ impl World<'_> {
         self.now > self.register.down_until.max(self.register.flaky_until)
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()
+            && !self.is_cramped()
+    }
+
+    fn is_cramped(&self) -> bool {
+        let subject = &self.plan.subject;
+        let tiles_each = subject.truth.outline.tiles().div_ceil(self.referee.workers);
+        u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2
     }
 
     fn is_sound(&self, machine: &Machine) -> bool {
