@@ -51,7 +51,7 @@ CASES = {
 
 # What `tidewarp run --sequential` gives as digest and event_digest. --oracle works them out again.
 DIGESTS = {
-    "tidewater": ("da2f8e0aae617c56", "5bca140c90cbf007"),
+    "tidewater": ("38ff4c2c0e93688d", "c309b3557841ad94"),
     "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
     "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
     "rollback": ("0000000000000000", "b22645d2de7bd08e"),
