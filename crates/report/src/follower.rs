@@ -38,7 +38,7 @@ impl Follower {
         self.has_ended.store(true, Ordering::Relaxed);
         self.thread.thread().unpark();
         let survey = self.thread.join().map_err(|_| anyhow::anyhow!("a part could not be read"))??;
-        crate::complete(&self.run, &Options::default(), survey.as_ref())
+        crate::complete(&self.run, &Options::default(), survey)
     }
 }
 

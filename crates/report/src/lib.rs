@@ -22,6 +22,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 use tidewarp_model::{Outline, Scenario};
 use tidewarp_results::Folder;
 
@@ -45,24 +46,28 @@ pub struct Options {
     pub geometry: bool,
 }
 
-/// Reports on the parts that the folder holds now. Returns the files written.
+/// Reports on the parts that the folder holds now. Returns the files written, the page first.
 pub fn write(run: &Run, options: &Options) -> Result<Vec<PathBuf>> {
-    complete(run, options, Survey::plan(run, options.baseline.as_ref())?.as_ref())
+    complete(run, options, Survey::plan(run, options.baseline.as_ref())?)
 }
 
-fn complete(run: &Run, options: &Options, survey: Option<&Survey>) -> Result<Vec<PathBuf>> {
-    survey.map(Survey::read_the_rest).transpose()?;
-    let mapped = survey
-        .filter(|survey| options.geometry || (survey.subject.roads.is_imported() && survey.map.has_lines()));
-    let (page, geometry) = std::thread::scope(|scope| {
-        let geometry = mapped.map(|survey| {
-            scope.spawn(|| replace(&run.folder, "links.fgb", |out| geometry::write(&survey.subject, out)))
+fn complete(run: &Run, options: &Options, survey: Option<Survey>) -> Result<Vec<PathBuf>> {
+    survey.iter().try_for_each(Survey::read_the_rest)?;
+    let traffic = survey.as_ref().map_or(Value::Null, Survey::to_json);
+    let is_mapped =
+        |survey: &Survey| options.geometry || (survey.subject.roads.is_imported() && survey.map.has_lines());
+    std::thread::scope(|scope| {
+        // This thread also frees the survey, which takes longer than writing the page.
+        let geometry = scope.spawn(|| {
+            let write = |survey: Survey| {
+                replace(&run.folder, "links.fgb", |out| geometry::write(&survey.subject, out))
+            };
+            survey.filter(is_mapped).map(write).transpose()
         });
-        let page = page::html(run, options.baseline.as_ref(), survey)
-            .and_then(|html| replace(&run.folder, "report.html", |out| Ok(out.write_all(html.as_bytes())?)));
-        (page, geometry.map(follower::outcome))
-    });
-    std::iter::once(page).chain(geometry).collect()
+        let html = page::html(run, options.baseline.as_ref(), traffic)?;
+        let page = replace(&run.folder, "report.html", |out| Ok(out.write_all(html.as_bytes())?))?;
+        Ok(std::iter::once(page).chain(follower::outcome(geometry)?).collect())
+    })
 }
 
 /// The file appears all at once. It is not synced, since it can be made again, and the folder is not locked,

@@ -7,7 +7,6 @@ use serde_json::{Value, json};
 
 use crate::Run;
 use crate::engine::Engine;
-use crate::survey::Survey;
 
 const SCRIPTS: [&str; 5] = [
     include_str!("../assets/marks.js"),
@@ -17,10 +16,10 @@ const SCRIPTS: [&str; 5] = [
     include_str!("../assets/report.js"),
 ];
 
-pub fn html(run: &Run, baseline: Option<&Run>, survey: Option<&Survey>) -> Result<String> {
+pub fn html(run: &Run, baseline: Option<&Run>, traffic: Value) -> Result<String> {
     let runs = std::iter::once(run).chain(baseline).map(describe).collect::<Result<Vec<_>>>()?;
     let mut data = json!({ "runs": runs });
-    data["traffic"] = survey.map_or(Value::Null, Survey::to_json);
+    data["traffic"] = traffic;
     Ok(tidewarp_pages::page(include_str!("../assets/report.html"), &serde_json::to_string(&data)?, &SCRIPTS))
 }
 

@@ -98,11 +98,13 @@ impl Morning {
     }
 
     fn to_json(&self, map: &Map) -> Value {
-        let mut json = json!({
-            "trips": self.trips.lock().to_json(&self.roads, map),
-            "bottlenecks": bottlenecks::worst(self, map),
+        let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
+        let mut worst = Vec::new();
+        thread::scope(|scope| {
+            scope.spawn(|| worst = bottlenecks::worst(self, map));
+            json["flows"] = self.links.periods_to_json().into();
         });
-        json["flows"] = self.links.periods_to_json().into();
+        json["bottlenecks"] = worst.into();
         json
     }
 }

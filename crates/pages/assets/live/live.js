@@ -5,6 +5,8 @@ const POLL_MS = 500;
 const PATIENCE_MS = 4000;
 /** Rates are taken over this long, since the pace changes through a run. */
 const RATE_SPAN_MS = 4000;
+/** How much of a tile's earlier load still counts after each poll. */
+const LOAD_MEMORY = 0.6;
 const MOST_SAMPLES = 2400;
 
 class Refusal extends Error {
@@ -161,13 +163,15 @@ class Dashboard {
   }
 
   showTiles(tiles, { machines, epoch }) {
-    const { positions, owners, loads } = tiles;
+    const { positions, owners } = tiles;
+    // One measurement of a large city may hold few events, or none, and alone would flicker.
+    const loads = tiles.loads.map((load, tile) => load + LOAD_MEMORY * (this.tiles?.loads[tile] ?? 0));
     this.map ??= new TileMap(positions, owners.length);
     this.movedAt ??= new Float64Array(owners.length).fill(-Infinity);
     // Each epoch numbers its workers afresh.
     const before = epoch === this.tiles?.epoch ? this.tiles.owners : [];
     before.forEach((owner, tile) => owner !== owners[tile] && (this.movedAt[tile] = performance.now()));
-    this.tiles = { owners, epoch };
+    this.tiles = { owners, loads, epoch };
     machines.forEach(({ address }) => this.hues.has(address) || this.hues.set(address, this.hues.size));
     this.workers = machines.flatMap(({ address, workers }, machine) =>
       Array.from({ length: workers }, (_, slot) => ({

@@ -1,5 +1,6 @@
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use tidewarp_report::{Follower, Incomparable, Run};
 use tidewarp_results::Folder;
@@ -72,8 +73,12 @@ fn write_if_ended(folder: &Folder, write: impl FnOnce() -> anyhow::Result<Vec<Pa
     if !matches!(folder.summary(), Ok(Some(_))) {
         return;
     }
+    let began = Instant::now();
     match write() {
-        Ok(written) => drop(writeln!(stdout(), "  report   {}", written[0].display())),
+        Ok(written) => {
+            let (page, seconds) = (written[0].display(), began.elapsed().as_secs_f64());
+            writeln!(stdout(), "  report   {page}, {seconds:.2} s later").ok();
+        }
         Err(error) => note(format_args!("warning: there is no report: {error:#}")),
     }
 }
