@@ -135,7 +135,7 @@ def compare(arguments, scale, folder):
     run(tidewarp, "import", arguments.format, arguments.path, "--out", folder, "--demand-scale", scale)
     traced = folder / "traced"
     # SUMO runs until its last trip ends, so Tidewarp must too.
-    simulate = [tidewarp, "run", scenario, "--sequential", "--set", "end=48:00"]
+    simulate = [tidewarp, "run", scenario, "--sequential", "--no-report", "--set", "end=48:00"]
     run(*simulate, "--set", "output.tables=[trips,events]", "--out", traced)
     load_routes(traced)
     write_network(traced, folder)
