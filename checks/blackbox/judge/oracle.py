@@ -1,0 +1,32 @@
+"""The right answer: the results folder of `tidewarp run --sequential`."""
+
+import json
+from bisect import bisect_left
+from functools import cache
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from record.rows import fingerprint
+
+
+class Oracle:
+    def __init__(self, folder):
+        folder = Path(folder)
+        self.summary = json.loads((folder / "summary.json").read_text())
+        self.tables = {
+            table.name: pa.concat_tables(map(pq.read_table, sorted(table.glob("part-*.parquet")))).combine_chunks()
+            for table in {part.parent for part in folder.glob("*/part-000000.parquet")}
+        }
+
+    def rows(self, table):
+        return self.tables[table].num_rows
+
+    @cache
+    def rows_before(self, table, time):
+        return bisect_left(self.tables[table]["time"], time, key=lambda scalar: scalar.as_py())
+
+    @cache
+    def values(self, table, first_row, rows):
+        return fingerprint(self.tables[table].slice(first_row, rows))

@@ -1,0 +1,83 @@
+"""The real `tidewarp` command as a client, and what it leaves on the disk."""
+
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pyarrow as pa
+
+from .clients import batches
+from .history import now
+from .rows import describe_folder
+
+
+def execute(run, verb, *arguments, **facts):
+    """Runs a command to its end."""
+    began = now()
+    done = subprocess.run([run.binary, verb, *map(str, arguments)], capture_output=True, text=True, env=run.environment)
+    said = (done.stdout + done.stderr)[-4000:]
+    return run.history.add("command", began, verb=verb, exit_code=done.returncode, said=said, **facts)
+
+
+def attend(run, verb, *arguments):
+    """Runs `run` or `resume` to its end, and records the results folder as it was left."""
+    command = execute(run, verb, *arguments, "--no-report")
+    path = run.results / "summary.json"
+    summary = json.loads(path.read_text()) if path.exists() else None
+    rows = {table: record_parts(run, run.results, table, "the results folder") for table in run.tables}
+    facts = {"exit_code": command.exit_code, "said": command.said, "summary": summary, "rows": rows}
+    return run.history.add("results", command.began, **facts)
+
+
+def salvage(run, disks):
+    """Records what can be read from these data folders alone."""
+    with tempfile.TemporaryDirectory() as scratch:
+        out = Path(scratch) / "salvaged"
+        command = execute(run, "salvage", *disks, "--out", out)
+        rows = {table: record_parts(run, out, table, "salvage") for table in run.tables}
+    facts = {"disks": [str(disk) for disk in disks], "exit_code": command.exit_code, "said": command.said}
+    run.history.add("salvage", command.began, **facts, rows=rows)
+
+
+def record_parts(run, folder, table, client):
+    parts = list(describe_folder(folder / table))
+    for part in parts:
+        run.history.add("part", client=client, table=table, **part)
+    return sum(part["rows"] for part in parts)
+
+
+class Follower:
+    """`tidewarp follow`, started again from its last row whenever it ends early."""
+
+    def __init__(self, run, table):
+        self.run, self.table = run, table
+        self.row = 0
+        self.complete = False
+
+    def step(self):
+        run, began, first_row = self.run, now(), self.row
+        command = [
+            run.binary,
+            "follow",
+            *run.address,
+            "--table",
+            self.table,
+            "--from",
+            str(self.row),
+            "--format",
+            "arrow",
+        ]
+        with tempfile.TemporaryFile() as errors:
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, env=run.environment) as process:
+                try:
+                    for self.row, _ in batches(run, process.stdout, self.table, self.row, "follow"):
+                        pass
+                except (OSError, pa.ArrowException):
+                    # The exit code says why. A stream that is garbled or short shows as missing rows.
+                    process.stdout.read()
+            errors.seek(0)
+            said = errors.read().decode()
+        self.complete = process.returncode == 0
+        facts = {"table": self.table, "first_row": first_row, "next_row": self.row}
+        run.history.add("follow", began, **facts, exit_code=process.returncode, said=said)

@@ -1,0 +1,198 @@
+"""One run on a cluster, with the crowd of clients that watches it."""
+
+import os
+import random
+import threading
+import time
+import traceback
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from . import clients, commands
+from .history import History, now
+
+# Far beyond any timeout of the system's, so that passing it means a hang and not a busy machine.
+HANG_S = 180
+
+
+class Hang(Exception):
+    pass
+
+
+def wait_for(what, look):
+    """Returns the first true value that `look` gives."""
+    deadline = now() + HANG_S
+    while not (seen := look()):
+        if now() > deadline:
+            raise Hang(f"waited {HANG_S} s for {what}")
+        time.sleep(0.05)
+    return seen
+
+
+def piece_name(part):
+    return part["url"].rpartition("/")[2]
+
+
+class Run:
+    """All that it knows is in its folder or on the cluster, so several processes may attend to the same run."""
+
+    def __init__(self, api, binary, folder, tables):
+        self.api, self.binary, self.tables = api, str(binary), tables
+        self.folder = Path(folder)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.results = self.folder / "results"
+        self.history = History(self.folder)
+        self.environment = {**os.environ, "TIDEWARP_CREDENTIALS": str(api.credentials)}
+        self.cluster = ["--cluster", ",".join(api.agents)]
+        self.over = threading.Event()
+        self.readers = []
+        self.threads = []
+
+    @property
+    def id(self):
+        return (self.folder / "id").read_text()
+
+    @property
+    def address(self):
+        return [*self.cluster, "--run", self.id]
+
+    def url(self, agent):
+        return f"{agent}/runs/{self.id}"
+
+    def submit(self, *arguments):
+        """Starts `tidewarp run` and the clients."""
+
+        def listed():
+            status, runs = self.api.ask(f"{random.choice(self.api.agents)}/runs")
+            return status == 200 and {None, *(run["run"] for run in runs)}
+
+        earlier = wait_for("the cluster to form", listed)
+        self.attend("run", *arguments, "--out", self.results, *self.cluster)
+        (self.folder / "id").write_text(wait_for("the run to be listed", lambda: (listed() or earlier) - earlier).pop())
+        for agent in self.api.agents:
+            self.repeat(partial(clients.poll, self, agent), 0.1)
+        self.repeat(partial(clients.intrude, self), 0.2)
+        for table in self.tables:
+            self.read_with(clients.StreamReader(self, table, steps_back=False), 0.2)
+            self.read_with(clients.StreamReader(self, table, steps_back=True), 0.2)
+            self.read_with(clients.PartReader(self, table), 0.3)
+            self.read_with(commands.Follower(self, table), 1)
+
+    def record(self, *arguments):
+        """Watches a run from start to finish, however often others have to resume it."""
+        self.submit(*arguments)
+        while all(results.exit_code != 0 for results in self.history.read("results")):
+            time.sleep(1)
+        self.read_to_the_end()
+
+    def attend(self, verb, *arguments):
+        """Starts `run` or `resume` in the background."""
+        self.history.add("attending", verb=verb)
+        threading.Thread(target=commands.attend, args=(self, verb, *arguments)).start()
+
+    def results_left(self):
+        """Waits for the latest `run` or `resume` to end."""
+
+        def look():
+            latest = self.history.read("attending", "results")[-1]
+            return latest.kind == "results" and latest
+
+        return wait_for("the command to end", look)
+
+    def read_with(self, reader, pause_s):
+        self.readers.append(reader)
+        self.repeat(lambda: reader.complete or reader.step(), pause_s)
+
+    def repeat(self, step, pause_s):
+        def loop():
+            try:
+                step()
+                while not self.over.wait(pause_s):
+                    step()
+            except Exception:
+                self.history.add("trouble", what=f"a client failed: {traceback.format_exc()}")
+
+        self.threads.append(threading.Thread(target=loop, daemon=True))
+        self.threads[-1].start()
+
+    def status(self, what="an agent to answer", wanted=lambda answer: True):
+        """Asks around until an answer is as wanted."""
+
+        def look():
+            entry = clients.poll(self, random.choice(self.api.agents), timeout_s=1)
+            return entry.status == 200 and wanted(entry.answer) and entry.answer
+
+        return wait_for(what, look)
+
+    def advance(self):
+        """Waits until a further GVT is published, or the run is no longer running."""
+        before = self.status()
+        gvt = max(before["published_gvt"], before["start"])
+        return self.status("the run to advance", lambda new: new["published_gvt"] > gvt or new["state"] != "running")
+
+    def note(self, fault, *machines):
+        """Records a fault that is now in force."""
+        self.history.add("fault", name=fault, machines=[str(machine) for machine in machines])
+
+    def endure(self, fault, *machines):
+        """Records a fault that is now in force, and demands that the run go on in spite of it."""
+        self.note(fault, *machines)
+        # One checkpoint may have been all but published already.
+        self.advance()
+        self.advance()
+
+    def expect_stop(self, names=(), keeps_pieces=False):
+        """The next fault justifies a stop, whose message must have these names."""
+        self.history.add("doom", names=list(names), keeps_pieces=keeps_pieces)
+
+    def await_stop(self):
+        """Waits until the command has ended and every kind of reader has heard why. False if it finished instead."""
+        if self.results_left().exit_code == 0:
+            return False
+        began = self.history.read("doom")[-1].ended
+
+        def heard():
+            ends = [entry for entry in self.history.read("stream", "follow") if entry.ended > began]
+            return {entry.kind for entry in ends if entry.kind == "follow" or entry.ending == "stopped"}
+
+        self.status("the run to stop", lambda status: status["state"] == "stopped")
+        return wait_for("readers to hear of the stop", lambda: len(heard()) == 2)
+
+    def resume(self, *options):
+        self.attend("resume", self.results, *options)
+        self.status("the run to resume", lambda status: status["state"] != "stopped")
+        self.history.add("resumed")
+
+    def parts(self, table):
+        def look():
+            status, answer = self.api.ask(f"{self.url(random.choice(self.api.agents))}/tables/{table}/parts")
+            return status == 200 and answer
+
+        return wait_for("a list of parts", look)["parts"]
+
+    def await_copies(self):
+        """Waits until two machines can each show every part that is saved by now, so that another may be lost."""
+        began = now()
+        short = {(table, part["name"]) for table in self.tables for part in self.parts(table)}
+
+        def look():
+            for table in self.tables:
+                for part in self.parts(table):
+                    copies = (self.api.fetch(f"{url}?local=true")[0] == 200 for url in set(part["urls"]))
+                    if (table, part["name"]) in short and sum(copies) >= 2:
+                        short.remove((table, part["name"]))
+            return not short
+
+        with suppress(Hang):
+            wait_for("copies", look)
+        self.history.add("copies", began, short=sorted(short))
+
+    def read_to_the_end(self):
+        """Lets every client finish, while newcomers fetch all the parts once more."""
+        for table in self.tables:
+            self.read_with(clients.PartReader(self, table), 0.1)
+        wait_for("every reader to reach the end", lambda: all(reader.complete for reader in self.readers))
+        self.over.set()
+        for thread in self.threads:
+            thread.join()

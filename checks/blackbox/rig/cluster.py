@@ -1,0 +1,117 @@
+"""Machines, the network between them, and the operator's etcd if they are to use one."""
+
+import os
+import random
+import signal
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+from record.api import Api
+from record.run import wait_for
+
+from .machine import ROUTER, Machine, address, mount_disk, shell, start_router
+
+
+class Etcd:
+    """Three members beside the clients, kept as an operator would: one that restarts has its own disk."""
+
+    members = range(3)
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.urls = [f"http://{ROUTER}:{2379 + 10 * member}" for member in self.members]
+        self.peers = [f"http://{ROUTER}:{2380 + 10 * member}" for member in self.members]
+        self.processes = {}
+        mount_disk(folder / "etcd")
+        for member in self.members:
+            self.start(member)
+
+    def start(self, member):
+        options = {
+            "name": member,
+            "data-dir": self.folder / "etcd" / str(member),
+            "listen-client-urls": self.urls[member],
+            "advertise-client-urls": self.urls[member],
+            "listen-peer-urls": self.peers[member],
+            "initial-advertise-peer-urls": self.peers[member],
+            "initial-cluster": ",".join(f"{name}={peer}" for name, peer in enumerate(self.peers)),
+        }
+        command = [os.environ["TIDEWARP_ETCD"], *(f"--{name}={value}" for name, value in options.items())]
+        with open(self.folder / f"etcd{member}.log", "a") as log:
+            self.processes[member] = subprocess.Popen(command, stderr=log)
+
+    def kill(self, member):
+        self.processes[member].kill()
+        self.processes[member].wait()
+
+
+class Cluster:
+    def __init__(self, binary, folder, size, operators_etcd):
+        self.folder = folder
+        credentials = folder / "credentials"
+        subprocess.run([binary, "credentials", credentials], check=True, capture_output=True)
+        start_router()
+        hosts = ",".join(map(address, range(size)))
+        self.agent_command = [binary, "agent", "--hosts", hosts, "--credentials", credentials, "--cores", "1"]
+        if operators_etcd:
+            self.etcd = Etcd(folder)
+            self.agent_command += ["--etcd", ",".join(self.etcd.urls)]
+        self.machines = []
+        for _ in range(size):
+            self.add_machine()
+        self.api = Api([machine.url for machine in self.machines], credentials)
+
+    def add_machine(self):
+        machine = Machine(len(self.machines), self.folder, self.agent_command)
+        self.machines.append(machine)
+        machine.start()
+        return machine
+
+    def describe(self, machine):
+        """What the machine's agent says of itself, or nothing."""
+        status, agent = self.api.ask(f"{machine.url}/agent")
+        return agent if status == 200 else {}
+
+    def coordinator(self):
+        def look():
+            named = self.describe(random.choice(self.machines)).get("coordinator")
+            return next((machine for machine in self.machines if machine.name == named), None)
+
+        return wait_for("a coordinator", look)
+
+    def others(self, *machines):
+        return [machine for machine in self.machines if machine not in machines]
+
+    @contextmanager
+    def down(self, *machines):
+        # Freezing comes first, so that none outlives another for long enough to react.
+        for machine in machines:
+            machine.signal(signal.SIGSTOP)
+        for machine in machines:
+            machine.kill()
+        yield
+        for machine in machines:
+            machine.start()
+
+    @contextmanager
+    def paused(self, machine):
+        assert machine.signal(signal.SIGSTOP), f"nothing runs on {machine.name}"
+        yield
+        machine.signal(signal.SIGCONT)
+
+    @contextmanager
+    def cut(self, senders, receivers, both_ways=True):
+        """Silently drops packets."""
+        pairs = [(sender, receiver) for sender in senders for receiver in receivers]
+        pairs += [pair[::-1] for pair in pairs if both_ways]
+        rules = [f"from {sender.address} to {receiver.address} blackhole" for sender, receiver in pairs]
+        shell("\n".join(f"ip rule add {rule}" for rule in rules))
+        yield
+        shell("\n".join(f"ip rule delete {rule}" for rule in rules))
+
+    @contextmanager
+    def full(self, *machines):
+        with ExitStack() as stack:
+            for machine in machines:
+                stack.callback(machine.fill_disk())
+            yield

@@ -1,0 +1,81 @@
+"""The faults that a run cannot outlive. It must stop and say why, and `resume` must finish it once they are mended.
+
+Each returns whether the run did stop, and did not finish first.
+"""
+
+from contextlib import ExitStack
+from urllib.parse import urlsplit
+
+from record import commands
+from record.run import piece_name, wait_for
+
+
+def cancel(trial):
+    run = trial.run
+    run.expect_stop(names=["wrong seed"], keeps_pieces=True)
+    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed")
+    run.note("cancel")
+    if stopped := run.await_stop():
+        run.resume("--workers", trial.draws.randint(2, 7))
+    return stopped
+
+
+def lose_every_holder(trial):
+    cluster, run = trial.cluster, trial.run
+    part = wait_for("a first part", lambda: run.parts(run.tables[0]))[0]
+    holders = [m for m in cluster.machines if run.api.fetch(f"{m.url}/pieces/{piece_name(part)}?local=true")[0] != 404]
+    # With no disk left there would be no manifest, and nothing to resume.
+    if holders == cluster.machines:
+        cluster.add_machine()
+        run.advance()
+    run.expect_stop(names=[".parquet", *(urlsplit(url).netloc for url in part["urls"])])
+    with cluster.down(*holders):
+        for machine in holders:
+            machine.wipe()
+    run.note("lose every holder of a piece", *holders)
+    if stopped := run.await_stop():
+        commands.execute(run, "resume", run.results, "--no-report", expected=3)
+        run.resume("--recompute")
+    return stopped
+
+
+def fill_all_disks_but_one(trial):
+    """Nothing more may be published now, since a second copy has nowhere to go."""
+    cluster, run = trial.cluster, trial.run
+    run.expect_stop(keeps_pieces=True)
+    with cluster.full(*cluster.others(cluster.coordinator())):
+        run.note("fill every disk but one")
+        stopped = run.await_stop()
+        trial.salvage_without_each_disk()
+    if stopped:
+        run.resume()
+    return stopped
+
+
+def leave_one_machine(trial):
+    run, lost = trial.run, trial.cluster.others(trial.any_machine())
+    run.expect_stop(names=[machine.address for machine in lost])
+    with trial.cluster.down(*lost):
+        run.note("lose all machines but one", *lost)
+        stopped = run.await_stop()
+    if stopped:
+        run.resume()
+    return stopped
+
+
+def shrink_until_the_state_cannot_fit(trial):
+    """Needs a workload that fits the whole cluster, but not two machines."""
+    run, cluster = trial.run, trial.cluster
+    with ExitStack() as lost:
+        for machine in cluster.machines[2:]:
+            # One at a time, so that no piece is lost and only memory is short.
+            run.await_copies()
+            run.expect_stop(names=["memory"])
+            lost.enter_context(cluster.down(machine))
+            run.note("shrink the cluster", machine)
+            if any(run.advance()["state"] != "running" for _ in range(2)):
+                break
+        stopped = run.await_stop()
+    if stopped:
+        run.resume()
+    return stopped
