@@ -48,8 +48,8 @@ class Lines {
   /** Lines that look alike are stroked together, and the urgent ones last. */
   draw(context, camera, view) {
     const groups = new Map();
-    const thinnest = clamp(90 * Math.sqrt(camera.zoom / this.count), 0.45, 1.2);
-    const thickest = clamp(this.typicalLength * camera.scale * 0.35, 2.6, 3 + Math.min(camera.zoom, 3));
+    const thinnest = clamp(90 * Math.sqrt(camera.zoom / this.count), 0.45, 0.9);
+    const thickest = clamp(this.typicalLength * camera.scale * 0.2, 2.6, 4.5);
     this.courses.forEach((course, mark) => {
       const value = view.value(mark);
       const [step, level] =
