@@ -31,6 +31,7 @@ pub enum Progress {
 
 pub struct Epoch {
     number: u64,
+    began: Duration,
     tree: Tree,
     /// The last manifest, published or about to be.
     manifest: Arc<Manifest>,
@@ -53,11 +54,16 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    pub(super) fn begin(restatement: Restatement, is_recovery: bool, desk: &mut Desk) -> Self {
+    pub(super) fn begin(
+        restatement: Restatement,
+        is_recovery: bool,
+        slow_failures: u32,
+        desk: &mut Desk,
+    ) -> Self {
         let Restatement { manifest, tree, map, holders, scenario_piece, mut work } = restatement;
         let (number, now) = (manifest.stamp.epoch, desk.now);
-        // The silence may be that of a slow model, so each failure in a row allows longer.
-        let worker_timeout = manifest.settings.worker_timeout * (1 + desk.roster.failures.min(8));
+        // A silence may be that of a slow model, so each failure in a row that could have been one allows longer.
+        let worker_timeout = manifest.settings.worker_timeout * (1 + slow_failures.min(8));
         let mut rounds = None;
         if let Some(work) = &mut work {
             work.settings.worker_timeout = worker_timeout;
@@ -83,6 +89,7 @@ impl Epoch {
         let interval = manifest.settings.checkpoint_interval;
         Self {
             number,
+            began: now,
             publication: Some(Publication::new(manifest.clone())),
             manifest: Arc::new(manifest),
             tree,
@@ -99,6 +106,11 @@ impl Epoch {
             newcomer: None,
             joining: None,
         }
+    }
+
+    /// Whether it has lasted long enough for a worker to have timed out.
+    pub fn may_have_timed_out(&self, now: Duration) -> bool {
+        now >= self.began + self.worker_timeout
     }
 
     pub fn next_poll(&self) -> Option<Duration> {

@@ -81,6 +81,8 @@ pub struct Job {
     model: Option<(Scenario, Survey)>,
     interruption: Option<String>,
     progress_at: Duration,
+    /// Epochs since then that may have failed only because a worker was slow.
+    slow_failures: u32,
     lacking_since: Option<Duration>,
     is_fresh_start: bool,
     is_recovering: bool,
@@ -100,6 +102,7 @@ impl Job {
             model: None,
             interruption: None,
             progress_at: now,
+            slow_failures: 0,
             lacking_since: None,
             is_fresh_start: false,
         }
@@ -165,6 +168,9 @@ impl Job {
             Setback::Regroup(reason) => (reason, Some(Duration::ZERO)),
             Setback::Trouble(reason) => {
                 desk.roster.failures += 1;
+                let may_be_slow =
+                    matches!(&self.stage, Stage::Running(epoch) if epoch.may_have_timed_out(now));
+                self.slow_failures += u32::from(may_be_slow);
                 let failures = desk.roster.failures;
                 let is_hopeless =
                     failures >= MOST_FAILURES && now >= self.progress_at + 2 * self.settings.patience;
@@ -281,8 +287,8 @@ impl Job {
                 let restatement =
                     restate(gathered, outcome, self.settings.clone(), self.intent.recompute, desk)?;
                 self.lacking_since = None;
-                self.stage =
-                    Stage::Running(Epoch::begin(restatement, std::mem::take(&mut self.is_recovering), desk));
+                let is_recovery = std::mem::take(&mut self.is_recovering);
+                self.stage = Stage::Running(Epoch::begin(restatement, is_recovery, self.slow_failures, desk));
             }
             Stage::Running(epoch) => {
                 if let Progress::Published(manifest) = epoch.advance(is_review_due, desk)? {
@@ -295,7 +301,7 @@ impl Job {
                     });
                     let is_done = manifest.outcome != Outcome::Running;
                     if manifest.stamp.sequence > 0 || is_done {
-                        (self.progress_at, desk.roster.failures) = (desk.now, 0);
+                        (self.progress_at, self.slow_failures, desk.roster.failures) = (desk.now, 0, 0);
                     }
                     return Ok(is_done);
                 }

@@ -37,6 +37,8 @@ pub(crate) struct Coordinator {
     job: Option<Job>,
     /// Runs whose pieces may have lost copies.
     unchecked: BTreeSet<RunId>,
+    /// Runs that have had their turn to enter the record, so that one which cannot does not hold up the rest.
+    tried: BTreeSet<RunId>,
     /// Commands that wait for the job to carry out its intent, and answers that wait for the register.
     requests: Vec<u64>,
     answers: Vec<(u64, Result<(), Refusal>)>,
@@ -70,6 +72,7 @@ impl Coordinator {
             log: Log::default(),
             job: None,
             unchecked: BTreeSet::new(),
+            tried: BTreeSet::new(),
             requests: Vec::new(),
             answers: Vec::new(),
             is_review_due: true,
@@ -219,11 +222,19 @@ impl Coordinator {
 
     /// An unfinished run comes first, then any of which the disks know more than the record, then repairs.
     fn next_run(&mut self) -> Option<RunId> {
+        if let Some(run) = self.running() {
+            return Some(run);
+        }
         let unrecorded = self.roster.manifests().filter(|&(run, stamp)| self.record.is_behind(run, stamp));
-        let newest = unrecorded.max_by_key(|&(_, stamp)| stamp).map(|(run, _)| run);
-        self.running()
-            .or(newest)
-            .or_else(|| self.unchecked.pop_last().filter(|&run| self.record.entry(run).is_some()))
+        let untried = unrecorded.filter(|(run, _)| !self.tried.contains(run));
+        if let Some((run, _)) = untried.max_by_key(|&(_, stamp)| stamp) {
+            self.tried.insert(run);
+            return Some(run);
+        }
+        if self.unchecked.is_empty() {
+            self.tried.clear();
+        }
+        self.unchecked.pop_last().filter(|&run| self.record.entry(run).is_some())
     }
 
     /// Says whether the command must wait for the job.
