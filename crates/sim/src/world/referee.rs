@@ -11,9 +11,9 @@ use std::sync::Arc;
 use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Record};
 use tidewarp_rows::RowDigest;
-use tidewarp_store::{Manifest, Outcome, Part, PieceId, Stamp, manifest_name};
+use tidewarp_store::{Manifest, Outcome, Part, PieceId, Shelf, Stamp, manifest_name};
 
-use super::machine::{MachineId, machine_at};
+use super::machine::{Machine, MachineId, machine_at};
 use super::{RUN, World};
 use crate::{Fault, Mark};
 
@@ -93,13 +93,15 @@ impl World<'_> {
     /// Whether a new register has no way to learn of a manifest: no sound machine has it, and either the signs that
     /// it might exist are false or the operator has overruled them.
     fn is_untraceable(&self, manifest: &Manifest) -> bool {
-        let name = manifest_name(RUN, manifest.stamp);
+        let has_it = |machine: &Machine| {
+            Shelf(&machine.disk).manifest(RUN, manifest.stamp).is_ok_and(|it| it == *manifest)
+        };
         let has_stranger =
             manifest.scenario.holders.iter().any(|it| machine_at(it) >= self.plan.cluster.machines);
         let misleads = |fault| self.story.marks.contains_key(&Mark::Struck(fault));
         let faults =
             [Fault::OldDisk, Fault::EmptyDisk, Fault::LostPiece, Fault::CorruptFiles, Fault::FullDisk];
-        !self.sound_machines().any(|machine| machine.disk.holds(&name))
+        !self.sound_machines().any(has_it)
             && (has_stranger || self.operator.has_overruled() || faults.into_iter().any(misleads))
     }
 
