@@ -260,8 +260,12 @@ impl Job {
         }
         match &mut self.stage {
             Stage::Resting { until } => {
-                let is_news = desk.record.entry(self.run).is_none() || self.intent.resume;
-                if desk.now >= *until && desk.roster.is_complete(desk.now, is_news) {
+                let is_ready = match (desk.record.entry(self.run), &self.intent.submission) {
+                    (Some(_), _) => desk.roster.is_complete(desk.now, self.intent.resume),
+                    (None, Some(_)) => desk.roster.is_complete(desk.now, true),
+                    (None, None) => desk.roster.has_settled(desk.now),
+                };
+                if desk.now >= *until && is_ready {
                     self.epoch = desk.record.epoch.max(desk.roster.highest_epoch()) + 1;
                     desk.record.epoch = self.epoch;
                     self.stage = Stage::Claiming;

@@ -210,7 +210,7 @@ impl Coordinator {
             |(run, stamp)| self.record.entry(run).is_none() && self.record.is_behind(run, stamp);
         if self.roster.manifests().any(is_unentered) {
             self.record.doubt.get_or_insert(Doubt::NotCaughtUp);
-        } else if self.record.doubt.is_some() && self.roster.is_complete(now, true) {
+        } else if self.record.doubt.is_some() && self.roster.has_settled(now) {
             self.roster.consider_making_way(now, &mut self.record);
             self.record.doubt.take_if(|_| self.roster.hears_majority());
         }

@@ -105,6 +105,11 @@ impl Roster {
             || self.hosts.iter().all(|host| self.machines.contains_key(host) || Some(host) == excused)
     }
 
+    /// Whether machines that are not among the hosts, and that nobody would miss, have had their chance too.
+    pub fn has_settled(&self, now: Duration) -> bool {
+        self.is_complete(now, true) && now >= self.last_arrival + BRIEF_GRACE
+    }
+
     /// The last heartbeat of a machine that is alive and runs the same program.
     pub fn hello(&self, machine: &Address) -> Option<&Hello> {
         let machine = self.machines.get(machine).filter(|machine| machine.is_alive)?;
