@@ -15,11 +15,11 @@ use crate::round::Tally;
 use crate::{Measurement, Poll, Report, Work};
 
 /// A round wakes every worker, so the more there are, the less often it comes.
-const LEAST_INTERVAL: Duration = Duration::from_millis(5);
-const INTERVAL_PER_WORKER: Duration = Duration::from_micros(50);
-const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
+const LEAST_INTERVAL: Duration = Duration::from_millis(3);
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
+const GREATEST_INTERVAL: Duration = Duration::from_millis(30);
 /// Rounds come this many times as often while workers are waiting for them.
-const HURRY: u32 = 16;
+const HURRY: u32 = 8;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(150);
 const MEASURE_INTERVAL_PER_TILE: Duration = Duration::from_micros(2);
 

@@ -14,9 +14,9 @@ use crate::{Pace, Poll};
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 const PATIENCE_SWEEPS: u32 = 10;
 const GREATEST_PATIENCE: Duration = Duration::from_millis(40);
-/// A straggler this many steps old is part of a chain of corrections, such as goes to and fro over a border in a
+/// A straggler more than this many steps old is part of a chain of corrections, such as goes to and fro over a border in a
 /// jam. GVT waits for every link of the chain, so the worker must not.
-const OVERDUE_STEPS: Time = 3;
+const OVERDUE_STEPS: Time = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hold {
@@ -97,7 +97,8 @@ impl Pacer {
         }
         let patience = (LEAST_PATIENCE + PATIENCE_SWEEPS * self.usual_sweep_time).min(GREATEST_PATIENCE);
         let until = *self.held_since.get_or_insert(now) + patience;
-        let is_urgent = next.min(unsent) <= self.gvt || self.steps_after(next, OVERDUE_STEPS) < self.frontier;
+        let is_urgent =
+            next.min(unsent) <= self.gvt || self.steps_after(next.min(unsent), OVERDUE_STEPS) < self.frontier;
         if now < until && !is_urgent {
             return Decision::Wait { hold, until: Some(until) };
         }
