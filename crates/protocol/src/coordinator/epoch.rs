@@ -45,6 +45,8 @@ pub struct Epoch {
     /// When a member last brought loading or saving a step nearer.
     heard_at: Duration,
     worker_timeout: Duration,
+    /// Whether it needs pieces from a machine that is not a member, whose failure nobody would report.
+    borrows: bool,
     probe: u64,
     next_probe: Duration,
     cut_off: Option<String>,
@@ -87,6 +89,10 @@ impl Epoch {
             );
         }
         let interval = manifest.settings.checkpoint_interval;
+        let borrows = manifest
+            .pieces()
+            .filter_map(|piece| holders.get(&piece.id)?.first())
+            .any(|it| tree.rank(it).is_none());
         Self {
             number,
             began: now,
@@ -100,6 +106,7 @@ impl Epoch {
             next_cut: now + if is_recovery { interval.min(FIRST_CUT_AFTER_FAILURE) } else { interval },
             heard_at: now,
             worker_timeout,
+            borrows,
             probe: 0,
             next_probe: now + PROBE_INTERVAL,
             cut_off: None,
@@ -228,7 +235,8 @@ impl Epoch {
         let waits =
             [awaits_members.then_some(self.heard_at), self.rounds.as_ref().and_then(Rounds::waiting_since)];
         let stall = waits.into_iter().flatten().min().map_or(Duration::ZERO, |since| desk.now - since);
-        if stall > ENDLESS_STALL * self.worker_timeout {
+        let timeouts = if self.borrows && self.manifest.stamp.sequence == 0 { 1 } else { ENDLESS_STALL };
+        if stall > timeouts * self.worker_timeout {
             return Err(Setback::Trouble(format!("nothing moved for {} s", stall.as_secs())));
         }
         if desk.now >= self.next_probe {

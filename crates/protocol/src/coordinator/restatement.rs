@@ -22,7 +22,7 @@ pub struct Restatement {
     pub manifest: Manifest,
     pub tree: Tree,
     pub map: Map,
-    /// Everyone who holds each piece, members or not.
+    /// The members that hold each piece, or failing that one other machine.
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// A new run's scenario, which nobody holds yet.
     pub scenario_piece: Option<Bytes>,
@@ -68,11 +68,16 @@ pub(super) fn restate(
     Ok(Restatement { manifest, tree, map: survey.map, holders, scenario_piece, work })
 }
 
+/// Nobody watches a machine that is not a member, so it is asked only for pieces that no member has.
 fn holders(machines: &[Candidate]) -> BTreeMap<PieceId, Vec<Address>> {
     let mut holders = BTreeMap::<_, Vec<_>>::new();
-    for machine in machines {
+    let (members, others): (Vec<_>, Vec<_>) = machines.iter().partition(|machine| machine.is_writable());
+    for machine in members.into_iter().chain(others) {
         for &piece in machine.stock.iter().flat_map(|stock| &stock.pieces) {
-            holders.entry(piece).or_default().push(machine.address.clone());
+            let known = holders.entry(piece).or_default();
+            if machine.is_writable() || known.is_empty() {
+                known.push(machine.address.clone());
+            }
         }
     }
     holders
