@@ -68,7 +68,7 @@ impl Balancer {
         let tiles = map.tiles as usize;
         let layout = Layout::new(&map, workers_per_machine);
         let method = match planner {
-            Planner::Shift => Method::Shift(Shift::new(&layout)),
+            Planner::Shift | Planner::Auto => Method::Shift(Shift::new(&layout, planner == Planner::Auto)),
             Planner::Recut => Method::Recut(Recut::new(&layout)),
         };
         Self {

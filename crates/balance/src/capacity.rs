@@ -16,12 +16,14 @@ const LEAST_SHARE: f64 = 0.05;
 pub struct Capacity {
     pub workers: Vec<f64>,
     pub machines: Vec<f64>,
+    /// The machines that have more workers than cores.
+    pub crowded: usize,
 }
 
 impl Capacity {
     pub fn equal(crew: &Crew) -> Self {
         let machines = crew.machines.iter().map(|workers| workers.len() as f64).collect();
-        Self { workers: vec![1.0; crew.workers()], machines }
+        Self { workers: vec![1.0; crew.workers()], machines, crowded: 0 }
     }
 
     /// Each worker's part of its machine.
@@ -88,7 +90,7 @@ impl CapacityMeter {
     }
 
     pub fn estimate(&self, crew: &Crew) -> Capacity {
-        let mut capacity = Capacity { workers: Vec::new(), machines: Vec::new() };
+        let mut capacity = Capacity { workers: Vec::new(), machines: Vec::new(), crowded: 0 };
         for (workers, machine) in crew.machines.iter().zip(&self.machines) {
             let count = workers.len() as f64;
             if machine.cores == 0.0 || count <= machine.cores {
@@ -101,6 +103,7 @@ impl CapacityMeter {
                 let each = (BORROWING * attainable / count).min(attainable / machine.cores);
                 capacity.workers.resize(workers.end, each * machine.speed);
                 capacity.machines.push(attainable * machine.speed);
+                capacity.crowded += 1;
             }
         }
         capacity

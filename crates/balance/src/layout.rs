@@ -21,7 +21,11 @@ pub struct Layout {
 impl Layout {
     /// A layout in which the first worker holds everything.
     pub fn new(map: &Map, workers_per_machine: &[u32]) -> Self {
-        let (lattice, crew) = (Arc::new(Lattice::new(map)), Arc::new(Crew::new(workers_per_machine)));
+        Self::on(Arc::new(Lattice::new(map)), workers_per_machine)
+    }
+
+    pub fn on(lattice: Arc<Lattice>, workers_per_machine: &[u32]) -> Self {
+        let crew = Arc::new(Crew::new(workers_per_machine));
         Self { owners: vec![0; lattice.tiles()], borders: vec![Vec::new(); crew.workers()], lattice, crew }
     }
 

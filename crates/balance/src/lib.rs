@@ -21,6 +21,7 @@ mod problem;
 mod recut;
 mod settings;
 mod shift;
+mod sidelines;
 mod torus;
 mod transfer;
 mod upheaval;

@@ -40,8 +40,11 @@ pub enum Metric {
 #[strum(serialize_all = "kebab-case")]
 pub enum Planner {
     /// Hands single tiles from the busiest workers to others, neighbours if possible.
-    #[default]
     Shift,
     /// Wraps the map round a torus and cuts it afresh into parts of equal load.
     Recut,
+    /// Shifts, except on a cluster whose workers share cores. There it keeps the torus whole, and deals it afresh
+    /// without any machine that is much slower than the rest.
+    #[default]
+    Auto,
 }

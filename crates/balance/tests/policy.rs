@@ -198,7 +198,7 @@ fn slowed_workers_and_machines_are_relieved() {
 #[test]
 fn a_cluster_of_unequal_machines_keeps_few_neighbours() {
     let paper = Paper { least_speed: 0.5, ..Paper::cluster() };
-    let outcome = paper.run(Placement::Auto, Metric::Committed, Planner::default());
+    let outcome = paper.run(Placement::Auto, Metric::Committed, Planner::Shift);
     assert!(outcome.seconds < seconds(&paper, Placement::Scatter, Metric::None) / 1.15);
     assert!(outcome.remote_neighbours < 3.0);
 }

@@ -1,0 +1,91 @@
+//! Taking much slower machines out of play altogether.
+//!
+//! Where workers share cores, a run waits less for work than for messages, and a machine that is starved of its
+//! processors delays every message that passes through it, however few tiles it has. Dealing the torus afresh
+//! without it adds no neighbours, whereas shifting its tiles away one by one would add many.
+
+use crate::capacity::Capacity;
+
+/// A machine is slow if it has less than this part of the median capacity, in so many periods running.
+const SLOW: f64 = 0.65;
+const SLOW_PERIODS: u32 = 3;
+/// At most one machine in this many sits out, so that the rest gain little work.
+const ONE_IN: usize = 6;
+/// Every change moves nearly all the tiles, so changes are at least this many periods apart.
+const QUIET_PERIODS: u32 = 6;
+/// An idle machine cannot show that it is still slow, so after this many periods it is tried again.
+const PROBATION_PERIODS: u32 = 200;
+
+pub struct Sidelines {
+    /// For each machine, the periods for which it has been slow, and those for which it has still to sit out.
+    slow_for: Vec<u32>,
+    out_for: Vec<u32>,
+    quiet_for: u32,
+}
+
+impl Sidelines {
+    pub fn new(machines: usize) -> Self {
+        Self { slow_for: vec![0; machines], out_for: vec![0; machines], quiet_for: QUIET_PERIODS }
+    }
+
+    pub fn is_out(&self, machine: usize) -> bool {
+        self.out_for[machine] > 0
+    }
+
+    /// Ends a period, and says whether the machines in play have changed.
+    pub fn review(&mut self, capacity: &Capacity) -> bool {
+        let capacities = &capacity.machines;
+        let mut ranking: Vec<usize> = (0..capacities.len()).collect();
+        ranking.sort_by(|&one, &other| capacities[one].total_cmp(&capacities[other]));
+        let threshold = SLOW * capacities[ranking[ranking.len() / 2]];
+        for (slow_for, &capacity) in self.slow_for.iter_mut().zip(capacities) {
+            *slow_for = if capacity < threshold { *slow_for + 1 } else { 0 };
+        }
+        // The last period of a probation lasts until a change is allowed.
+        self.out_for.iter_mut().filter(|periods| **periods > 1).for_each(|periods| *periods -= 1);
+        self.quiet_for += 1;
+
+        let places =
+            (capacities.len() / ONE_IN).saturating_sub(self.out_for.iter().filter(|&&n| n > 1).count());
+        ranking.retain(|&machine| !self.is_out(machine) && self.slow_for[machine] > 0);
+        ranking.truncate(places);
+        let is_due = self.out_for.contains(&1) || ranking.iter().any(|&it| self.slow_for[it] >= SLOW_PERIODS);
+        if !is_due || self.quiet_for < QUIET_PERIODS {
+            return false;
+        }
+        // Those that have only begun to look slow go too, or each would cause an upheaval of its own.
+        self.out_for.iter_mut().filter(|periods| **periods == 1).for_each(|periods| *periods = 0);
+        ranking.into_iter().for_each(|machine| self.out_for[machine] = PROBATION_PERIODS);
+        self.quiet_for = 0;
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn capacity(slow: &[usize]) -> Capacity {
+        let machines = (0..12).map(|machine| if slow.contains(&machine) { 1.0 } else { 2.0 }).collect();
+        Capacity { workers: Vec::new(), machines, crowded: 12 }
+    }
+
+    fn changes(sidelines: &mut Sidelines, slow: &[usize], periods: u32) -> usize {
+        (0..periods).filter(|_| sidelines.review(&capacity(slow))).count()
+    }
+
+    #[test]
+    fn a_passing_slowness_changes_nothing() {
+        let mut sidelines = Sidelines::new(12);
+        assert_eq!(changes(&mut sidelines, &[3], SLOW_PERIODS - 1) + changes(&mut sidelines, &[], 50), 0);
+    }
+
+    #[test]
+    fn few_sit_out_and_they_come_back() {
+        let mut sidelines = Sidelines::new(12);
+        assert_eq!(changes(&mut sidelines, &[3, 5, 7], 50), 1);
+        assert_eq!((0..12).filter(|&machine| sidelines.is_out(machine)).count(), 2);
+        assert_eq!(changes(&mut sidelines, &[], PROBATION_PERIODS), 1);
+        assert!(!(0..12).any(|machine| sidelines.is_out(machine)));
+    }
+}
