@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Times the main job on a cluster of idle agents, under several settings in turn, and checks every digest.
+
+    benchmarks/cluster/night.py --cluster https://alpha:7400 --credentials DIR --out DIR default scatter compact
+
+Each run's summary, log and timeline stay in the output folder, for plots.py. Faults and outside load are up to
+whoever runs it.
+"""
+
+import argparse
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PINNED = "38ff4c2c0e93688d/c309b3557841ad94"
+SETTINGS = {
+    "default": "",
+    "scatter": "--balancer none --placement scatter",
+    "compact": "--balancer none --placement compact",
+    "from-compact": "--placement compact",
+    "shift": "--planner shift",
+    "cpu-time": "--balancer cpu-time",
+    "lock-step": "--pacing lock-step --balancer none",
+    "tenfold": "--set city.intersections=20000000 --set demand.trips=400000000",
+}
+
+
+def arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("settings", nargs="+", help=f"of {', '.join(SETTINGS)}; or NAME=OPTIONS")
+    parser.add_argument("--cluster", required=True)
+    parser.add_argument("--credentials", required=True)
+    parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--scratch", type=Path, help="where the tables go until each run ends (default: --out)")
+    parser.add_argument("--program", default=ROOT / "target/release/tidewarp")
+    parser.add_argument("--workers", type=int, default=600)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--limit", type=float, default=600, help="seconds after which a run is cancelled")
+    return parser.parse_args()
+
+
+def run(options, name, flags):
+    results = (options.scratch or options.out) / "results"
+    shutil.rmtree(results, ignore_errors=True)
+    command = [options.program, "run", ROOT / "scenarios/tidewater.toml", "--out", results, "--workers", options.workers]
+    command += ["--cluster", options.cluster, "--credentials", options.credentials, *shlex.split(flags)]
+    began = time.monotonic()
+    with open(options.out / f"{name}.log", "w") as log:
+        client = subprocess.Popen(map(str, command), stdout=log, stderr=log)
+        try:
+            client.wait(options.limit)
+        except subprocess.TimeoutExpired:
+            client.terminate()
+            client.wait()
+    seconds = time.monotonic() - began
+    shutil.copy(results / "summary.json", options.out / f"{name}.json")
+    shutil.copy(results / "timeline.parquet", options.out / f"{name}.parquet")
+    shutil.rmtree(results)
+    return seconds, json.loads((options.out / f"{name}.json").read_text())
+
+
+def describe(seconds, summary):
+    statistics = summary["statistics"]
+    counters = statistics["counters"]
+    parts = ["executing", "cutting", "migrating", "waiting_for_neighbours", "waiting_for_gvt"]
+    each = "/".join(f"{counters[part + '_ns'] / 1e9 / summary['workers']:.1f}" for part in parts)
+    return (
+        f"night {summary['wall_s']:.1f} saved {summary['saved_s']:.1f} exit {seconds:.1f} s, "
+        f"cpu {summary['cpu_s']:.0f} s, commit {summary['events_committed'] / max(summary['events_executed'], 1):.3f}, "
+        f"{summary['peak_worker_rss_bytes'] >> 20} MiB, moved {summary['lps_migrated'] / 1e6:.2f}M, "
+        f"saves {summary['checkpoints']}, recoveries {summary['recoveries']}, "
+        f"round {statistics['gvt_round_ns'] / 1e6 / max(statistics['gvt_rounds'], 1):.1f} ms, "
+        f"frames {counters['frames'] / 1e6:.1f}M, run/cut/move/neighbours/gvt {each} s"
+    )
+
+
+def main():
+    options = arguments()
+    options.out.mkdir(parents=True, exist_ok=True)
+    expected, wrong = {}, False
+    for repeat in range(1, options.repeats + 1):
+        for setting in options.settings:
+            name, _, flags = setting.partition("=")
+            flags = f"{SETTINGS.get(name, '')} {flags}"
+            seconds, summary = run(options, f"{name}-{repeat}", flags)
+            digests = f"{summary['digest']}/{summary['event_digest']}"
+            if summary["state"] != "finished":
+                verdict = f"UNFINISHED at {summary['published_gvt'] / 3.6e6:.2f} h"
+            elif "--set" in flags:
+                # Another scenario has no pinned digest, but its runs must agree with each other.
+                verdict = digests if expected.setdefault(name, digests) == digests else "WRONG"
+            else:
+                verdict = "right" if digests == PINNED else "WRONG"
+            wrong |= verdict == "WRONG"
+            print(f"{name} {verdict}: {describe(seconds, summary)}", flush=True)
+    sys.exit(wrong)
+
+
+if __name__ == "__main__":
+    main()
