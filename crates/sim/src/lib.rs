@@ -20,5 +20,5 @@ pub use campaign::{Campaign, Failure, try_seed};
 pub use marks::{Ending, Mark, Stop};
 pub use models::Subject;
 pub use plan::{Blow, Cluster, FULL_SIZE_EVERY, Fault, Plan};
-pub use script::{Hop, Script};
+pub use script::{Hop, Script, Unscripted};
 pub use world::{Story, simulate};

@@ -99,7 +99,7 @@ const PHRASES: [(&str, Mark); 9] = [
 
 impl Mark {
     pub(crate) fn of_log_line(line: &str) -> Option<Self> {
-        let is_first_election = line.ends_with("term=1");
+        let is_first_election = line == "coordinating the cluster term=1";
         PHRASES.iter().find(|(phrase, _)| line.contains(phrase) && !is_first_election).map(|&(_, mark)| mark)
     }
 }

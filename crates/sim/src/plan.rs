@@ -73,6 +73,7 @@ pub enum Fault {
     PausedWorker,
     PausedAgent,
     PausedMachine,
+    /// If the fault is a long one, every worker that the machine starts dies too.
     KilledWorker,
     KilledAgent,
     PowerCut,

@@ -32,6 +32,6 @@ pub trait Script {
     }
 }
 
-pub(crate) struct Unscripted;
+pub struct Unscripted;
 
 impl Script for Unscripted {}

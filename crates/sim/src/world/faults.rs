@@ -12,6 +12,7 @@ use crate::{Fault, Mark};
 const LONGEST_AIM: Duration = Duration::from_secs(3);
 /// An agent may take this long to try a disk again after it was full.
 const DISK_DISTRUST: Duration = Duration::from_secs(25);
+const LONG_FAULT: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct Nemesis {
@@ -140,7 +141,12 @@ impl World<'_> {
                     extend(&mut self.workers[pid].paused_until, until);
                 }
             }
-            Fault::KilledWorker => worker.into_iter().for_each(|pid| self.kill_worker(pid)),
+            Fault::KilledWorker => {
+                if until > self.now + LONG_FAULT {
+                    extend(&mut machine.workers_crash_until, until);
+                }
+                worker.into_iter().for_each(|pid| self.kill_worker(pid));
+            }
             Fault::KilledAgent => self.bring_down(victim, until, true),
             Fault::PowerCut => self.bring_down(victim, until, false),
             Fault::PowerCutOnAll => {

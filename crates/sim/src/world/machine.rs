@@ -29,6 +29,7 @@ pub struct Machine {
     pub work_time: Duration,
     pub is_destroyed: bool,
     pub down_until: Duration,
+    pub workers_crash_until: Duration,
     pub full_until: Duration,
     pub slow_disk_until: Duration,
     pub cut_from_register_until: Duration,

@@ -50,8 +50,9 @@ impl World<'_> {
 
     /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
     pub(super) fn can_go_on(&self) -> bool {
-        // A machine that is slow but answers is kept, so everyone goes at its pace.
-        self.network.slow_until.values().all(|&until| self.now > until)
+        // A machine whose agent answers is kept, however slow it is and however often its workers die.
+        let crashes = self.machines.iter().map(|machine| &machine.workers_crash_until);
+        self.network.slow_until.values().chain(crashes).all(|&until| self.now > until)
             && self.now > self.register.down_until.max(self.register.flaky_until)
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()

@@ -124,6 +124,9 @@ impl World<'_> {
             work_at: Duration::MAX,
         });
         self.drive(pid, |_, _| Rest::None);
+        if self.now < self.machines[agent.machine].workers_crash_until {
+            self.kill_worker(pid);
+        }
     }
 
     pub(super) fn stop_workers(&mut self, machine: MachineId, has_power: bool) {

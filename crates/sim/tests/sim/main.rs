@@ -2,5 +2,6 @@
 
 mod audit;
 mod migration;
+mod regressions;
 mod seeds;
 mod wire;

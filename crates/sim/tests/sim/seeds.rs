@@ -1,10 +1,10 @@
-//! Seeds drawn at large, and those that once failed.
+//! Seeds drawn at large.
 
 use std::num::NonZero;
 
 use tidewarp_sim::{Campaign, Ending, FULL_SIZE_EVERY, Fault, Mark, Stop, try_seed};
 
-fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
+pub fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
     let campaign = Campaign::run(seeds, threads, 5);
     assert!(
@@ -39,10 +39,4 @@ fn a_seed_replays_exactly() {
     for seed in 1..=30 {
         assert_eq!(try_seed(seed, false).unwrap(), try_seed(seed, false).unwrap(), "seed {seed}");
     }
-}
-
-/// Each is in `journal/bugs-found.md`.
-#[test]
-fn seeds_that_once_failed_pass() {
-    pass([1065, 1615].into_iter());
 }
