@@ -81,10 +81,9 @@ fn bad_input_to_an_import_exits_with_2() {
 
 /// Published networks are not ours to ship, so this needs a folder of them, laid out as `FORMAT/NAME/`.
 #[test]
+#[ignore = "needs TIDEWARP_NETWORKS; scripts/test.sh runs it when that is set"]
 fn every_network_in_the_data_folder_equals_its_sequential_run() {
-    let Some(root) = std::env::var_os("TIDEWARP_NETWORKS") else {
-        return eprintln!("skipped: TIDEWARP_NETWORKS is not set");
-    };
+    let root = std::env::var_os("TIDEWARP_NETWORKS").expect("TIDEWARP_NETWORKS should be set");
     let root = fs::canonicalize(root).expect("TIDEWARP_NETWORKS should name a folder");
     let networks = ["gmns", "matsim", "tntp"].map(|format| (format, folders(&root.join(format))));
     assert!(networks.iter().any(|(_, folders)| !folders.is_empty()), "no networks in {}", root.display());

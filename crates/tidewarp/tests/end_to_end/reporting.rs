@@ -1,4 +1,4 @@
-//! When a report is written, and what it holds. `scripts/test-pages.sh` checks how a browser shows it.
+//! When a report is written, and what it holds. `scripts/test.sh pages` checks how a browser shows it.
 
 use std::fs;
 

@@ -1,0 +1,86 @@
+#!/bin/bash
+# Runs every check of the project, after installing what they need. It expects Debian and Rust.
+#
+#     scripts/test.sh [STAGE...]
+#
+# The stages, by default all: lint, cargo, networks, example, pages, blackbox. A failed stage does not stop the next.
+# Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+source scripts/packages.sh
+
+# Absolute, so that the example crate builds there too.
+CARGO_TARGET_DIR="$(realpath -m "${CARGO_TARGET_DIR:-target}")"
+export CARGO_TARGET_DIR
+export TIDEWARP="$CARGO_TARGET_DIR/debug/tidewarp"
+example=(--manifest-path examples/parcels/Cargo.toml)
+skipped=77
+
+prepare() {
+    need cc build-essential
+    need curl curl
+    need ip iproute2
+    need kill procps
+    need chromium chromium fonts-inter
+    need ogrinfo gdal-bin
+    python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
+    install_missing_packages
+    cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+    cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+
+    [ -x .tools/python/bin/pip ] || python3 -m venv .tools/python
+    export PATH="$PWD/.tools/python/bin:$PATH:/usr/sbin:/sbin"
+    pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
+    scripts/fetch-etcd.sh
+    # The example gets the versions that the workspace is tested with.
+    cp Cargo.lock examples/parcels/
+}
+
+# Every stage that needs the program asks for it in the same words, so that it is built once.
+cargo_test() { cargo test --workspace --locked --no-fail-fast "$@"; }
+
+stage_lint() {
+    cargo fmt --all --check &&
+        cargo fmt "${example[@]}" --check &&
+        cargo clippy --workspace --all-targets --locked -- -D warnings &&
+        cargo clippy "${example[@]}" --all-targets -- -D warnings
+}
+
+stage_cargo() { cargo_test; }
+
+stage_networks() {
+    if [ -z "${TIDEWARP_NETWORKS:-}" ]; then
+        echo "TIDEWARP_NETWORKS names no folder of published networks: see docs/importing.md"
+        return $skipped
+    fi
+    cargo_test --test end_to_end -- --ignored --nocapture importing::
+}
+
+stage_example() { cargo test "${example[@]}"; }
+
+stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider tests/pages; }
+
+stage_blackbox() { cargo_test --quiet --no-run && checks/blackbox/check.py --binary "$TIDEWARP"; }
+
+[ $# -gt 0 ] || set -- lint cargo networks example pages blackbox
+for stage; do
+    declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
+done
+prepare
+
+verdicts=()
+status=0
+for stage; do
+    echo "==== $stage"
+    began=$SECONDS
+    code=0
+    "stage_$stage" || code=$?
+    case $code in
+        0) verdict=passed ;;
+        "$skipped") verdict=skipped ;;
+        *) verdict=FAILED status=1 ;;
+    esac
+    verdicts+=("$(printf '%-9s %-8s %4d s' "$stage" $verdict $((SECONDS - began)))")
+done
+printf '%s\n' "====" "${verdicts[@]}"
+exit $status
