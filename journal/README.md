@@ -1,0 +1,43 @@
+# The journal
+
+One entry for each key decision: the problem and how we knew, the options with their figures, the choice, and the wrong
+guesses. The figures are those of the day on which the entry was written. [ARCHITECTURE.md](../ARCHITECTURE.md) shows how
+the decisions fit together, and [docs/performance.md](../docs/performance.md) has the present figures.
+
+## The engine
+
+| entry | the question |
+|---|---|
+| [prior-work](prior-work.md) | What does the published work say, and what did we take from it? |
+| [baseline](baseline.md) | What are later versions measured against? |
+| [sequential-engine](sequential-engine.md) | How plain can the oracle be, and still manage the main job? |
+| [rollback-grain](rollback-grain.md) | How much does one straggler undo? |
+| [state-saving](state-saving.md) | How is an event undone without reverse code? |
+| [cache-misses](cache-misses.md) | Where does the inner loop's time go? |
+| [gvt](gvt.md) | How is GVT found without stopping anyone? |
+| [pacing](pacing.md) | How far may a worker run ahead? |
+| [migration](migration.md) | How does a tile move while the run goes on? |
+
+## Saving and surviving
+
+| entry | the question |
+|---|---|
+| [checkpoints](checkpoints.md) | What is saved, and when? |
+| [rows](rows.md) | How do the rows of hundreds of workers get into order? |
+| [copies](copies.md) | Which machines keep a piece? |
+| [client](client.md) | How does a client get every row once, and soon? |
+| [failure-detection](failure-detection.md) | When is a machine taken for lost? |
+| [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
+| [security](security.md) | What must one folder of credentials do? |
+| [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
+
+## Traffic
+
+| entry | the question |
+|---|---|
+| [queue-model](queue-model.md) | How few events can a traversal take? |
+| [synthetic-city](synthetic-city.md) | How is a real morning made without tables? |
+| [imported-routes](imported-routes.md) | Where do routes come from when the files have none? |
+| [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |
+| [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
+| [pages](pages.md) | How do two million intersections fit on one page? |
