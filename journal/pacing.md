@@ -1,0 +1,84 @@
+# Pacing
+
+Three things hold a worker back: it may start a step only if its slowest neighbour has begun the one before; it stays
+within a window past GVT; and it keeps to its memory budget. It sends one frame to each neighbour after each step.
+
+The figures are single runs, so small differences mean nothing. "A quarter" is Tidewater with a quarter of the
+intersections and trips, on 150 workers and 25 two-core machines, with a fixed scatter.
+
+## The first failure: the step collapsed
+
+The first run on 100 machines crawled at 0.5M events a second. The overview showed a step of one millisecond.
+
+The controller shortened the step whenever too much was undone in the last 40 ms. But what is undone now was executed
+earlier, under the old step. A shorter step executes less, which makes the same undoing a larger share, which shortens
+the step again. On six machines it had only looked a little slow.
+
+Now a step is judged only after GVT has moved four steps under it, the allowance grows when steps hold few events, and
+there is a floor of 1/64 of the model's typical delay. The old controller is in 6f219b7.
+
+## The second: everyone idle, waiting for GVT
+
+With a fixed step of 16 s, a quarter took 29.5 s with the cores 78% idle. The timeline showed nearly every worker parked
+at the far edge of the window.
+
+In free flow a correction dies out. In a jam it does not: a vehicle leaves a little later, so its place is freed later,
+so the next one enters later, across the border and back. Each hop gains a second or so of virtual time, and GVT waits
+for every hop. To save packets we had let stragglers wait, for up to 40 ms, to ride along with the next step. That wait was
+paid on every hop. The design had said to flush before sleeping, and we had overruled it without a measurement.
+
+| a held worker deals with a straggler | seconds | frames | committed |
+|---|---|---|---|
+| after ten usual sweeps (06dbd6c; also has the slower inner loop) | 29.5 | 1.36M | 0.95 |
+| after 1 ms | 12.7 | 1.25M | 0.92 |
+| at once | 11.2 | 1.29M | 0.91 |
+| at once if over two steps old | 11.0 | 1.15M | 0.90 |
+| **at once if over one step old** | 10.6 | 1.24M | 0.90 |
+
+Waiting had not even saved frames.
+
+## The window
+
+A wide window lets workers run far ahead of a chain of corrections, and each hop then has more to undo and redo.
+
+| a quarter | seconds | committed | largest worker |
+|---|---|---|---|
+| 8 steps + 8 rounds, rounds 12 ms apart | 11.2 | 0.91 | 93 MiB |
+| **4 steps + 3 rounds, 4 ms apart** | 9.2 | 0.94 | 42 MiB |
+
+We expected the opposite on a cluster with slow rounds, and were wrong there too. The whole job, on 100 machines where a
+round took 35 to 65 ms and the bare loop 15 s:
+
+| | result |
+|---|---|
+| **4 steps + 3 rounds** | finished in 35.1 s |
+| 3 steps + 2 rounds, step 12 s | 68% of trips at 35 s |
+| 8 steps + 8 rounds | unfinished at 40 s |
+| the same, with the clock held near the oldest straggler | unfinished at 40 s, with twice the frames |
+| 4 steps + 3 rounds, with that clock | 94% of trips at 35 s |
+| 4 steps + 3 rounds, step 8 s, lead 4 | 91% of trips at 35 s |
+
+Holding the advertised clock near the oldest straggler was meant to slow only the neighbourhood of a chain. It was a
+three-line experiment that never landed: `min(next event, first event of the sweep + k steps)`. Cutting a repair sweep's
+horizon short lost too.
+
+If more than 60% of recent work is undone, the window shrinks to the lead. The simulator showed wrong work multiplying
+inside the window when a step was fixed far too long.
+
+## The step
+
+| a quarter, wide window | seconds | committed | mostly waiting for |
+|---|---|---|---|
+| 8 s | 11.3 | 0.97 | neighbours |
+| 16 s | 11.2 | 0.91 | GVT |
+| 32 s | 22.4 | 0.80 | GVT |
+
+The cliff is on the long side, so the controller aims at 4 to 7% undone where frames are dear, and 2% where they are not.
+`--step`, `--lead` and `--pacing lock-step` fix these by hand.
+
+## Memory
+
+History, unsaved rows and socket buffers get what is left of 70% of the budget after committed state. Over that, a worker
+runs only events at GVT. If it is far over, or GVT is waiting for it, it undoes the further half of its work and remembers
+the shorter reach. With a 32 MiB budget and uneven PHOLD, a worker reached 1,522 MiB in 3 s with `--pacing off`, 30 MiB with
+the budget alone, and 16 MiB by default.
