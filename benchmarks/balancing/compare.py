@@ -15,7 +15,7 @@ from timeline import Timeline
 HERE = pathlib.Path(__file__).resolve().parent
 TIDEWATER = HERE.parents[1] / "scenarios/tidewater.toml"
 HOUR_MS = 3_600_000
-LOOSE = "--step 1000000 --lead 8"
+LOOSE = "--pacing off --step 100000"
 
 WAYS = {
     "default": "",
@@ -44,9 +44,9 @@ CASES = {
     "rollback": Case(HERE / "rollback.toml", "default cpu-time none loose-default loose-cpu-time loose-none"),
     "migration": Case(TIDEWATER, "churn none"),
     "morning": Case(TIDEWATER, "default scatter compact from-compact recut-from-compact"),
-    "slowed": Case(TIDEWATER, "default scatter recut", slowed_from=7.5 * HOUR_MS),
+    "slowed": Case(TIDEWATER, "default scatter recut", slowed_from=7 * HOUR_MS),
     "even": Case(HERE / "even.toml", "default scatter compact"),
-    "jumping": Case(HERE / "jumping.toml", "default scatter compact recut"),
+    "jumping": Case(HERE / "jumping.toml", "default scatter compact from-compact recut-from-compact"),
 }
 
 # What `tidewarp run --sequential` gives as digest and event_digest. --oracle works them out again.

@@ -125,6 +125,7 @@ impl Balancer {
         let period_ns = (total / self.layout.crew.workers() as f64).max(PERIOD_NS as f64);
         let problem = Problem {
             demand: &demand,
+            is_delicate: &self.demand.delicate_tiles(),
             capacity: &self.capacity.estimate(&self.layout.crew),
             frame_cost: self.frame_cost(period.system_ns),
             move_cost,

@@ -8,6 +8,8 @@ use crate::{HostSample, WorkerLoad};
 
 /// How far above an equal part of a shared machine one worker can go, by running while the others wait.
 const BORROWING: f64 = 1.5;
+/// Queueing for this part of the time shows that something else wants the core.
+const TELLING_QUEUE: f64 = 0.25;
 /// Nobody is written off, or it would get no work by which to show that it has recovered.
 const LEAST_SHARE: f64 = 0.05;
 
@@ -110,11 +112,13 @@ impl CapacityMeter {
     }
 }
 
-/// All the time that the worker was not kept from a core. Running time over runnable time would be the exact
-/// share, but for a worker that often sleeps it measures only how long waking takes. This errs upwards until
-/// the worker is busy, which is when it matters.
+/// Running time over runnable time is the exact share, but for a worker that seldom queues it measures only how
+/// long waking takes. Such a worker is credited with all the time that it was not kept from a core.
 fn share(host: &HostSample) -> f64 {
-    (1.0 - host.run_queue_ns as f64 / host.wall_ns as f64).max(LEAST_SHARE)
+    let queueing = host.run_queue_ns as f64 / host.wall_ns as f64;
+    let exact = host.cpu_ns as f64 / (host.cpu_ns + host.run_queue_ns).max(1) as f64;
+    let trust = (queueing / TELLING_QUEUE).min(1.0).powi(2);
+    (trust * exact + (1.0 - trust) * (1.0 - queueing)).max(LEAST_SHARE)
 }
 
 fn attainable_cores(workers: &[HostSample], cores: f64) -> f64 {

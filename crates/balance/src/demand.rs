@@ -8,6 +8,8 @@ use crate::{Metric, WorkerLoad};
 /// The weight that the past keeps from one period to the next.
 const COUNT_MEMORY: f64 = 0.5;
 const TIMING_MEMORY: f64 = 0.9;
+/// A delicate tile executes this many times the usual number of events for each that commits.
+const DELICATE: f64 = 1.1;
 
 /// The ratio of two sums in which the past fades.
 #[derive(Clone, Copy, Default)]
@@ -36,6 +38,8 @@ impl Ratio {
 struct History {
     events_per_tick: Ratio,
     ns_per_event: Ratio,
+    /// Executed events over committed ones.
+    repetition: Ratio,
 }
 
 /// Estimates demand, in nanoseconds of a core of average speed.
@@ -61,14 +65,26 @@ impl DemandMeter {
             let history = &mut self.histories[tile.tile as usize];
             history.events_per_tick.add(events as f64, load.virtual_span as f64);
             history.ns_per_event.add(ns as f64 * speed, events as f64);
+            history.repetition.add(tile.executed_events as f64, tile.committed_events as f64);
             total_ns += ns;
         }
         total_ns
     }
 
+    /// Which tiles roll back far more than most. They depend closely on their neighbours, as in a jam, and a new
+    /// border there starts chains of corrections that hold GVT back.
+    pub fn delicate_tiles(&self) -> Vec<bool> {
+        let mut overall = Ratio::default();
+        for History { repetition, .. } in &self.histories {
+            overall.add(repetition.numerator, repetition.denominator);
+        }
+        self.histories.iter().map(|history| history.repetition.value() > DELICATE * overall.value()).collect()
+    }
+
     /// Gives what each tile will cost over a span of virtual time, and lets the past fade.
     pub fn end_period(&mut self, virtual_span: f64) -> Vec<f64> {
-        let end = |History { events_per_tick, ns_per_event }: &mut History| {
+        let end = |History { events_per_tick, ns_per_event, repetition }: &mut History| {
+            repetition.fade(TIMING_MEMORY);
             events_per_tick.fade(COUNT_MEMORY);
             ns_per_event.fade(TIMING_MEMORY);
             events_per_tick.value() * ns_per_event.value() * virtual_span

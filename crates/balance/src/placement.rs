@@ -86,6 +86,7 @@ fn even_out(layout: &mut Layout, weights: &[f64]) {
     let tiles_each = weights.len() as f64 / layout.crew.workers() as f64;
     let problem = Problem {
         demand: weights,
+        is_delicate: &vec![false; weights.len()],
         capacity: &Capacity::equal(&layout.crew),
         frame_cost: 0.005 * tiles_each,
         move_cost: 0.01,

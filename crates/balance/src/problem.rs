@@ -6,6 +6,8 @@ use crate::layout::Layout;
 /// One round's estimates. Costs are for one period between reports, on a core of average speed.
 pub struct Problem<'a> {
     pub demand: &'a [f64],
+    /// For each tile, whether it is better left among its neighbours.
+    pub is_delicate: &'a [bool],
     pub capacity: &'a Capacity,
     /// The cost of a neighbour on another machine, to each of the two.
     pub frame_cost: f64,

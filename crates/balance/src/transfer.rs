@@ -91,12 +91,14 @@ impl Round<'_> {
 
     /// Returns strays that their first owner has time for, which in the end removes their neighbours.
     fn send_home(&mut self) {
+        // Leaving a margin, or the next swing in the estimates would send them out again.
+        let level = self.ideal * (1.0 - self.problem.tolerance);
         for tile in 0..self.homes.len() {
             let (from, home) = (self.layout.owner(tile), self.homes[tile] as usize);
             if from != home
                 && self.moves[from].max(self.moves[home]) < self.problem.move_limit.div_ceil(8)
                 && self.may_take(home, 1, self.problem.bytes[tile])
-                && self.problem.demand[tile] <= self.room(home, from, self.ideal)
+                && self.problem.demand[tile] <= self.room(home, from, level)
             {
                 self.give(tile, home);
             }
@@ -204,6 +206,7 @@ impl Round<'_> {
             .iter()
             .copied()
             .take_while(|&tile| demand[tile] > move_cost)
+            .filter(|&tile| !self.problem.is_delicate[tile])
             .take(OFFERED_TILES)
             .collect();
 
