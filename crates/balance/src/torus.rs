@@ -9,7 +9,7 @@ use crate::crew::Crew;
 use crate::lattice::Lattice;
 
 /// How many times the pattern repeats across the map, if the tiles are small enough.
-const REPEATS: f64 = 14.0;
+const REPEATS: f64 = 10.0;
 
 pub fn deal(lattice: &Lattice, crew: &Crew) -> Vec<WorkerId> {
     let tiles_each = lattice.tiles() as f64 / crew.workers() as f64;
