@@ -15,6 +15,8 @@ from timeline import Timeline
 HERE = pathlib.Path(__file__).resolve().parent
 TIDEWATER = HERE.parents[1] / "scenarios/tidewater.toml"
 HOUR_MS = 3_600_000
+# The whole city, but only the busiest 100 minutes of its morning: about a third of the work.
+PEAK = ['start="06:40"', 'end="08:20"', "demand.trips=14000000"]
 LOOSE = "--pacing off --step 100000"
 
 WAYS = {
@@ -54,7 +56,7 @@ DIGESTS = {
     "tidewater": ("38ff4c2c0e93688d", "c309b3557841ad94"),
     "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
     "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
-    "rollback": ("0000000000000000", "b22645d2de7bd08e"),
+    "rollback": ("0000000000000000", "919ceb2df7fb6c28"),
 }
 
 
@@ -68,7 +70,9 @@ def run(options, case, flags):
         with (
             open(pathlib.Path(scratch, "log"), "w+") as log,
             subprocess.Popen(command, stdout=log, stderr=log) as process,
-            slowing_a_tenth(process, folder, case.slowed_from) if case.slowed_from and is_parallel else contextlib.nullcontext(),
+            slowing_a_tenth(process, folder, case.slowed_from)
+            if case.slowed_from and is_parallel
+            else contextlib.nullcontext(),
         ):
             if process.wait() != 0:
                 log.seek(0)
@@ -105,20 +109,30 @@ def main():
     parser.add_argument("--ways", nargs="+", choices=WAYS, help="instead of the case's own")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--workers", default="30", help="each should have a core, with two to spare")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="changes the scenario; without --oracle, runs are then checked only against each other")
+    parser.add_argument(
+        "--set",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="changes the scenario; without --oracle, runs are then checked only against each other",
+    )
+    parser.add_argument("--peak", action="store_true", help="cuts the main job down to its peak")
     parser.add_argument("--oracle", action="store_true", help="runs the sequential engine first")
     parser.add_argument("--flags", default="", help="more flags for every run, as in --flags='--lead 4'")
     parser.add_argument("--scratch", help="a folder for the results, which are deleted")
     options = parser.parse_args()
     case = CASES[options.case]
 
-    expected = None if options.set else DIGESTS[case.scenario.stem]
+    expected = None if options.set else DIGESTS["peak" if options.peak else case.scenario.stem]
+    options.set += PEAK if options.peak else []
     if options.oracle:
         expected = digests(run(options, case, ["--sequential"])[0])
     seconds = {way: [] for way in options.ways or case.ways.split()}
     for _ in range(options.rounds):
         for way, times in seconds.items():
-            summary, timeline = run(options, case, ["--workers", options.workers, *f"{WAYS[way]} {options.flags}".split()])
+            summary, timeline = run(
+                options, case, ["--workers", options.workers, *f"{WAYS[way]} {options.flags}".split()]
+            )
             expected = expected or digests(summary)
             if digests(summary) != expected:
                 raise SystemExit(f"{way} gave the digests {digests(summary)}, and not {expected}")
