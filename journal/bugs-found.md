@@ -1,0 +1,84 @@
+# Bugs found, and their causes
+
+Every bug that a fault test found in the system. Each entry gives the symptom, the cause and the fix.
+
+## By the audit, in the tests with real processes
+
+**A tile was cut twice.** One run in ten failed its audit with no fault. A poll could both cut and move. The old
+owner cut the tile and shipped it; the tile overtook the poll on its way to the new owner, who cut it again. No poll
+now does both (`6f219b7`). Planted again as `move-in-a-cut`.
+
+## By the deterministic simulator
+
+Seeds from 10,000 up, and those in `crates/sim/tests/sim/regressions.rs`, still draw the plans that failed. The lower
+ones were drawn by earlier versions of the simulator. [simulator.md](simulator.md) says how each stays guarded.
+
+### Wrong answers
+
+1. **A worker short of memory undid committed work** (seed 29 of the first 60). It reported its earliest event, and
+   then, between polls, retreated to an earlier time to free its history. GVT rose to what it had reported, past events
+   that were pending again. The stress model stopped with a fault that the oracle does not have. A worker now retreats
+   only while answering a poll, before its report (`3995faf`). Planted again as `retreat-after-reporting`.
+2. **The audit could not see that.** It checks that whatever was sent has committed or is pending, and an event left
+   behind GVT is still pending, so the sums balanced. Any event or anti-message that is overdue at a cut now fails the
+   audit (`3995faf`, `cde5211`). The first attempt only left overdue ones out of the sum, which would have let a
+   stranded anti-message pass.
+3. **The same again, while recomputing** (seed 26447, caught by the repaired audit). Recomputing holds the announced
+   GVT at the next saved cut, but the coordinator remembered the later GVT that it had found. A worker may retreat to
+   what is announced, so the remembered one was no longer true. It is now forgotten (`03c00be`). Planted again as
+   `keep-a-held-back-gvt`.
+
+### Broken promises about what is published
+
+4. **A stop published a manifest with too few copies** (seed 11). When a run stopped, the newest manifest on any disk
+   went into the record, even if its epoch had failed while writing it. Now it does so only if it has all its copies,
+   or if the record has no entry to go by (`42104d1`). Planted again as `stop-on-an-unsaved-manifest`.
+5. **A run was recorded as finished at GVT 0** (seed 257). The fix above caused this: it kept the old manifest, but
+   took the outcome from the new one. Both now come from the same place (`2ccead5`).
+6. **An agent with an empty disk denied a published run** (seed 2), with a 404, after etcd had been formed afresh and
+   before the coordinator had read the disks. A fresh record now carries a *doubt*, which makes that a 503
+   (`d5cc578`). Three more seeds found three ways to lift the doubt too early: a disk that knew the run came back later
+   (851, `527f154`); the coordinator heard nobody (2841, `d09e99a`); the only machine that knew was not among the
+   listed hosts (145815, `7d45493`).
+7. **The published GVT could fall after etcd was formed afresh** (found by reading, while working out what the referee
+   should allow). The design says that reading the manifests prevents this, but not if every machine with the last one
+   is away. If the absent machines are enough to have gone on alone, and between them hold every piece of the manifest
+   that was found, the coordinator now waits for them or for `resume` (`d5cc578`). Planted again as
+   `trust-a-fresh-register`. What is left of this case is in [the guarantees](../docs/guarantees.md).
+8. **A repeated submission could start a run again from nothing** (also by reading), if etcd had been formed afresh in
+   between. The disks are now asked first (`d5cc578`).
+9. **A repeated submission was confirmed before the run was in the record** (seed 1065). A new coordinator had found
+   the run on the disks and took the command as already done (`2ccead5`).
+
+### Needless stops and stalls
+
+10. **A coordinator cut off from every agent, but not from etcd, stopped a healthy run.** Its record kept beating, so
+    nobody replaced it. Found by reading, and by the black-box check independently. It now lets the record stand still
+    for 2.5 s, once, so that another can take over (`2066f13`). Planted again as `never-make-way`.
+11. **A run stopped for a lost piece that nobody had been promised** (seed 8644). Recovery preferred a newer manifest
+    that was never published, and did not fall back to the published one, which was whole (`527f154`).
+12. **A run whose scenario was lost never reached the record** after etcd was formed afresh (seed 9336), so clients
+    got 503 for ever. It is now recorded as stopped (`2066f13`).
+13. **Commands hung while the coordinator waited for absent machines** (seeds 1615 and 3539), and **that wait kept
+    other runs out of the record** (seed 43575). All came with fix 7. Commands are now refused with the reason, and
+    runs take turns (`2ccead5`, `2066f13`, `18afb77`).
+14. **Lost copies were never made again after a one-way partition** (seed 17221). A repair is begun when heartbeats
+    change, and heartbeats had got through all along. Leaving a living machine out now books another look
+    (`527f154`).
+15. **A paused worker took 40 s to replace, with a timeout of 10 s** (seed 84046). Every failure in a row lengthened
+    the timeout, in case the model was slow. Now only an epoch that lasted long enough to time out does (`18afb77`).
+16. **Recovery stood still for 40 s** (seed 171773). It had asked a machine with a full disk for a piece, and the
+    message was lost. Such a machine is no member, so nobody watched it. It is now asked only for what no member has,
+    and then the wait is one timeout (`c9d1b48`).
+17. **Events chased tiles that never stood still.** With all tiles moved in every round, forwarded events held GVT
+    back, and seeds took minutes. Moves now wait once GVT has been still for two rounds (`2ccead5`).
+18. **A needless epoch after a finish** (seed 11677), which read every saved file again. The last machine's arrival
+    was noticed a tick late, after the run had entered the record, and so looked like a reason to repair it
+    (`527f154`).
+
+### Seen, and not fixed
+
+**Wrong work can multiply.** With pacing off, or a fixed step of two mean delays or more, PHOLD with mostly remote
+events and constant moves can breed wrong events faster than anti-messages catch them. Only the byte budget stops it.
+The seeds that were let finish gave the right answer, one after 71 s where 20 ms is usual. It was not seen with the
+adaptive step.
