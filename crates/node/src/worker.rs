@@ -31,7 +31,8 @@ const LISTENER: Token = Token(usize::MAX - 2);
 const READ_BYTES: usize = 128 << 10;
 const MOST_PORTS_TRIED: usize = 1024;
 
-/// The first frame from the agent. The second is the [`Assignment`], and the rest are orders.
+/// The first frame from the agent. The second is the [`Assignment`] with its files emptied, then comes each file
+/// as it is, and the rest are orders. Decoding a file from a frame would need memory for it twice.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
@@ -73,7 +74,10 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
     process::give_way(Priority::Simulation);
     // Otherwise `top` would show the name of the link that it was started through.
     rustix::thread::set_name(c"tidewarp-worker")?;
-    let assignment: Assignment = agent.wait_for()?;
+    let mut assignment: Assignment = agent.wait_for()?;
+    for file in assignment.scenario.files.values_mut() {
+        *file = agent.wait_for_bytes()?.into();
+    }
     agent.register(poll.registry())?;
 
     let listener = setup.listener(assignment.slot).context("cannot listen for other workers")?;

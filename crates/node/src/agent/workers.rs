@@ -144,11 +144,16 @@ fn spawn(budget_bytes: u64) -> io::Result<(Child, UnixStream)> {
 async fn instruct(
     mut writer: OwnedWriteHalf,
     setup: Bytes,
-    assignment: Box<Assignment>,
+    mut assignment: Box<Assignment>,
     mut orders: mpsc::UnboundedReceiver<Bytes>,
 ) -> io::Result<()> {
+    let files: Vec<_> = assignment.scenario.files.values_mut().map(std::mem::take).collect();
     writer.write_all(&setup).await?;
     writer.write_all(&framing::encode_politely(assignment).await?).await?;
+    for file in files {
+        writer.write_all(&framing::header(file.len())).await?;
+        writer.write_all(&file).await?;
+    }
     while let Some(order) = orders.recv().await {
         writer.write_all(&order).await?;
     }

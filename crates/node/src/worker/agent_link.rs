@@ -31,11 +31,15 @@ impl AgentLink {
 
     /// Blocks, and so is for use before [`Self::register`].
     pub(super) fn wait_for<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        framing::decode(&self.wait_for_bytes()?)
+    }
+
+    pub(super) fn wait_for_bytes(&mut self) -> io::Result<Vec<u8>> {
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header)?;
         let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];
         self.socket.read_exact(&mut frame)?;
-        framing::decode(&frame)
+        Ok(frame)
     }
 
     pub(super) fn register(&mut self, registry: &Registry) -> io::Result<()> {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tidewarp_model::hash::mix;
+
 use crate::cluster::Machines;
 use crate::rig::Rig;
 
@@ -60,6 +62,22 @@ fn the_client_sends_the_network_to_a_cluster_that_cannot_see_it() {
     let expected = client.sequential("town/scenario.toml");
     client.ok(&format!("run town/scenario.toml --workers 6 {} --out out", machines.through(1)));
     client.assert_results("out", &expected);
+}
+
+#[test]
+fn a_worker_holds_the_network_only_once() {
+    const ID_BYTES: u64 = 48 << 20;
+    let rig = Rig::new();
+    // An id that does not compress is the cheapest way to a large file.
+    let id: String = (0..ID_BYTES / 16).map(|word| format!("{:016x}", mix(word))).collect();
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\na,0,0\nb,100,0\n");
+    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,length\n{id},a,b,0.1\n"));
+    rig.write("files/demand.csv", "o_zone_id,d_zone_id,volume\na,b,10\n");
+    rig.ok("import gmns files --out town");
+    rig.ok("run town/scenario.toml --workers 1 --memory 80MiB --no-report --out out");
+    let peak = rig.summary("out").peak_worker_rss_bytes;
+    assert!((ID_BYTES..2 * ID_BYTES).contains(&peak), "a worker reached {peak} bytes");
 }
 
 #[test]
