@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,12 +66,18 @@ fn showing(cluster: &Cluster, holder: &ClientConfig) -> Arc<ClientConfig> {
 /// it reset the connection instead.
 fn is_refused(mut stream: Tls, patience: Duration) -> bool {
     stream.sock.set_read_timeout(Some(patience)).unwrap();
-    stream.read_to_end(&mut Vec::new()).is_err_and(|error| {
-        matches!(
-            error.get_ref().and_then(|cause| cause.downcast_ref()),
-            Some(rustls::Error::AlertReceived(_))
-        )
-    })
+    stream.read_to_end(&mut Vec::new()).is_err_and(is_alert)
+}
+
+/// Whether the far end takes the handshake, and hangs up only on the nonsense after it. Unlike a short silence, that
+/// cannot be mere slowness.
+fn is_heard_out(mut stream: Tls) -> bool {
+    let outcome = stream.write_all(&[0xff; 1 << 17]).and_then(|()| stream.flush());
+    !outcome.is_err_and(is_alert) && !stream.read_to_end(&mut Vec::new()).is_err_and(is_alert)
+}
+
+fn is_alert(error: io::Error) -> bool {
+    matches!(error.get_ref().and_then(|cause| cause.downcast_ref()), Some(rustls::Error::AlertReceived(_)))
 }
 
 #[test]
@@ -87,6 +93,7 @@ fn only_this_clusters_certificate_opens_a_door_for_nodes() {
         assert!(is_refused(dial(door, &none), minute), "{door:?} took no certificate");
         assert!(is_refused(dial(door, &foreign), minute), "{door:?} took a foreign certificate");
         assert!(!is_refused(dial(door, &own), Duration::from_millis(300)), "{door:?} refuses everyone");
+        assert!(is_heard_out(dial(door, &own)), "{door:?} refuses everyone");
     }
     hold.release();
     assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
