@@ -25,7 +25,7 @@ use tidewarp_coordination::Host;
 use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Agent, AgentConfig};
 use tidewarp_security::Credentials;
-use tidewarp_store::{Folder, Shelf};
+use tidewarp_store::{RealDisk, Shelf};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -64,7 +64,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .with_context(|| format!("cannot listen on {}", identity.listen))?;
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
-    let disk = Folder::inside(&options.data);
+    let disk = RealDisk::inside(&options.data);
     Shelf(&disk).remove_drafts()?;
     let cores = std::thread::available_parallelism()?.get();
     let config = AgentConfig {

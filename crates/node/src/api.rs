@@ -23,7 +23,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use prometheus_client::metrics::gauge::Gauge;
 use tidewarp_security::Credentials;
-use tidewarp_store::{Folder, RunId};
+use tidewarp_store::{RealDisk, RunId};
 use tokio::runtime::Handle as Runtime;
 
 use self::failure::Failure;
@@ -38,7 +38,7 @@ const LARGEST_BODY: usize = 1 << 30;
 pub(crate) struct Context {
     pub identity: Identity,
     pub agent: Handle,
-    pub disk: Folder,
+    pub disk: RealDisk,
     pub coordination: Coordination,
     pub credentials: Credentials,
     /// Whether the whole cluster is on this machine's loopback, where the API has no TLS.

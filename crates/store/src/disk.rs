@@ -18,11 +18,11 @@ pub trait Disk {
     fn list(&self) -> io::Result<Vec<String>>;
 }
 
-/// A real folder.
+/// A folder on this machine.
 #[derive(Clone)]
-pub struct Folder(PathBuf);
+pub struct RealDisk(PathBuf);
 
-impl Folder {
+impl RealDisk {
     /// The folder under an agent's data folder that holds its checkpoints.
     pub fn inside(data: impl Into<PathBuf>) -> Self {
         Self(data.into().join("saved"))
@@ -39,7 +39,7 @@ impl Folder {
     }
 }
 
-impl Disk for Folder {
+impl Disk for RealDisk {
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.create()?;
         fs::write(self.0.join(name), bytes)

@@ -10,7 +10,7 @@ mod settings;
 mod shelf;
 mod statistics;
 
-pub use disk::{Disk, Folder};
+pub use disk::{Disk, RealDisk};
 pub use manifest::{Held, Manifest, Outcome, Part, Snapshot, StatePiece};
 pub use piece::{Address, PieceId, PieceKind, RunId, Stamp};
 pub use settings::{Pacing, Settings};

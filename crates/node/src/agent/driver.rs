@@ -8,7 +8,7 @@ use prometheus_client::metrics::counter::Counter;
 use tidewarp_coordination::{Register, Swap};
 use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Agent, AgentInput, AgentOutput, Command, Refusal, Swapped};
-use tidewarp_store::{Address, Folder, Manifest};
+use tidewarp_store::{Address, Manifest, RealDisk};
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -21,7 +21,7 @@ use crate::process;
 const MOST_EVENTS: usize = 1024;
 const CPU_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-type Question = Box<dyn FnOnce(&Agent, Duration) + Send>;
+type Question = Box<dyn FnOnce(&Agent) + Send>;
 
 pub(super) enum Event {
     Input(AgentInput),
@@ -72,10 +72,10 @@ impl Handle {
     /// Looks at the state machine between two of its steps.
     pub(crate) async fn inspect<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Agent, Duration) -> T + Send + 'static,
+        look: impl FnOnce(&Agent) -> T + Send + 'static,
     ) -> T {
         let (sender, answer) = oneshot::channel();
-        self.post(Event::Inspect(Box::new(|agent, now| drop(sender.send(look(agent, now)))))).await;
+        self.post(Event::Inspect(Box::new(|agent| drop(sender.send(look(agent)))))).await;
         answer.await.expect("the driver answers every question")
     }
 }
@@ -86,7 +86,7 @@ pub(super) struct Surroundings {
     pub links: Arc<Links>,
     pub workers: Workers,
     pub register: Register,
-    pub disk: Folder,
+    pub disk: RealDisk,
     pub catalog: Catalog,
     /// Its blocking threads do the chores and nothing else.
     pub chores: Runtime,
@@ -155,7 +155,7 @@ impl Driver {
                 self.unanswered.insert(self.requests, answer);
                 AgentInput::Command { request: self.requests, command }
             }
-            Event::Inspect(look) => return look(&self.agent, now),
+            Event::Inspect(look) => return look(&self.agent),
         };
         self.agent.handle(now, input);
         self.carry_out();

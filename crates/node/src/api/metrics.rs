@@ -41,7 +41,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         agent.traffic.links_broken.clone(),
     );
 
-    if let Some(overview) = agent.inspect(|agent, now| agent.overview(now)).await {
+    if let Some(overview) = agent.inspect(|agent| agent.overview()).await {
         let published = agent.published.borrow().clone().filter(|manifest| manifest.run == overview.run);
         let of_run = registry
             .sub_registry_with_prefix("run")

@@ -52,7 +52,7 @@ impl Api {
     }
 
     pub(super) async fn coordinator(&self) -> Option<Address> {
-        self.context.agent.inspect(|agent, _| agent.coordinator().cloned()).await
+        self.context.agent.inspect(|agent| agent.coordinator().cloned()).await
     }
 
     /// Has the coordinator answer a request, or returns `None` if that is this agent. It gives up when another

@@ -65,7 +65,7 @@ impl Api {
 
     pub(super) async fn entry(&self, run: RunId) -> Result<Entry, Failure> {
         let record = self.record().await?;
-        let answer = self.context.agent.inspect(move |agent, _| agent.published(&record, run)).await;
+        let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
         answer.map_err(|reason| match reason {
             NoAnswer::Unsure(_) => Failure::unsure(reason),
             NoAnswer::UnknownRun => Failure::not_found(format!("the cluster knows of no run {run}")),
@@ -74,7 +74,7 @@ impl Api {
 
     pub(super) async fn entries(&self) -> Result<Vec<Entry>, Failure> {
         let record = self.record().await?;
-        let answers = self.context.agent.inspect(move |agent, _| {
+        let answers = self.context.agent.inspect(move |agent| {
             record.runs.iter().map(|entry| agent.published(&record, entry.run)).collect::<Result<_, _>>()
         });
         answers.await.map_err(Failure::unsure)

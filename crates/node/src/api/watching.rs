@@ -37,15 +37,15 @@ pub(super) async fn overview(
     Run(run): Run,
     request: Original,
 ) -> Result<Response, Failure> {
-    api.ask_coordinator(run, &request, Json, move |agent, now| {
-        agent.overview(now).filter(|overview| overview.run == run)
+    api.ask_coordinator(run, &request, Json, move |agent| {
+        agent.overview().filter(|overview| overview.run == run)
     })
     .await
 }
 
 pub(super) async fn tiles(State(api): Shared, Run(run): Run, request: Original) -> Result<Response, Failure> {
-    let look = move |agent: &Agent, now| {
-        agent.overview(now).filter(|overview| overview.run == run).and_then(|_| agent.tile_map())
+    let look = move |agent: &Agent| {
+        agent.overview().filter(|overview| overview.run == run).and_then(|_| agent.tile_map())
     };
     api.ask_coordinator(run, &request, Json, look).await
 }
@@ -67,10 +67,8 @@ pub(super) async fn timeline(
     let present = |rows: Vec<_>| {
         if query.postcard { encode(&rows).into_response() } else { Json(rows).into_response() }
     };
-    api.ask_coordinator(run, &request, present, move |agent, _| {
-        Some(agent.timeline(run, query.from).to_vec())
-    })
-    .await
+    api.ask_coordinator(run, &request, present, move |agent| Some(agent.timeline(run, query.from).to_vec()))
+        .await
 }
 
 impl Api {
@@ -80,7 +78,7 @@ impl Api {
         run: RunId,
         request: &Original,
         present: impl FnOnce(T) -> R,
-        look: impl FnOnce(&Agent, std::time::Duration) -> Option<T> + Send + 'static,
+        look: impl FnOnce(&Agent) -> Option<T> + Send + 'static,
     ) -> Result<Response, Failure> {
         if let Some(response) = self.pass_on(request).await? {
             return Ok(response);

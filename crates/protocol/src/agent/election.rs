@@ -136,7 +136,9 @@ impl Election {
             (Some(Request::Claim(record)), Ok(Swapped::Done)) => self.take_office(now, record, outbox),
             (Some(Request::Claim(_)), Ok(Swapped::Conflict(bytes))) => {
                 self.next_request = now;
-                bytes.into_iter().for_each(|bytes| self.watch(now, Some(bytes), outbox));
+                if bytes.is_some() {
+                    self.watch(now, bytes, outbox);
+                }
             }
             (Some(Request::Write(record)), Ok(Swapped::Done)) => self.confirm(now, Some(record), outbox),
             (Some(Request::Write(_)), Ok(Swapped::Conflict(bytes))) => {

@@ -82,7 +82,10 @@ impl Member {
                 return self.pass_up(outbox);
             }
             ToAgent::Tiles(tiles) => {
-                return self.crew.iter_mut().for_each(|crew| crew.load(now, &tiles, outbox));
+                if let Some(crew) = &mut self.crew {
+                    crew.load(now, &tiles, outbox);
+                }
+                return;
             }
             ToAgent::Rows { slices } => {
                 if let Some(parts) = &mut self.parts {
@@ -144,7 +147,9 @@ impl Member {
             Broadcast::Go { ports } => outbox.push(AgentOutput::Order(Order::Go { ports })),
             Broadcast::Poll(poll) => self.poll(now, poll, tree.children(Some(rank)).len(), outbox),
             Broadcast::Assemble { tables, orders } => {
-                self.parts.iter_mut().for_each(|parts| parts.assemble(&tree, rank, &tables, &orders, outbox));
+                if let Some(parts) = &mut self.parts {
+                    parts.assemble(&tree, rank, &tables, &orders, outbox);
+                }
             }
             Broadcast::Manifest(manifest) => {
                 outbox.push(Task::KeepManifest(manifest.clone()).for_epoch(self.epoch));
@@ -183,11 +188,10 @@ impl Member {
         if let Some(report) = &mut report {
             report.counters.agent_cpu_ns += std::mem::take(&mut self.cpu_ns);
         }
-        if let Some(parent) = tree.parent(*rank) {
-            report
-                .take()
-                .into_iter()
-                .for_each(|report| outbox.tell(parent, self.epoch, ToAgent::Report(report)));
+        if let Some(parent) = tree.parent(*rank)
+            && let Some(report) = report.take()
+        {
+            outbox.tell(parent, self.epoch, ToAgent::Report(report));
         }
         for news in [ready, cut, report.map(ToCoordinator::Report)].into_iter().flatten() {
             self.tell_coordinator(news, outbox);

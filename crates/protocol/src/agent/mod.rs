@@ -161,11 +161,12 @@ impl Agent {
         match input {
             AgentInput::Message { from, message } => self.receive(now, &from, message),
             AgentInput::LinkBroken { peer } => {
-                self.member.iter_mut().for_each(|member| member.link_broke(&peer));
-                self.election
-                    .coordinator_mut()
-                    .into_iter()
-                    .for_each(|coordinator| coordinator.link_broke(&peer));
+                if let Some(member) = &mut self.member {
+                    member.link_broke(&peer);
+                }
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.link_broke(&peer);
+                }
             }
             AgentInput::Notice { epoch, worker, notice } => {
                 if let Some(member) = self.member.as_mut().filter(|member| member.epoch == epoch) {
@@ -210,7 +211,7 @@ impl Agent {
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.
-    pub fn overview(&self, _now: Duration) -> Option<Overview> {
+    pub fn overview(&self) -> Option<Overview> {
         self.election.coordinator()?.log().overview()
     }
 

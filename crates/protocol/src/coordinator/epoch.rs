@@ -24,11 +24,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// After a failure the first cut comes this soon, so that a run under repeated failures still advances.
 const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-pub enum Progress {
-    None,
-    Published(Arc<Manifest>),
-}
-
 pub struct Epoch {
     number: u64,
     began: Duration,
@@ -130,15 +125,16 @@ impl Epoch {
             self.heard_at = now;
         }
         match body {
-            ToCoordinator::Report(report) => {
-                _ = self.rounds.as_mut().map(|rounds| rounds.take_report(report))
+            ToCoordinator::Report(report) if let Some(rounds) = &mut self.rounds => {
+                rounds.take_report(report)
             }
-            ToCoordinator::Ready { ports } => _ = self.ports.as_mut().map(|all| all.insert(rank, ports)),
+            ToCoordinator::Ready { ports } if let Some(all) = &mut self.ports => _ = all.insert(rank, ports),
             ToCoordinator::Kept(piece) => self.copies.add(piece, from),
-            ToCoordinator::ManifestKept(stamp) => {
-                self.publication.iter_mut().for_each(|it| it.take_receipt(rank, stamp))
+            ToCoordinator::ManifestKept(stamp) if let Some(publication) = &mut self.publication => {
+                publication.take_receipt(rank, stamp)
             }
-            news => _ = self.checkpoint.as_mut().map(|checkpoint| checkpoint.receive(rank, news)),
+            news if let Some(checkpoint) = &mut self.checkpoint => checkpoint.receive(rank, news),
+            _ => {}
         }
     }
 
@@ -151,7 +147,12 @@ impl Epoch {
         }
     }
 
-    pub(super) fn advance(&mut self, is_review_due: bool, desk: &mut Desk) -> Result<Progress, Setback> {
+    /// Gives a manifest if one has just been published.
+    pub(super) fn advance(
+        &mut self,
+        is_review_due: bool,
+        desk: &mut Desk,
+    ) -> Result<Option<Arc<Manifest>>, Setback> {
         if let Some(newcomer) = self.joining.take() {
             return Err(Setback::Regroup(format!("{newcomer} joins")));
         }
@@ -178,12 +179,12 @@ impl Epoch {
             } else if manifest.stamp.sequence > 0 {
                 self.joining = self.newcomer.take();
             }
-            return Ok(Progress::Published(manifest));
+            return Ok(Some(manifest));
         }
         if self.ports.is_none() {
             self.poll(desk)?;
         }
-        Ok(Progress::None)
+        Ok(None)
     }
 
     fn poll(&mut self, desk: &mut Desk) -> Result<(), Setback> {
@@ -229,9 +230,9 @@ impl Epoch {
         if let Some(reason) = self.cut_off.take() {
             return Err(Setback::Trouble(reason));
         }
-        let awaits_members = self.ports.is_some() || self.checkpoint.is_some();
-        let awaits_members =
-            awaits_members || self.publication.as_ref().is_some_and(Publication::awaits_members);
+        let awaits_members = self.ports.is_some()
+            || self.checkpoint.is_some()
+            || self.publication.as_ref().is_some_and(Publication::awaits_members);
         let waits =
             [awaits_members.then_some(self.heard_at), self.rounds.as_ref().and_then(Rounds::waiting_since)];
         let stall = waits.into_iter().flatten().min().map_or(Duration::ZERO, |since| desk.now - since);
@@ -243,7 +244,9 @@ impl Epoch {
             (self.probe, self.next_probe) = (desk.roster.new_probe(), desk.now + PROBE_INTERVAL);
             for (machine, hello) in desk.roster.alive() {
                 let is_member = self.tree.rank(machine).is_some();
-                if if is_member { stall > SUSPICIOUS_STALL } else { hello.disk_fault.is_none() } {
+                let is_suspect = is_member && stall > SUSPICIOUS_STALL;
+                let could_join = !is_member && hello.disk_fault.is_none();
+                if is_suspect || could_join {
                     desk.outbox.send(
                         machine,
                         Message::Probe { probe: self.probe, machines: self.tree.members.to_vec() },

@@ -76,8 +76,8 @@ impl Gathering {
 
     pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
         match body {
-            ToCoordinator::Gathered(stock) => {
-                self.candidate(from).into_iter().for_each(|it| it.stock = Some(stock.clone()))
+            ToCoordinator::Gathered(stock) if let Some(candidate) = self.candidate(from) => {
+                candidate.stock = Some(stock)
             }
             ToCoordinator::Manifest(manifest) => self.manifest = Some(manifest),
             ToCoordinator::Scenario(scenario) => self.scenario = Some(scenario),

@@ -7,7 +7,7 @@ use tidewarp_model::{Scenario, Time};
 use tidewarp_store::{Address, Outcome, RunId, Settings, Stamp};
 
 use super::Desk;
-use super::epoch::{Epoch, Progress};
+use super::epoch::Epoch;
 use super::gathering::Gathering;
 use super::restatement::restate;
 use crate::agent::Survey;
@@ -295,7 +295,7 @@ impl Job {
                 self.stage = Stage::Running(Epoch::begin(restatement, is_recovery, self.slow_failures, desk));
             }
             Stage::Running(epoch) => {
-                if let Progress::Published(manifest) = epoch.advance(is_review_due, desk)? {
+                if let Some(manifest) = epoch.advance(is_review_due, desk)? {
                     self.intent = Intent::NONE;
                     self.base = Some(Base {
                         stamp: manifest.stamp,

@@ -127,10 +127,12 @@ fn check_pieces(
     let missing: Vec<&Held> = needed.filter(|piece| !holders.contains_key(&piece.id)).collect();
     let is_complete = manifest.snapshot.time > manifest.outline.end;
     let is_foreign = manifest.build != build && !is_complete;
+    let is_stopped = matches!(manifest.outcome, Outcome::Stopped { .. });
 
     if missing.is_empty() && is_complete {
         manifest.outcome = Outcome::Finished;
-    } else if matches!(manifest.outcome, Outcome::Stopped { .. }) || (missing.is_empty() && !is_foreign) {
+    } else if is_stopped || (missing.is_empty() && !is_foreign) {
+        // It stays as it is.
     } else if recompute && holders.contains_key(&manifest.scenario.id) {
         manifest.snapshot = Snapshot { time: manifest.outline.start, pieces: Vec::new() };
         manifest.build = build;
@@ -193,9 +195,10 @@ fn share_out(
             tiles: state.tiles_by_worker.concat(),
         });
     }
-    let owners = match previous.iter().any(Option::is_some) {
-        true => tidewarp_balance::inherit(map, &workers_per_machine, placement, &previous),
-        false => tidewarp_balance::place(map, &workers_per_machine, placement),
+    let owners = if previous.iter().any(Option::is_some) {
+        tidewarp_balance::inherit(map, &workers_per_machine, placement, &previous)
+    } else {
+        tidewarp_balance::place(map, &workers_per_machine, placement)
     };
     let settings = manifest.settings.clone();
     Work { scenario, settings, gvt: manifest.snapshot.time, workers_per_machine, owners, sources }

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_results::{Writer, part_name};
-use tidewarp_store::{Contents, Held, Manifest, Outcome, RunId, Shelf};
+use tidewarp_store::{Contents, Held, Manifest, Outcome, RealDisk, RunId, Shelf};
 
 use crate::distributed::summarise;
 use crate::exit::Exit;
@@ -88,13 +88,13 @@ fn copy_parts(manifest: &Manifest, disks: &Disks, folder: &Writer) -> anyhow::Re
     Ok(missing)
 }
 
-struct Disks(Vec<(tidewarp_store::Folder, Contents)>);
+struct Disks(Vec<(RealDisk, Contents)>);
 
 impl Disks {
     /// Passes over folders that cannot be read, since the rest may be enough.
     fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
         let open = |path: &PathBuf| {
-            let disk = tidewarp_store::Folder::inside(path);
+            let disk = RealDisk::inside(path);
             let contents = path.read_dir().and_then(|_| Shelf(&disk).contents());
             let contents =
                 contents.inspect_err(|error| note(format_args!("Passing over {}: {error}", path.display())));

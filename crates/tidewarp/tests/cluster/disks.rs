@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
-use tidewarp_store::{Folder, Manifest, Outcome, Settings, Shelf};
+use tidewarp_store::{Manifest, Outcome, RealDisk, Settings, Shelf};
 
 use crate::job::{Job, settings};
 use crate::rig::{Cluster, eventually};
@@ -24,7 +24,7 @@ fn corrupt(file: &Path) {
 }
 
 fn holds_everything(cluster: &Cluster, machine: usize, manifest: &Manifest) -> bool {
-    let disk = Folder::inside(cluster.data(machine));
+    let disk = RealDisk::inside(cluster.data(machine));
     manifest.pieces().all(|held| Shelf(&disk).piece(held.id).is_ok())
 }
 
@@ -80,7 +80,7 @@ fn a_part_that_rots_after_the_run_is_served_from_its_other_copy_and_repaired() {
         held.id
             .matches(&eventually("the part", || cluster.api.get(machine, &format!("/pieces/{}", held.id))))
     );
-    let is_intact = |&machine: &usize| Shelf(&Folder::inside(cluster.data(machine))).piece(held.id).is_ok();
+    let is_intact = |&machine: &usize| Shelf(&RealDisk::inside(cluster.data(machine))).piece(held.id).is_ok();
     eventually("a second intact copy", || ((0..3).filter(is_intact).count() >= 2).then_some(()));
 }
 
