@@ -72,7 +72,10 @@ fn a_worker_holds_the_network_only_once() {
     let id: String = (0..ID_BYTES / 16).map(|word| format!("{:016x}", mix(word))).collect();
     fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/node.csv", "node_id,x_coord,y_coord\na,0,0\nb,100,0\n");
-    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,length\n{id},a,b,0.1\n"));
+    rig.write(
+        "files/link.csv",
+        &format!("link_id,from_node_id,to_node_id,length\nab,a,b,0.1\n{id},b,a,0.1\n"),
+    );
     rig.write("files/demand.csv", "o_zone_id,d_zone_id,volume\na,b,10\n");
     rig.ok("import gmns files --out town");
     rig.ok("run town/scenario.toml --workers 1 --memory 80MiB --no-report --out out");
