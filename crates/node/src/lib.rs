@@ -12,4 +12,5 @@ mod process;
 mod worker;
 
 pub use agent::{AgentOptions, run_agent};
+pub use tidewarp_coordination::die_with_this_thread;
 pub use worker::run_worker;

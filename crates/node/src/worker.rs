@@ -70,6 +70,7 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
     let mut poll = Poll::new()?;
     let mut agent = AgentLink::inherit()?;
     let setup: Setup = agent.wait_for()?;
+    // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
     process::die_with_parent(setup.agent_pid)?;
     process::give_way(Priority::Simulation);
     // Otherwise `top` would show the name of the link that it was started through.

@@ -129,8 +129,13 @@ pub(super) fn remove_folder(folder: &Path) -> io::Result<()> {
     }
 }
 
-#[allow(unsafe_code, reason = "nothing else ends a foreign program when its parent is sent SIGKILL")]
-fn die_with_this_thread(command: &mut Command) {
+/// Has the system kill the command's process when the thread that starts it ends. This holds before anyone can know
+/// its id, so even one that is paused before it runs any code of its own is not left behind.
+#[allow(
+    unsafe_code,
+    reason = "nothing else ends a foreign or paused program when its parent is sent SIGKILL"
+)]
+pub fn die_with_this_thread(command: &mut Command) {
     let parent = getpid();
     let arm = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -130,7 +130,9 @@ fn spawn(budget_bytes: u64) -> io::Result<(Child, UnixStream)> {
     let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
     socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
     ours.set_nonblocking(true)?;
-    let child = Command::new(EXECUTABLE)
+    let mut command = Command::new(EXECUTABLE);
+    crate::die_with_this_thread(command.as_std_mut());
+    let child = command
         .arg0(std::env::args_os().next().unwrap_or_default())
         .arg("worker")
         .env("GLIBC_TUNABLES", format!("{ALLOCATOR_SETTINGS}:glibc.malloc.hugetlb={huge_pages}:{operators}"))

@@ -1,7 +1,7 @@
 //! Keeps one agent running, and leaves nothing of it behind.
 //!
 //! The agent leads a process group that holds its workers, so Ctrl-C on a terminal reaches only the command.
-//! If the command is killed outright, the system kills the agent (its `--parent` option) and so its workers.
+//! If the command is killed outright, the system kills the agent, and so its workers.
 
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -32,7 +32,7 @@ impl Keeper {
     pub fn start(mut command: Command) -> io::Result<Self> {
         // The workers of a dead agent become this process's children, so that it can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
-        command.process_group(0);
+        tidewarp_node::die_with_this_thread(command.process_group(0));
         let (started, start) = mpsc::channel();
         // An agent dies with the thread that started it, so that thread must be the one that stays.
         let thread = thread::spawn(move || {
