@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_model::Time;
-use tidewarp_protocol::{Entry, Record};
+use tidewarp_protocol::{Entry, Poll, Record, Report};
 use tidewarp_rows::RowDigest;
 use tidewarp_store::{Manifest, Outcome, Part, PieceId, Shelf, Stamp, manifest_name};
 
@@ -25,6 +25,8 @@ pub struct Referee {
     pub published: Option<Arc<Manifest>>,
     /// The highest ever recorded.
     pub epoch: u64,
+    /// For each epoch, the latest round, and the earliest time that any worker has reported in it.
+    reported: BTreeMap<u64, (u64, Time)>,
     /// In the latest epoch.
     pub workers: u32,
     /// Once it is, the GVT may fall and parts may be cut differently, but no row may be wrong.
@@ -38,6 +40,25 @@ impl Referee {
 }
 
 impl World<'_> {
+    pub(super) fn note_report(&mut self, epoch: u64, report: &Report) {
+        let latest = self.referee.reported.entry(epoch).or_default();
+        let others = if latest.0 == report.round { latest.1 } else { Time::MAX };
+        *latest = (report.round, others.min(report.earliest));
+    }
+
+    /// A GVT that is too high seldom does harm that the audit would see, so it is checked where it is announced.
+    pub(super) fn check_gvt(&self, epoch: u64, poll: &Poll) {
+        if let Some(&(round, earliest)) = self.referee.reported.get(&epoch)
+            && round + 1 == poll.round
+        {
+            let gvt = poll.gvt.min(self.plan.subject.truth.outline.end);
+            assert!(
+                gvt <= earliest || self.script.has_tampered(),
+                "GVT is {gvt}, but there is work at {earliest}"
+            );
+        }
+    }
+
     /// Called as a swap takes effect.
     pub(super) fn check_record(&mut self, record: &Record) {
         self.referee.epoch = self.referee.epoch.max(record.epoch);

@@ -153,6 +153,7 @@ impl World<'_> {
         for slot in 0..self.machines[machine].workers.len() {
             let pid = self.machines[machine].workers[slot];
             if let (Order::Poll(poll), 0) = (&mut order, slot) {
+                self.check_gvt(self.workers[pid].epoch, poll);
                 *poll = self.with_scripted_moves(self.workers[pid].epoch, poll);
             }
             let due = self.now + self.latency(machine, machine);
@@ -241,7 +242,7 @@ impl World<'_> {
             match output {
                 WorkerOutput::Frame { to, bytes } => tiles += self.post_frame(pid, to, bytes),
                 WorkerOutput::Notice(notice) => {
-                    self.read_notice(&notice);
+                    self.read_notice(self.workers[pid].epoch, &notice);
                     let WorkerProcess { epoch, id: worker, .. } = self.workers[pid];
                     self.notify(
                         pid,
@@ -272,9 +273,10 @@ impl World<'_> {
         tiles
     }
 
-    fn read_notice(&mut self, notice: &Notice) {
+    fn read_notice(&mut self, epoch: u64, notice: &Notice) {
         match notice {
             Notice::Report(report) => {
+                self.note_report(epoch, report);
                 self.mark_times(Mark::Rollback, report.counters.rollbacks);
                 self.mark_times(Mark::AntiMessage, report.counters.anti_messages);
                 self.mark_times(Mark::Forwarding, report.counters.forwarded_messages);
