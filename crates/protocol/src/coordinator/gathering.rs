@@ -261,13 +261,20 @@ impl Gathered {
         let is_absent = |address: &&Address| self.machines.iter().all(|machine| machine.address != **address);
         let absent: BTreeSet<&Address> =
             desk.roster.known().chain(&manifest.scenario.holders).filter(is_absent).collect();
-        let could_go_on = absent.len() >= manifest.settings.copies as usize
-            && manifest.pieces().all(|piece| piece.holders.iter().any(|holder| absent.contains(holder)));
+        // A machine with an empty disk may have gone on with them, and forgotten.
+        let is_blank = |it: &&Candidate| it.stock.iter().all(|stock| stock.manifests.is_empty());
+        let blank = self.machines.iter().filter(is_blank).map(|machine| &machine.address);
+        let suspects: BTreeSet<&Address> = blank.chain(absent.iter().copied()).collect();
+        let copies = manifest.settings.copies as usize;
+        let could_go_on = suspects.len() >= copies
+            && manifest.pieces().all(|piece| piece.holders.iter().any(|holder| suspects.contains(holder)));
+        // An old disk cannot be told from a current one, so too few machines to go on are too few to be believed.
+        let is_unsure = !absent.is_empty() && (could_go_on || self.machines.len() < copies);
         let has_later = |&address: &&Address| {
             let mut manifests = desk.roster.hello(address).into_iter().flat_map(|hello| &hello.manifests);
             manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)
         };
-        (could_go_on || absent.iter().any(has_later))
+        (is_unsure || absent.iter().any(has_later))
             .then(|| Doubt::LaterCheckpoint { run: self.run, absent: absent.into_iter().cloned().collect() })
     }
 

@@ -111,8 +111,8 @@ impl World<'_> {
         }
     }
 
-    /// Whether a new register has no way to learn of a manifest: no sound machine has it, and either the signs that
-    /// it might exist are false or the operator has overruled them.
+    /// Whether a new register has no way to learn of a manifest: no sound machine has it, and either it is gone, or the
+    /// signs that it might exist are false, or the operator has overruled them.
     fn is_untraceable(&self, manifest: &Manifest) -> bool {
         let has_it = |machine: &Machine| {
             Shelf(&machine.disk).manifest(RUN, manifest.stamp).is_ok_and(|it| it == *manifest)
@@ -120,10 +120,10 @@ impl World<'_> {
         let has_stranger =
             manifest.scenario.holders.iter().any(|it| machine_at(it) >= self.plan.cluster.machines);
         let misleads = |fault| self.story.marks.contains_key(&Mark::Struck(fault));
-        let faults =
-            [Fault::OldDisk, Fault::EmptyDisk, Fault::LostPiece, Fault::CorruptFiles, Fault::FullDisk];
+        let is_gone = !self.machines.iter().any(has_it);
+        let is_misled = [Fault::OldDisk, Fault::CorruptFiles, Fault::FullDisk].into_iter().any(misleads);
         !self.sound_machines().any(has_it)
-            && (has_stranger || self.operator.has_overruled() || faults.into_iter().any(misleads))
+            && (is_gone || is_misled || has_stranger || self.operator.has_overruled())
     }
 
     pub(super) fn check_prefix(&self, manifest: &Manifest) {
