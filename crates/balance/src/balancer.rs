@@ -92,7 +92,9 @@ impl Balancer {
         }
         if self.metric != Metric::None {
             self.measure(loads);
-            if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= PERIOD_NS) {
+            // A worker that shares a core takes that much longer over the same work.
+            let enough = PERIOD_NS as f64 * self.capacity.cores_each(&self.layout.crew);
+            if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns as f64 >= enough) {
                 self.end_period();
             }
         }

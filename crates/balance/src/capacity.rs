@@ -87,6 +87,12 @@ impl CapacityMeter {
         }
     }
 
+    /// The part of a core that there is for each worker. It is 1 if there are enough, or nothing is known.
+    pub fn cores_each(&self, crew: &Crew) -> f64 {
+        let cores: f64 = self.machines.iter().map(|machine| machine.cores).sum();
+        if cores == 0.0 { 1.0 } else { (cores / crew.workers() as f64).min(1.0) }
+    }
+
     pub fn speed(&self, machine: usize) -> f64 {
         self.machines[machine].speed
     }
