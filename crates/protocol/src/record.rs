@@ -45,7 +45,7 @@ pub enum Doubt {
     NotCaughtUp,
     #[error(
         "etcd was formed afresh, and a later checkpoint of run {run} may be on {}: \
-         bring them back, or resume to go on without them",
+         bring them back, or resume with enough machines to go on without them",
         absent.join(", ")
     )]
     LaterCheckpoint { run: RunId, absent: Vec<Address> },

@@ -256,7 +256,7 @@ impl Gathered {
 
     /// With no entry in the record, the manifest that was found may not be the last that was published. Says why
     /// not, if the machines that are missing could have got further by themselves.
-    pub(super) fn doubt(&self, desk: &Desk) -> Option<Doubt> {
+    pub(super) fn doubt(&self, intent: &Intent, desk: &Desk) -> Option<Doubt> {
         let manifest = self.manifest.as_ref().filter(|_| desk.record.entry(self.run).is_none())?;
         let is_absent = |address: &&Address| self.machines.iter().all(|machine| machine.address != **address);
         let absent: BTreeSet<&Address> =
@@ -268,13 +268,14 @@ impl Gathered {
         let copies = manifest.settings.copies as usize;
         let could_go_on = suspects.len() >= copies
             && manifest.pieces().all(|piece| piece.holders.iter().any(|holder| suspects.contains(holder)));
-        // An old disk cannot be told from a current one, so too few machines to go on are too few to be believed.
-        let is_unsure = !absent.is_empty() && (could_go_on || self.machines.len() < copies);
         let has_later = |&address: &&Address| {
             let mut manifests = desk.roster.hello(address).into_iter().flat_map(|hello| &hello.manifests);
             manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)
         };
-        (is_unsure || absent.iter().any(has_later))
+        // An old disk cannot be told from a current one, so too few machines to go on are too few to be believed.
+        let are_too_few = self.machines.len() < copies;
+        let is_unsure = are_too_few || (!intent.resume && (could_go_on || absent.iter().any(has_later)));
+        (is_unsure && !absent.is_empty())
             .then(|| Doubt::LaterCheckpoint { run: self.run, absent: absent.into_iter().cloned().collect() })
     }
 

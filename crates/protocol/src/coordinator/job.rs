@@ -278,7 +278,7 @@ impl Job {
             Stage::Claiming => {}
             Stage::Gathering(gathering) => {
                 let Some(gathered) = gathering.advance(&self.intent, desk)? else { return Ok(false) };
-                if let Some(doubt) = gathered.doubt(desk).filter(|_| !self.intent.resume) {
+                if let Some(doubt) = gathered.doubt(&self.intent, desk) {
                     (self.base, desk.record.doubt) = (None, Some(doubt.clone()));
                     return Err(Setback::Doubt(doubt.to_string()));
                 }
