@@ -92,8 +92,11 @@ impl Balancer {
         }
         if self.metric != Metric::None {
             self.measure(loads);
-            // A worker that shares a core takes that much longer over the same work.
-            let enough = PERIOD_NS as f64 * self.capacity.cores_each(&self.layout.crew);
+            // A worker that shares a core takes that much longer over the same work. Short periods suit only
+            // the planner that then moves few single tiles, since they cannot repay a move.
+            let is_brisk = matches!(&self.method, Method::Shift(shift) if shift.minds_crowding);
+            let enough =
+                PERIOD_NS as f64 * if is_brisk { self.capacity.cores_each(&self.layout.crew) } else { 1.0 };
             if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns as f64 >= enough) {
                 self.end_period();
             }

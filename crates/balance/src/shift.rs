@@ -17,7 +17,7 @@ pub struct Shift {
     /// Shifting alone leaves a compact start, or what a failure has left, with many neighbours.
     torus: Layout,
     upheaval: Upheaval,
-    minds_crowding: bool,
+    pub minds_crowding: bool,
     sidelines: Sidelines,
 }
 
