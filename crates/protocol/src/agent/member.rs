@@ -16,7 +16,7 @@ use crate::{AgentOutput, Broadcast, Message, Notice, Order, Poll, ToAgent, ToCoo
 
 pub struct Member {
     pub epoch: u64,
-    pub trouble: Option<String>,
+    trouble: Option<String>,
     /// The agent's own, not yet reported.
     pub cpu_ns: u64,
     is_new_trouble: bool,
@@ -48,6 +48,14 @@ impl Member {
             parts: None,
             manifest: None,
         }
+    }
+
+    /// After etcd is formed afresh, two coordinators may use one epoch's number, and only the first has this member.
+    pub fn trouble_for(&self, coordinator: &Address) -> Option<String> {
+        let is_anothers = *coordinator != self.coordinator;
+        self.trouble
+            .clone()
+            .or_else(|| is_anothers.then(|| format!("the epoch is that of {}", self.coordinator)))
     }
 
     pub fn take_new_trouble(&mut self) -> bool {

@@ -251,7 +251,7 @@ impl Agent {
             manifests,
             disk_fault: self.disk_fault.as_ref().map(|fault| fault.reason.clone()),
             damage: self.damage,
-            trouble: self.member.as_ref().and_then(|member| member.trouble.clone()),
+            trouble: self.member.as_ref().and_then(|member| member.trouble_for(leader)),
         };
         self.outbox.send(leader, Message::Hello(hello));
     }

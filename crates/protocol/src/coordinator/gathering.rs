@@ -11,7 +11,7 @@ use tidewarp_store::{Address, Manifest, Outcome, RunId, Stamp};
 use super::Desk;
 use super::job::{Base, Intent, Setback};
 use crate::agent::{PROBE_TIMEOUT, Survey, Task};
-use crate::{Doubt, Message, Record, Stock, ToAgent, ToCoordinator};
+use crate::{Doubt, Entry, Message, Record, Stock, ToAgent, ToCoordinator};
 
 /// A machine is left out if it has not joined the epoch by the first of these, or read its files by the second.
 const JOINING_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
@@ -160,7 +160,7 @@ impl Gathering {
         if !self.candidates.iter().all(Candidate::has_answered) {
             return false;
         }
-        while let Some(position) = self.worst_connected() {
+        while let Some(position) = self.worst_connected(&desk.outbox.address) {
             self.candidates.remove(position);
         }
         if self.candidates.len() < desk.roster.alive().len() {
@@ -170,14 +170,15 @@ impl Gathering {
     }
 
     /// The machine that is cut off from the most others, if any is. Ties fall differently in each epoch, in case
-    /// one choice leaves out the only holder of a piece.
-    fn worst_connected(&self) -> Option<usize> {
+    /// one choice leaves out the only holder of a piece. It is never the coordinator's, which all must reach.
+    fn worst_connected(&self, coordinator: &Address) -> Option<usize> {
         let misses =
             |from: &Candidate, to: &Candidate| from.unreachable.iter().any(|set| set.contains(&to.address));
         let cuts =
             |one| self.candidates.iter().filter(|other| misses(one, other) || misses(other, one)).count();
         let scores = self.candidates.iter().map(cuts).enumerate().filter(|&(_, cuts)| cuts > 0);
         scores
+            .filter(|&(position, _)| self.candidates[position].address != *coordinator)
             .max_by_key(|&(position, cuts)| (cuts, mix(mix(self.epoch) ^ position as u64)))
             .map(|(position, _)| position)
     }
@@ -208,14 +209,15 @@ impl Gathering {
         Ok(())
     }
 
-    /// The published manifest, if the one that was fetched never got that far and has lost a piece.
+    /// The published manifest, if the one that was fetched never got that far, and has lost a piece or is the work of
+    /// a coordinator from before etcd was formed afresh.
     fn fallback(&self, desk: &Desk) -> Option<Stamp> {
-        let published = desk.record.entry(self.run)?.manifest;
+        let Entry { manifest: published, gvt, .. } = *desk.record.entry(self.run)?;
         let manifest = self.manifest.as_ref().filter(|manifest| manifest.stamp != published)?;
         let stocks = self.candidates.iter().flat_map(|candidate| &candidate.stock);
         let held: BTreeSet<_> = stocks.flat_map(|stock| &stock.pieces).collect();
-        let is_whole = manifest.pieces().all(|piece| held.contains(&piece.id));
-        (!is_whole && self.stamps().any(|stamp| stamp == published)).then_some(published)
+        let is_usable = manifest.gvt >= gvt && manifest.pieces().all(|piece| held.contains(&piece.id));
+        (!is_usable && self.stamps().any(|stamp| stamp == published)).then_some(published)
     }
 
     fn await_step(&self, step: Step, since: Duration, desk: &Desk) -> Result<(), Setback> {

@@ -9,8 +9,10 @@ use crate::seeds::pass;
 /// A seed keeps its plan for good, but its timing shifts with any change to the protocols.
 #[test]
 fn seeds_that_once_failed_pass() {
-    let seeds =
-        [2841, 3709, 5426, 8644, 11_677, 17_221, 26_447, 43_575, 84_046, 145_815, 157_017, 171_773, 410_372];
+    let seeds = [
+        2841, 3709, 5426, 8644, 11_677, 17_221, 26_447, 43_575, 84_046, 145_815, 157_017, 171_773, 410_372,
+        571_465, 597_328,
+    ];
     pass(seeds.into_iter());
 }
 
