@@ -54,6 +54,7 @@ CASES = {
 # What `tidewarp run --sequential` gives as digest and event_digest. --oracle works them out again.
 DIGESTS = {
     "tidewater": ("38ff4c2c0e93688d", "c309b3557841ad94"),
+    "peak": ("9fbb86408b5456cb", "1ec661d2f27955bd"),
     "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
     "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
     "rollback": ("0000000000000000", "919ceb2df7fb6c28"),
