@@ -38,6 +38,7 @@ pub struct Rounds {
     wants_cut: bool,
     is_everyone_home: bool,
     settings: Settings,
+    machines: usize,
     workers: u32,
     owners: Vec<WorkerId>,
     balancer: Balancer,
@@ -62,6 +63,7 @@ impl Rounds {
             wants_cut: false,
             is_everyone_home: true,
             settings: settings.clone(),
+            machines: work.workers_per_machine.len(),
             workers,
             owners: work.owners.clone(),
             balancer: Balancer::new(
@@ -169,7 +171,8 @@ impl Rounds {
         match self.balancer.plan(&self.owners, &loads) {
             _ if self.is_closed => {}
             Ok(moves) => self.moves = moves,
-            Err(no_room) if desk.roster.absent().is_empty() => {
+            // A machine that is missing, or back but not yet at work, may bring the room.
+            Err(no_room) if self.machines == desk.roster.known().count() => {
                 return Err(Setback::Fatal(no_room.to_string()));
             }
             Err(no_room) => return Err(Setback::Trouble(no_room.to_string())),
