@@ -53,10 +53,11 @@ class StreamReader:
     def read(self, response, agent):
         if response.status != 200:
             return "stopped" if response.status == 410 else response.status, response.read().decode()
+        leave_at = now() + random.uniform(0, 3)
         for self.row, stopped in batches(self.run, response, self.table, self.row, f"a stream from {agent}"):
             if stopped:
                 return "stopped", stopped
-            if random.random() < 0.1:
+            if now() > leave_at:
                 return "left", None
         return "complete", None
 
