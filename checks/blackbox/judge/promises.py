@@ -99,6 +99,15 @@ def parts_never_change(history, oracle):
 
 
 @promise
+def saved_parts_are_on_two_machines(history, oracle):
+    """By the cluster's own account, and until a fault takes every copy of something."""
+    loss = min((doom.ended for doom in history("doom") if not doom.keeps_pieces), default=math.inf)
+    for entry in answers(history, "parts"):
+        if entry.answer["parts"] and entry.ended < loss:
+            yield entry.fewest_holders >= 2, entry
+
+
+@promise
 def saved_rows_outlive_any_one_disk(history, oracle):
     known = gvt_known(history)
     for entry in history("salvage"):

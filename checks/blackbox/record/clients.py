@@ -80,6 +80,7 @@ class PartReader:
             return
         parts = answer["parts"]
         brief = [[part["name"], part["first_row"], part["rows"], part["bytes"]] for part in parts]
+        facts["fewest_holders"] = min((len(set(part["urls"])) for part in parts), default=None)
         self.run.history.add("parts", began, **facts, answer={**answer, "parts": brief})
 
         new = [part for part in parts if part["name"] not in self.fetched]
