@@ -72,7 +72,7 @@ impl Api {
             && self.pieces.reported.entry((id.run, manifest.stamp)).or_default().await.is_fresh()
         {
             tracing::warn!(piece = %id, %error, "a saved piece is missing or damaged");
-            self.context.agent.tell(AgentInput::DamageFound { run: id.run }).await;
+            self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;
         }
         Ok(Err(held.clone()))
     }

@@ -2,6 +2,7 @@
 
 mod chore;
 mod crew;
+mod damage;
 mod election;
 mod member;
 mod parts;
@@ -14,18 +15,19 @@ use bytes::Bytes;
 use chore::Yield;
 pub use chore::{Chore, ChoreResult};
 pub(crate) use chore::{Survey, Task};
+use damage::Damage;
 use election::Election;
 use member::Member;
 pub(crate) use prober::PROBE_TIMEOUT;
 use prober::Prober;
 use tidewarp_balance::WorkerId;
-use tidewarp_store::{Address, Contents, RunId, Stamp};
+use tidewarp_store::{Address, Contents, PieceId, RunId, Stamp};
 
 use crate::outbox::Outbox;
 use crate::record::REMEMBERED_RUNS;
 use crate::{
     AgentOutput, Command, Entry, Hello, Message, NoAnswer, Notice, Overview, Record, Refusal, TileMap,
-    TimelineRow,
+    TimelineRow, ToCoordinator,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -74,7 +76,7 @@ pub enum AgentInput {
     },
     /// A reader met a file that is missing or corrupt.
     DamageFound {
-        run: RunId,
+        piece: PieceId,
     },
     /// By the agent's own process, since the last such input.
     CpuUsed {
@@ -106,8 +108,7 @@ pub struct Agent {
     newest_manifests: BTreeMap<RunId, Stamp>,
     disk_fault: Option<DiskFault>,
     disk_faults: u32,
-    /// The last run found to have a damaged file, and how many such finds there have been.
-    damage: Option<(RunId, u32)>,
+    damage: Damage,
     next_hello: Duration,
     next_tick: Duration,
 }
@@ -124,7 +125,7 @@ impl Agent {
             newest_manifests: contents.manifests.into_iter().collect(),
             disk_fault: None,
             disk_faults: 0,
-            damage: None,
+            damage: Damage::default(),
             next_hello: now,
             next_tick: now,
         }
@@ -185,9 +186,7 @@ impl Agent {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
-            AgentInput::DamageFound { run } => {
-                self.damage = Some((run, self.damage.map_or(0, |(_, n)| n) + 1))
-            }
+            AgentInput::DamageFound { piece } => self.damage.note_found(piece),
             AgentInput::CpuUsed { ns } => self.member.iter_mut().for_each(|member| member.cpu_ns += ns),
         }
         self.settle(now);
@@ -250,7 +249,7 @@ impl Agent {
             epoch: self.epoch,
             manifests,
             disk_fault: self.disk_fault.as_ref().map(|fault| fault.reason.clone()),
-            damage: self.damage,
+            damage: self.damage.report,
             trouble: self.member.as_ref().and_then(|member| member.trouble_for(leader)),
         };
         self.outbox.send(leader, Message::Hello(hello));
@@ -287,6 +286,7 @@ impl Agent {
             Yield::Gathered { run, stock } => {
                 // Taking stock leaves out damaged manifests, so the newest may be older than was thought.
                 if epoch == self.epoch {
+                    self.damage.take_stock(*run, &stock.pieces);
                     self.newest_manifests.remove(run);
                     self.newest_manifests.extend(stock.manifests.iter().max().map(|&stamp| (*run, stamp)));
                 }
@@ -295,6 +295,7 @@ impl Agent {
                 }
                 stock.disk_fault = self.disk_fault.as_ref().map(|fault| fault.reason.clone());
             }
+            Yield::ForCoordinator(ToCoordinator::Kept(piece)) => self.damage.note_kept(*piece),
             Yield::ManifestKept { run, stamp } => {
                 let newest = self.newest_manifests.entry(*run).or_default();
                 *newest = (*stamp).max(*newest);

@@ -112,7 +112,7 @@ impl World<'_> {
         if bytes.is_none() && reported_at.get(&holder).is_none_or(|&then| self.now >= then + REPAIR_TIME) {
             reported_at.insert(holder, self.now);
             self.mark(Mark::DamageFoundByReader);
-            self.tell(Duration::ZERO, life, AgentInput::DamageFound { run: RUN });
+            self.tell(Duration::ZERO, life, AgentInput::DamageFound { piece: piece.id });
         }
         bytes
     }
