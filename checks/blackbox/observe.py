@@ -33,7 +33,9 @@ def judge(options):
 
 def step(options):
     api = Api(options.cluster.split(","), options.credentials)
-    STEPS[options.step](Run(api, options.binary, options.folder, options.tables.split(",")), *options.arguments)
+    run = Run(api, options.binary, options.folder, options.tables.split(","))
+    with run.noting_trouble():
+        STEPS[options.step](run, *options.arguments)
 
 
 def main():

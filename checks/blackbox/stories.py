@@ -43,7 +43,9 @@ WITHOUT_A_MAJORITY = [stops.fill_all_disks_but_one, episodes.kill_operators_etcd
 
 SHORT = [
     Story("network", PHOLD, 3, NETWORK),
-    Story("stops", PHOLD, 3, [episodes.cut_off_coordinator, *WITHOUT_A_MAJORITY], operators_etcd=True, options=IMPATIENT),
+    Story(
+        "stops", PHOLD, 3, [episodes.cut_off_coordinator, *WITHOUT_A_MAJORITY], operators_etcd=True, options=IMPATIENT
+    ),
     Story("disks", PHOLD, 3, [stops.lose_every_holder, *DISKS], options=IMPATIENT),
     Story("processes", TRAFFIC, 3, [stops.cancel, episodes.reuse_the_folder, *PROCESSES]),
 ]

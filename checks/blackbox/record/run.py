@@ -5,7 +5,7 @@ import random
 import threading
 import time
 import traceback
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -60,6 +60,15 @@ class Run:
     def url(self, agent):
         return f"{agent}/runs/{self.id}"
 
+    @contextmanager
+    def noting_trouble(self):
+        """The judge sees only the history, so a hang or a failed client must be in it."""
+        try:
+            yield
+        except Exception:
+            self.history.add("trouble", what=traceback.format_exc(limit=-6))
+            raise
+
     def submit(self, *arguments):
         """Starts `tidewarp run` and the clients."""
 
@@ -106,12 +115,10 @@ class Run:
 
     def repeat(self, step, pause_s):
         def loop():
-            try:
+            with self.noting_trouble():
                 step()
                 while not self.over.wait(pause_s):
                     step()
-            except Exception:
-                self.history.add("trouble", what=f"a client failed: {traceback.format_exc()}")
 
         self.threads.append(threading.Thread(target=loop, daemon=True))
         self.threads[-1].start()
