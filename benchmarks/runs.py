@@ -1,0 +1,63 @@
+"""What the benchmarks of local runs share: starting a run, and knowing its right answer."""
+
+import contextlib
+import json
+import pathlib
+import subprocess
+import tempfile
+
+TIDEWATER = pathlib.Path(__file__).resolve().parents[1] / "scenarios/tidewater.toml"
+
+# What `tidewarp run --sequential` gives as digest and event_digest. --oracle works them out again.
+DIGESTS = {
+    "tidewater": ("38ff4c2c0e93688d", "c309b3557841ad94"),
+    "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
+    "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
+    "rollback": ("0000000000000000", "b22645d2de7bd08e"),
+}
+
+
+def add_options(parser):
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="changes the scenario; without --oracle, runs are then checked only against each other")
+    parser.add_argument("--oracle", action="store_true", help="runs the sequential engine first")
+    parser.add_argument("--flags", default="", help="more flags for every run, as in --flags='--lead 4'")
+    parser.add_argument("--scratch", help="a folder for the results, which are deleted")
+
+
+@contextlib.contextmanager
+def finished_run(options, program, scenario, flags, meanwhile=lambda process, folder: contextlib.nullcontext()):
+    """Gives a run's summary and its folder, which lasts until the block is left."""
+    with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
+        folder = pathlib.Path(scratch, "results")
+        command = [*program, "run", scenario, "--out", folder, *flags]
+        command += [word for setting in options.set for word in ("--set", setting)]
+        with (
+            open(pathlib.Path(scratch, "log"), "w+") as log,
+            subprocess.Popen(command, stdout=log, stderr=log) as process,
+            meanwhile(process, folder),
+        ):
+            if process.wait() != 0:
+                log.seek(0)
+                raise SystemExit(f"{flags} failed:\n{log.read()[-1000:]}")
+        yield json.loads((folder / "summary.json").read_text()), folder
+
+
+class Answer:
+    """The digests that every run of a scenario must give."""
+
+    def __init__(self, options, tidewarp, scenario):
+        self.expected = None if options.set else DIGESTS.get(scenario.stem)
+        if options.oracle:
+            with finished_run(options, [tidewarp], scenario, ["--sequential", "--no-report"]) as (summary, _):
+                self.expected = digests(summary)
+                print(f"{scenario.stem}, sequential: {summary['wall_s']:.1f} s, digests {self.expected}", flush=True)
+
+    def check(self, way, summary):
+        self.expected = self.expected or digests(summary)
+        if digests(summary) != self.expected:
+            raise SystemExit(f"{way} gave the digests {digests(summary)}, and not {self.expected}")
+
+
+def digests(summary):
+    return summary["digest"], summary["event_digest"]
