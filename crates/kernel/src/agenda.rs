@@ -1,15 +1,23 @@
 //! The events of one visit, in order. All tiles share one agenda, so it stays in the processor's cache.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use bytemuck::Pod;
 use tidewarp_model::Time;
 
 use crate::envelope::Envelope;
+
+/// Making room for a key moves those that are due before it. Past this many, a heap is cheaper.
+const MOST_KEYS_MOVED: usize = 2048;
 
 pub struct Agenda<E> {
     /// They stay where they are put. Only their keys are moved about.
     events: Vec<Envelope<E>>,
     /// A rough time in the high half and a position in `events` in the low half. The next event's is last.
     keys: Vec<u64>,
+    /// Events that fell due far down a long list. None of them is the next event.
+    crowd: BinaryHeap<Reverse<Envelope<E>>>,
     /// Rough times count back from here, in units that make them fit.
     horizon: Time,
     shift: u32,
@@ -18,7 +26,8 @@ pub struct Agenda<E> {
 
 impl<E: Pod + Ord> Agenda<E> {
     pub fn new() -> Self {
-        Self { events: Vec::new(), keys: Vec::new(), horizon: 0, shift: 0, scratch: Vec::new() }
+        let (events, keys, crowd, scratch) = Default::default();
+        Self { events, keys, crowd, horizon: 0, shift: 0, scratch }
     }
 
     /// Lends out the empty list of events, and some scratch space. [`Agenda::sort`] must follow.
@@ -55,6 +64,9 @@ impl<E: Pod + Ord> Agenda<E> {
         if place > 0 && self.keys[place - 1] >> 32 == key >> 32 {
             place = self.keys[..place].partition_point(|&other| *self.event(other) > event);
         }
+        if self.keys.len() - place > MOST_KEYS_MOVED {
+            return self.crowd.push(Reverse(event));
+        }
         self.keys.insert(place, key);
         self.events.push(event);
     }
@@ -65,7 +77,21 @@ impl<E: Pod + Ord> Agenda<E> {
 
     #[inline(always)]
     pub fn pop(&mut self) -> Option<&Envelope<E>> {
-        self.keys.pop().map(|key| self.event(key))
+        let key = self.keys.pop()?;
+        if !self.crowd.is_empty() {
+            self.admit_from_crowd();
+        }
+        Some(self.event(key))
+    }
+
+    #[cold]
+    fn admit_from_crowd(&mut self) {
+        if let Some(&Reverse(first)) = self.crowd.peek()
+            && self.peek().is_none_or(|next| first < *next)
+        {
+            self.crowd.pop();
+            self.push(first);
+        }
     }
 
     #[inline(always)]
@@ -76,5 +102,36 @@ impl<E: Pod + Ord> Agenda<E> {
     #[inline(always)]
     fn event(&self, key: u64) -> &Envelope<E> {
         &self.events[key as u32 as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_model::Sent;
+    use tidewarp_model::hash::mix;
+
+    use super::*;
+
+    #[test]
+    fn massed_events_come_out_in_order() {
+        let after = |now: Time, draw: u64| {
+            Envelope::new(now, &Sent { time: now + 1 + mix(draw) % 50, to: draw as u32 % 7, event: draw % 3 })
+        };
+        let first = (0..5 * MOST_KEYS_MOVED as u64).map(|draw| after(0, draw));
+        let mut expected: BinaryHeap<_> = first.clone().map(Reverse).collect();
+        let mut agenda = Agenda::new();
+        agenda.start(0, 200).0.extend(first);
+        agenda.sort();
+        let (mut draws, mut was_crowded) = (0.., false);
+        while let Some(Reverse(event)) = expected.pop() {
+            assert!(agenda.pop() == Some(&event));
+            if event.time < 100 {
+                let next = after(event.time, draws.next().unwrap());
+                agenda.push(next);
+                expected.push(Reverse(next));
+            }
+            was_crowded |= !agenda.crowd.is_empty();
+        }
+        assert!(was_crowded && agenda.pop().is_none());
     }
 }
