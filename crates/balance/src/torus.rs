@@ -15,7 +15,7 @@ pub fn deal(lattice: &Lattice, crew: &Crew) -> Vec<WorkerId> {
     let tiles_each = lattice.tiles() as f64 / crew.workers() as f64;
     let (side, depth) =
         if lattice.is_a_row() { (tiles_each, 1) } else { (tiles_each.sqrt(), ring_depth(crew)) };
-    let block = std::env::var("X_BLOCK").map_or((side / REPEATS).round().max(1.0) as usize, |text| text.parse().unwrap());
+    let block = (side / REPEATS).round().max(1.0) as usize;
     let length = crew.workers() / depth;
     let twist = (0..length).max_by_key(|&twist| nearest_repeat(length, depth, twist)).unwrap_or(0);
 

@@ -4,14 +4,6 @@
 //! history. A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
 //! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 mod agenda;
 mod codec;
 mod cut;
@@ -85,8 +77,6 @@ pub trait Kernel: Send {
     /// Carries on running events before the horizon, and says whether it has finished. It breaks off when
     /// `clock` passes `deadline`.
     fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) -> bool;
-    /// Breaks into a sweep to run the tiles that have events before a time, the earliest first.
-    fn repair(&mut self, before: Time, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration);
     /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time);
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been

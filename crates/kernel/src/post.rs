@@ -70,9 +70,7 @@ impl<E: Pod + Ord> Post<E> {
         let batch = |to: WorkerId| {
             let outbox = &mut self.outboxes[to as usize];
             // An event that was undone and sent again unchanged cancels its own anti-message here.
-            if knob!("X_AGGRESSIVE", 0) == 0 {
-                annihilate(outbox);
-            }
+            annihilate(outbox);
             let earliest_sent = outbox.iter().map(|event| event.sent).min();
             let events = bytemuck::cast_slice(outbox).to_vec();
             outbox.shrink_to(2 * outbox.len());

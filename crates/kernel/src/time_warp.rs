@@ -99,16 +99,6 @@ impl<M: Model> TimeWarp<M> {
         self.measure(slot);
     }
 
-    /// Runs one tile, and gives the time at which that ended.
-    fn visit(&mut self, slot: usize, sweep: Sweep, began: Duration, clock: &mut dyn FnMut() -> Duration) -> Duration {
-        self.tiles[slot].collect_fossils(self.gvt);
-        let visited = self.tiles[slot].visit(sweep, &mut self.bench);
-        self.settle(slot);
-        let ended = clock();
-        self.tiles[slot].leave(visited, ended - began);
-        ended
-    }
-
     fn measure(&mut self, slot: usize) {
         self.account(slot, self.tiles[slot].footprint());
     }
@@ -198,7 +188,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
         let mut now = clock();
         loop {
             // A tile can be sent work after its visit, so the sweep goes round until nothing is due.
-            let mut slots = (self.cursor.min(self.tiles.len())..self.tiles.len()).chain(0..if knob!("X_ONE_PASS", 0) == 0 { self.tiles.len() } else { 0 });
+            let mut slots = (self.cursor.min(self.tiles.len())..self.tiles.len()).chain(0..self.tiles.len());
             let Some(slot) = slots.find(|&slot| self.next_times[slot] < sweep.horizon) else {
                 self.cursor = 0;
                 return true;
@@ -207,21 +197,13 @@ impl<M: Model> Kernel for TimeWarp<M> {
             if self.next_times.get(self.cursor).is_some_and(|&time| time < sweep.horizon) {
                 self.tiles[self.cursor].foresee_visit();
             }
-            now = self.visit(slot, sweep, now, clock);
+            self.tiles[slot].collect_fossils(self.gvt);
+            let visited = self.tiles[slot].visit(sweep, &mut self.bench);
+            self.settle(slot);
+            let began = std::mem::replace(&mut now, clock());
+            self.tiles[slot].leave(visited, now - began);
             if now >= deadline {
                 return false;
-            }
-        }
-    }
-
-    fn repair(&mut self, before: Time, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) {
-        let mut now = clock();
-        while let Some((slot, _)) =
-            self.next_times.iter().enumerate().filter(|(_, time)| **time < before).min_by_key(|(_, time)| **time)
-        {
-            now = self.visit(slot, sweep, now, clock);
-            if now >= deadline {
-                break;
             }
         }
     }

@@ -32,7 +32,7 @@ impl Outline {
     pub fn new(lps: u32, span: Range<Time>, typical_delay: Time) -> Self {
         Self {
             lps,
-            tile_bits: (lps / 256).max(1).ilog2().min(std::env::var("X_TILE").map_or(6, |text| text.parse().unwrap())),
+            tile_bits: (lps / 256).max(1).ilog2().min(6),
             start: span.start,
             end: span.end,
             lookahead: 1,

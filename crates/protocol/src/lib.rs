@@ -4,14 +4,6 @@
 //! `Duration` on any clock that never goes back. The real processes and the deterministic simulator drive the
 //! same code.
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 mod agent;
 mod command;
 mod coordinator;

@@ -133,7 +133,7 @@ impl<M: Model> Tile<M> {
             return false;
         }
         // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
-        if knob!("X_AGGRESSIVE", 0) == 0 && bench.agenda.peek().is_some_and(|next| event.cancels(next)) {
+        if bench.agenda.peek().is_some_and(|next| event.cancels(next)) {
             bench.agenda.pop();
             return false;
         }

@@ -60,7 +60,7 @@ impl PaceController {
     }
 
     pub fn pace(&self) -> Pace {
-        let slack = (SPARE_STEPS + knob!("X_SPARE", 0) as f64 + WINDOW_ROUNDS * self.steps_per_round).min(WIDEST_WINDOW);
+        let slack = (SPARE_STEPS + WINDOW_ROUNDS * self.steps_per_round).min(WIDEST_WINDOW);
         let window = self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { slack };
         Pace { step: self.step as Time, window: window as u32 }
     }

@@ -21,6 +21,8 @@ use tidewarp_store::{Address, Counters};
 
 use crate::{Measurement, Poll};
 
+/// How long the kernel runs before sockets are looked at again.
+const SLICE: Duration = Duration::from_millis(1);
 
 pub struct Worker {
     id: WorkerId,
@@ -130,26 +132,11 @@ impl Worker {
                 Decision::Run(sweep) => sweep,
                 Decision::Wait { hold, until } => {
                     self.waiting = Some((hold, began));
-                    if knob!("X_SPIN", 0) > 0 { return Rest::None; }
                     return until.map_or(Rest::UntilInput, Rest::Until);
                 }
             },
         };
-        let slice = Duration::from_micros(knob!("X_SLICE", 1000));
-        let age = knob!("X_AGE", 0);
-        if age > 0 && self.kernel.next_time() < sweep.horizon.saturating_sub(age * sweep.step) {
-            let before = sweep.horizon.saturating_sub(knob!("X_BEFORE", 1) * sweep.step);
-            let repair = Sweep { horizon: sweep.horizon.saturating_sub(knob!("X_SHORT", 0) * sweep.step), ..sweep };
-            self.kernel.repair(before, repair, began + Duration::from_micros(knob!("X_REPAIR", 1000)), &mut || host.now());
-            if self.kernel.earliest_unsent() < before {
-                let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
-                self.channels.flush(batches, clock, sweep.step, &mut self.outputs);
-            }
-            self.counters.executing_ns += nanoseconds(host.now() - began);
-            self.sweep = Some(sweep);
-            return Rest::None;
-        }
-        let finished = self.kernel.sweep(sweep, began + slice, &mut || host.now());
+        let finished = self.kernel.sweep(sweep, began + SLICE, &mut || host.now());
         let took = host.now() - began;
         self.counters.executing_ns += nanoseconds(took);
         self.pacer.note_work(took, finished);

@@ -95,7 +95,7 @@ impl Pacer {
         if next >= self.frontier && unsent == Time::MAX && !channels.owes_clock(next, step) {
             return Decision::Wait { hold, until: None };
         }
-        let patience = (LEAST_PATIENCE + PATIENCE_SWEEPS * self.usual_sweep_time).min(GREATEST_PATIENCE) * knob!("X_PATIENCE", 1) as u32;
+        let patience = (LEAST_PATIENCE + PATIENCE_SWEEPS * self.usual_sweep_time).min(GREATEST_PATIENCE);
         let until = *self.held_since.get_or_insert(now) + patience;
         let is_urgent =
             next.min(unsent) <= self.gvt || self.steps_after(next.min(unsent), OVERDUE_STEPS) < self.frontier;
