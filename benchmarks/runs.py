@@ -14,6 +14,14 @@ DIGESTS = {
     "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
     "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
     "rollback": ("0000000000000000", "b22645d2de7bd08e"),
+    "gridlock": ("7f8d8bc7cdf609c4", "5d6aa0f229fc47ad"),
+    "other-seed": ("51b52eea9408e251", "91399042db9812a9"),
+    "phold-dense": ("0000000000000000", "d6ba1488e886cdcc"),
+    "phold-no-locality": ("0000000000000000", "f49d54b0757ed5c4"),
+    "phold-no-lookahead": ("0000000000000000", "31247c599fb80525"),
+    "phold-sparse": ("0000000000000000", "1ff9d5a89c48b205"),
+    "rounds": ("0000000000000000", "203f025f35169c37"),
+    "strip": ("4d37868712fcafc2", "d5fe3e9b890ef938"),
 }
 
 

@@ -27,6 +27,8 @@ use tidewarp_model::{Model, Outline, Scenario, ScenarioError, TileId, Time};
 /// Finds the model for a scenario, among those built into the program.
 pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;
 
+pub type Clock<'a> = &'a mut dyn FnMut() -> Duration;
+
 /// A model with its types hidden.
 pub trait Simulation: Send + Sync {
     fn outline(&self) -> Outline;
@@ -76,7 +78,9 @@ pub trait Kernel: Send {
 
     /// Carries on running events before the horizon, and says whether it has finished. It breaks off when
     /// `clock` passes `deadline`.
-    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) -> bool;
+    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) -> bool;
+    /// Breaks into a sweep to visit the tiles that have stragglers from before its step, the oldest first.
+    fn repair(&mut self, sweep: Sweep, deadline: Duration, clock: Clock);
     /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time);
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
@@ -98,6 +102,12 @@ pub struct Sweep {
     pub horizon: Time,
     /// How far apart horizons usually are, which decides how pending events are filed.
     pub step: Time,
+}
+
+impl Sweep {
+    pub fn steps_back(self, steps: Time) -> Time {
+        self.horizon.saturating_sub(steps.saturating_mul(self.step))
+    }
 }
 
 /// A tile on its way to another worker.

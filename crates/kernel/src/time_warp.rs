@@ -9,7 +9,7 @@ use tidewarp_model::{Model, TileId, Time};
 use crate::envelope::Envelope;
 use crate::post::Post;
 use crate::tile::{Tile, Workbench};
-use crate::{Activity, Batch, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
+use crate::{Activity, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const ABSENT: u32 = u32::MAX;
 /// How many times what they need the tiles' histories may keep allocated: in the ordinary way, and when short.
@@ -86,6 +86,16 @@ impl<M: Model> TimeWarp<M> {
         for event in self.post.take_held() {
             self.deliver(event);
         }
+    }
+
+    /// Runs one tile, and says when that ended.
+    fn visit(&mut self, slot: usize, sweep: Sweep, began: Duration, clock: Clock) -> Duration {
+        self.tiles[slot].collect_fossils(self.gvt);
+        let visited = self.tiles[slot].visit(sweep, &mut self.bench);
+        self.settle(slot);
+        let ended = clock();
+        self.tiles[slot].leave(visited, ended - began);
+        ended
     }
 
     /// Sends on what a tile has just produced, and notes what has become of it.
@@ -184,7 +194,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.post.earliest_held()
     }
 
-    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: &mut dyn FnMut() -> Duration) -> bool {
+    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) -> bool {
         let mut now = clock();
         loop {
             // A tile can be sent work after its visit, so the sweep goes round until nothing is due.
@@ -197,13 +207,21 @@ impl<M: Model> Kernel for TimeWarp<M> {
             if self.next_times.get(self.cursor).is_some_and(|&time| time < sweep.horizon) {
                 self.tiles[self.cursor].foresee_visit();
             }
-            self.tiles[slot].collect_fossils(self.gvt);
-            let visited = self.tiles[slot].visit(sweep, &mut self.bench);
-            self.settle(slot);
-            let began = std::mem::replace(&mut now, clock());
-            self.tiles[slot].leave(visited, now - began);
+            now = self.visit(slot, sweep, now, clock);
             if now >= deadline {
                 return false;
+            }
+        }
+    }
+
+    fn repair(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) {
+        let mut now = clock();
+        while let Some((slot, &time)) = self.next_times.iter().enumerate().min_by_key(|(_, time)| **time)
+            && time < sweep.steps_back(1)
+        {
+            now = self.visit(slot, sweep, now, clock);
+            if now >= deadline {
+                break;
             }
         }
     }

@@ -23,6 +23,8 @@ use crate::{Measurement, Poll};
 
 /// How long the kernel runs before sockets are looked at again.
 const SLICE: Duration = Duration::from_millis(1);
+/// The same for a worker that watches for old stragglers.
+const WATCHFUL_SLICE: Duration = Duration::from_micros(200);
 
 pub struct Worker {
     id: WorkerId,
@@ -35,6 +37,8 @@ pub struct Worker {
     ports: Arc<[u16]>,
     /// The sweep under way.
     sweep: Option<Sweep>,
+    /// Whether it breaks into sweeps for old stragglers. That costs frames, so it must have a core to itself.
+    is_watchful: bool,
     /// What it is waiting for, and since when.
     waiting: Option<(Hold, Duration)>,
     counters: Counters,
@@ -80,6 +84,7 @@ impl Worker {
                 .collect(),
             ports: Arc::default(),
             sweep: None,
+            is_watchful: false,
             waiting: None,
             counters: Counters::default(),
             measured_at: gvt,
@@ -136,16 +141,22 @@ impl Worker {
                 }
             },
         };
-        let finished = self.kernel.sweep(sweep, began + SLICE, &mut || host.now());
+        let is_repair = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
+        let finished = if is_repair {
+            self.kernel.repair(sweep, began + SLICE, &mut || host.now());
+            false
+        } else {
+            let slice = if self.is_watchful { WATCHFUL_SLICE } else { SLICE };
+            self.kernel.sweep(sweep, began + slice, &mut || host.now())
+        };
         let took = host.now() - began;
         self.counters.executing_ns += nanoseconds(took);
         self.pacer.note_work(took, finished);
-        if finished {
+        if finished || (is_repair && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
             self.channels.flush(batches, clock, sweep.step, &mut self.outputs);
-        } else {
-            self.sweep = Some(sweep);
         }
+        self.sweep = (!finished).then_some(sweep);
         Rest::None
     }
 
@@ -214,6 +225,9 @@ impl Worker {
     fn measure(&mut self, gvt: Time, host: &mut impl Host) -> Measurement {
         self.count_activity();
         let (sample, (rss_bytes, peak_rss_bytes)) = (host.sample(), host.resident_bytes());
+        let machine = self.machine_of_worker.get(self.id as usize);
+        let workers_here = self.machine_of_worker.iter().filter(|&other| Some(other) == machine).count();
+        self.is_watchful = workers_here <= sample.cores as usize;
         self.counters.worker_cpu_ns += sample.cpu_ns;
         self.counters.peak_worker_rss_bytes = peak_rss_bytes;
         let virtual_span = gvt - std::mem::replace(&mut self.measured_at, gvt);

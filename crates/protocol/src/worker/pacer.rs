@@ -106,6 +106,12 @@ impl Pacer {
         Decision::Run(Sweep { horizon: self.frontier, step })
     }
 
+    /// Whether an event is older than a neighbour's ordinary step could have sent. It is then a link in a chain of
+    /// corrections, which would gain only one link a sweep if it waited its turn.
+    pub fn is_correction(&self, time: Time, sweep: Sweep) -> bool {
+        time < sweep.steps_back(self.lead.max(2))
+    }
+
     /// Every limit lies past GVT, so the earliest event anywhere can always run.
     fn limit(&self, slowest_neighbour: Time, memory_limit: Time) -> (Time, Hold) {
         let end = (self.end, Hold::Gvt);
