@@ -7,13 +7,16 @@ import subprocess
 import tempfile
 
 TIDEWATER = pathlib.Path(__file__).resolve().parents[1] / "scenarios/tidewater.toml"
+# The whole city, but only the busiest 100 minutes of its morning: about a third of the work.
+PEAK = ['start="06:40"', 'end="08:20"', "demand.trips=14000000"]
 
 # What `tidewarp run --sequential` gives as digest and event_digest. --oracle works them out again.
 DIGESTS = {
     "tidewater": ("38ff4c2c0e93688d", "c309b3557841ad94"),
+    "peak": ("9fbb86408b5456cb", "1ec661d2f27955bd"),
     "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
     "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
-    "rollback": ("0000000000000000", "b22645d2de7bd08e"),
+    "rollback": ("0000000000000000", "919ceb2df7fb6c28"),
     "gridlock": ("7f8d8bc7cdf609c4", "5d6aa0f229fc47ad"),
     "other-seed": ("51b52eea9408e251", "91399042db9812a9"),
     "phold-dense": ("0000000000000000", "d6ba1488e886cdcc"),
@@ -27,19 +30,31 @@ DIGESTS = {
 
 def add_options(parser):
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="changes the scenario; without --oracle, runs are then checked only against each other")
+    parser.add_argument(
+        "--set",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="changes the scenario; without --oracle, runs are then checked only against each other",
+    )
+    parser.add_argument("--peak", action="store_true", help="cuts the main job down to its peak")
     parser.add_argument("--oracle", action="store_true", help="runs the sequential engine first")
     parser.add_argument("--flags", default="", help="more flags for every run, as in --flags='--lead 4'")
     parser.add_argument("--scratch", help="a folder for the results, which are deleted")
 
 
+def unloaded(process, folder):
+    return contextlib.nullcontext()
+
+
 @contextlib.contextmanager
-def finished_run(options, program, scenario, flags, meanwhile=lambda process, folder: contextlib.nullcontext()):
+def finished_run(options, program, scenario, flags, meanwhile=unloaded):
     """Gives a run's summary and its folder, which lasts until the block is left."""
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
         folder = pathlib.Path(scratch, "results")
         command = [*program, "run", scenario, "--out", folder, *flags]
-        command += [word for setting in options.set for word in ("--set", setting)]
+        settings = options.set + (PEAK if options.peak else [])
+        command += [word for setting in settings for word in ("--set", setting)]
         with (
             open(pathlib.Path(scratch, "log"), "w+") as log,
             subprocess.Popen(command, stdout=log, stderr=log) as process,
@@ -55,7 +70,7 @@ class Answer:
     """The digests that every run of a scenario must give."""
 
     def __init__(self, options, tidewarp, scenario):
-        self.expected = None if options.set else DIGESTS.get(scenario.stem)
+        self.expected = None if options.set else DIGESTS["peak" if options.peak else scenario.stem]
         if options.oracle:
             with finished_run(options, [tidewarp], scenario, ["--sequential", "--no-report"]) as (summary, _):
                 self.expected = digests(summary)

@@ -1,22 +1,18 @@
 """Times the ways of running one case, in turn, and checks every run's digests against the sequential engine's."""
 
 import argparse
-import contextlib
 import dataclasses
-import json
+import functools
 import pathlib
 import statistics
-import subprocess
-import tempfile
 
+import runs
 from outside_load import slowing_a_tenth
+from runs import TIDEWATER
 from timeline import Timeline
 
 HERE = pathlib.Path(__file__).resolve().parent
-TIDEWATER = HERE.parents[1] / "scenarios/tidewater.toml"
 HOUR_MS = 3_600_000
-# The whole city, but only the busiest 100 minutes of its morning: about a third of the work.
-PEAK = ['start="06:40"', 'end="08:20"', "demand.trips=14000000"]
 LOOSE = "--pacing off --step 100000"
 
 WAYS = {
@@ -51,38 +47,12 @@ CASES = {
     "jumping": Case(HERE / "jumping.toml", "default scatter compact from-compact recut-from-compact"),
 }
 
-# What `tidewarp run --sequential` gives as digest and event_digest. --oracle works them out again.
-DIGESTS = {
-    "tidewater": ("38ff4c2c0e93688d", "c309b3557841ad94"),
-    "peak": ("9fbb86408b5456cb", "1ec661d2f27955bd"),
-    "even": ("1219c7cef06e6f8a", "50e9c936c757f2cb"),
-    "jumping": ("4b37ed0f2b0d3b4a", "c1b59c1b1571f3e4"),
-    "rollback": ("0000000000000000", "919ceb2df7fb6c28"),
-}
-
 
 def run(options, case, flags):
     """Gives the summary and the timeline of one run."""
-    with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
-        folder = pathlib.Path(scratch, "results")
-        command = [options.tidewarp, "run", case.scenario, "--out", folder, "--no-report", *flags]
-        command += [word for setting in options.set for word in ("--set", setting)]
-        is_parallel = "--sequential" not in flags
-        with (
-            open(pathlib.Path(scratch, "log"), "w+") as log,
-            subprocess.Popen(command, stdout=log, stderr=log) as process,
-            slowing_a_tenth(process, folder, case.slowed_from)
-            if case.slowed_from and is_parallel
-            else contextlib.nullcontext(),
-        ):
-            if process.wait() != 0:
-                log.seek(0)
-                raise SystemExit(f"{flags} failed:\n{log.read()[-1000:]}")
-        return json.loads((folder / "summary.json").read_text()), Timeline(folder) if is_parallel else None
-
-
-def digests(summary):
-    return summary["digest"], summary["event_digest"]
+    load = functools.partial(slowing_a_tenth, from_gvt=case.slowed_from) if case.slowed_from else runs.unloaded
+    with runs.finished_run(options, [options.tidewarp], case.scenario, flags, load) as (summary, folder):
+        return summary, Timeline(folder)
 
 
 def describe(way, summary, timeline):
@@ -108,35 +78,18 @@ def main():
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--tidewarp", required=True)
     parser.add_argument("--ways", nargs="+", choices=WAYS, help="instead of the case's own")
-    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--workers", default="30", help="each should have a core, with two to spare")
-    parser.add_argument(
-        "--set",
-        action="append",
-        default=[],
-        metavar="KEY=VALUE",
-        help="changes the scenario; without --oracle, runs are then checked only against each other",
-    )
-    parser.add_argument("--peak", action="store_true", help="cuts the main job down to its peak")
-    parser.add_argument("--oracle", action="store_true", help="runs the sequential engine first")
-    parser.add_argument("--flags", default="", help="more flags for every run, as in --flags='--lead 4'")
-    parser.add_argument("--scratch", help="a folder for the results, which are deleted")
+    runs.add_options(parser)
     options = parser.parse_args()
     case = CASES[options.case]
 
-    expected = None if options.set else DIGESTS["peak" if options.peak else case.scenario.stem]
-    options.set += PEAK if options.peak else []
-    if options.oracle:
-        expected = digests(run(options, case, ["--sequential"])[0])
+    answer = runs.Answer(options, options.tidewarp, case.scenario)
     seconds = {way: [] for way in options.ways or case.ways.split()}
     for _ in range(options.rounds):
         for way, times in seconds.items():
-            summary, timeline = run(
-                options, case, ["--workers", options.workers, *f"{WAYS[way]} {options.flags}".split()]
-            )
-            expected = expected or digests(summary)
-            if digests(summary) != expected:
-                raise SystemExit(f"{way} gave the digests {digests(summary)}, and not {expected}")
+            flags = f"--no-report --workers {options.workers} {WAYS[way]} {options.flags}"
+            summary, timeline = run(options, case, flags.split())
+            answer.check(way, summary)
             print(describe(way, summary, timeline), flush=True)
             times.append(summary["wall_s"])
 
