@@ -85,6 +85,10 @@ impl Record {
         manifest > self.entry(run).map_or(self.forgotten, |entry| entry.settled)
     }
 
+    pub(crate) fn running(&self) -> Option<RunId> {
+        self.runs.iter().find(|entry| entry.outcome == Outcome::Running).map(|entry| entry.run)
+    }
+
     /// Whether the two say the same, apart from the beat.
     pub(crate) fn agrees_with(&self, other: &Self) -> bool {
         (self.epoch, &self.runs, &self.doubt, self.has_made_way)

@@ -58,6 +58,7 @@ pub enum Mark {
     WaitedForWitnesses,
     Recomputing,
     OtherRunFinished,
+    LiveRunSteppedAside,
     AgentUnsure,
     /// The register and the last manifest were both lost, which the promises do not cover.
     HistoryLost,
@@ -85,7 +86,8 @@ pub enum Stop {
 }
 
 /// The words in a log line that show a path was taken.
-const PHRASES: [(&str, Mark); 9] = [
+const PHRASES: [(&str, Mark); 10] = [
+    ("steps aside", Mark::LiveRunSteppedAside),
     ("a later checkpoint", Mark::WaitedForWitnesses),
     ("no longer coordinating", Mark::CoordinatorDeposed),
     ("coordinating the cluster term", Mark::NewCoordinator),

@@ -85,6 +85,8 @@ pub struct Job {
     slow_failures: u32,
     lacking_since: Option<Duration>,
     is_fresh_start: bool,
+    has_new_checkpoint: bool,
+    is_in_haste: bool,
     is_recovering: bool,
 }
 
@@ -105,7 +107,19 @@ impl Job {
             slow_failures: 0,
             lacking_since: None,
             is_fresh_start: false,
+            has_new_checkpoint: false,
+            is_in_haste: false,
         }
+    }
+
+    /// A live run is waiting for it, so it does not wait for missing machines.
+    pub fn in_haste(now: Duration, run: RunId) -> Self {
+        Self { is_in_haste: true, ..Self::new(now, run, Intent::NONE) }
+    }
+
+    /// Whether it has saved one since the last call.
+    pub fn take_checkpoint(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_checkpoint)
     }
 
     pub fn already_does(&self, intent: &Intent) -> bool {
@@ -180,7 +194,7 @@ impl Job {
             Setback::Lacking(reason) | Setback::Missing(reason) | Setback::Doubt(reason) => {
                 desk.roster.consider_making_way(now, desk.record);
                 let may_wait = now < *self.lacking_since.get_or_insert(now) + self.settings.patience;
-                (reason, may_wait.then_some(REST_WHILE_LACKING))
+                (reason, (may_wait && !self.is_in_haste).then_some(REST_WHILE_LACKING))
             }
             Setback::Fatal(reason) => (reason, None),
         };
@@ -307,6 +321,8 @@ impl Job {
                     if manifest.stamp.sequence > 0 || is_done {
                         (self.progress_at, self.slow_failures, desk.roster.failures) = (desk.now, 0, 0);
                     }
+                    self.has_new_checkpoint |= manifest.stamp.sequence > 0;
+                    self.is_in_haste = false;
                     return Ok(is_done);
                 }
             }

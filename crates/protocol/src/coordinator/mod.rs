@@ -5,6 +5,7 @@
 //! [`restatement`] decides where to start, and then the [`epoch`] itself polls for GVT and saves checkpoints.
 //! Whatever goes wrong, the answer is the same: a new epoch.
 
+mod backlog;
 mod checkpoint;
 mod epoch;
 mod gathering;
@@ -17,13 +18,13 @@ mod restatement;
 mod roster;
 mod rounds;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use backlog::Backlog;
 use job::{Intent, Job, Setback};
 use log::Log;
 use roster::Roster;
-use tidewarp_store::{Address, Outcome, RunId};
+use tidewarp_store::{Address, RunId};
 
 use crate::agent::Survey;
 use crate::outbox::Outbox;
@@ -35,10 +36,7 @@ pub(crate) struct Coordinator {
     roster: Roster,
     log: Log,
     job: Option<Job>,
-    /// Runs whose pieces may have lost copies.
-    unchecked: BTreeSet<RunId>,
-    /// Runs that have had their turn to enter the record, so that one which cannot does not hold up the rest.
-    tried: BTreeSet<RunId>,
+    backlog: Backlog,
     /// Commands that wait for the job to carry out its intent, and answers that wait for the register.
     requests: Vec<u64>,
     answers: Vec<(u64, Result<(), Refusal>)>,
@@ -71,8 +69,7 @@ impl Coordinator {
             roster: Roster::new(now, config, predecessor),
             log: Log::default(),
             job: None,
-            unchecked: BTreeSet::new(),
-            tried: BTreeSet::new(),
+            backlog: Backlog::default(),
             requests: Vec::new(),
             answers: Vec::new(),
             is_review_due: true,
@@ -115,7 +112,7 @@ impl Coordinator {
                     (Some(run), Some(job)) if job.run == run => {
                         job.interrupt(format!("{from} has a damaged file"))
                     }
-                    (damaged, _) => self.unchecked.extend(damaged),
+                    (damaged, _) => self.backlog.unchecked.extend(damaged),
                 }
             }
             (Message::Probed { probe, unreachable }, Some(job)) => job.take_probe(from, probe, unreachable),
@@ -166,20 +163,20 @@ impl Coordinator {
     pub fn advance(&mut self, now: Duration, recorded: &Record, outbox: &mut Outbox) {
         let is_review_due = std::mem::take(&mut self.is_review_due);
         if self.roster.take_change() {
-            self.unchecked.extend(self.record.runs.iter().map(|entry| entry.run));
+            self.backlog.unchecked.extend(self.record.runs.iter().map(|entry| entry.run));
         }
         if is_review_due {
             self.review_doubt(now);
         }
         if is_review_due && self.job.is_none() {
-            self.job = self.next_run().map(|run| Job::new(now, run, Intent::NONE));
+            self.job = self.backlog.next_job(now, &self.record, &self.roster);
             self.log.take_up(now);
         }
         if let Some(job) = &mut self.job {
             let Self { record, roster, log, .. } = self;
             let ending = job.advance(is_review_due, &mut Desk { now, record, recorded, roster, log, outbox });
             if job.take_fresh_start() {
-                self.unchecked.remove(&job.run);
+                self.backlog.unchecked.remove(&job.run);
             }
             if let Some(result) = ending {
                 self.job = None;
@@ -187,6 +184,13 @@ impl Coordinator {
             } else if job.intent == Intent::NONE && self.record.entry(job.run).is_some() {
                 self.answer_requests(Ok(()));
             }
+        }
+        if let Some(job) = &mut self.job
+            && job.take_checkpoint()
+            && self.backlog.must_step_aside(now, job.run, &self.record, &self.roster)
+        {
+            self.log.note(now, job.run, "it steps aside while earlier runs are repaired".into());
+            (self.job, self.is_review_due) = (None, true);
         }
         if !self.answers.is_empty() && self.record.runs == recorded.runs {
             self.answers
@@ -212,29 +216,8 @@ impl Coordinator {
             self.record.doubt.get_or_insert(Doubt::NotCaughtUp);
         } else if self.record.doubt.is_some() && self.roster.has_settled(now) {
             self.roster.consider_making_way(now, &mut self.record);
-            self.record.doubt.take_if(|_| self.roster.hears_majority());
+            self.record.doubt.take_if(|_| self.roster.hears_everyone());
         }
-    }
-
-    fn running(&self) -> Option<RunId> {
-        self.record.runs.iter().find(|entry| entry.outcome == Outcome::Running).map(|entry| entry.run)
-    }
-
-    /// An unfinished run comes first, then any of which the disks know more than the record, then repairs.
-    fn next_run(&mut self) -> Option<RunId> {
-        if let Some(run) = self.running() {
-            return Some(run);
-        }
-        let unrecorded = self.roster.manifests().filter(|&(run, stamp)| self.record.is_behind(run, stamp));
-        let untried = unrecorded.filter(|(run, _)| !self.tried.contains(run));
-        if let Some((run, _)) = untried.max_by_key(|&(_, stamp)| stamp) {
-            self.tried.insert(run);
-            return Some(run);
-        }
-        if self.unchecked.is_empty() {
-            self.tried.clear();
-        }
-        self.unchecked.pop_last().filter(|&run| self.record.entry(run).is_some())
     }
 
     /// Says whether the command must wait for the job.
@@ -243,12 +226,13 @@ impl Coordinator {
             return Err(Refusal::BadInput(reason.into()));
         }
         let wanted = self.job.as_ref().filter(|job| job.intent != Intent::NONE).map(|job| job.run);
-        if let Some(other) = wanted.or(self.running()).filter(|&other| other != run) {
+        if let Some(other) = wanted.or(self.record.running()).filter(|&other| other != run) {
             return Err(Refusal::Busy(other));
         }
         if !self.job.as_ref().is_some_and(|job| job.run == run && job.already_does(&intent)) {
             self.log.take_up(now);
-            self.unchecked
+            self.backlog
+                .unchecked
                 .extend(self.job.replace(Job::new(now, run, intent)).map(|displaced| displaced.run));
         }
         Ok(true)
@@ -278,7 +262,7 @@ impl Coordinator {
         let desk = &mut Desk { now, record, recorded, roster, log, outbox };
         own.unwrap_or_else(|| Job::new(now, run, Intent::NONE)).stop(Setback::Fatal(reason), desk);
         // Restating the run puts the stop on the disks, where it outlives etcd.
-        self.unchecked.insert(run);
+        self.backlog.unchecked.insert(run);
         Ok(false)
     }
 }

@@ -136,8 +136,8 @@ impl Roster {
         self.known().filter_map(describe).collect()
     }
 
-    pub fn hears_majority(&self) -> bool {
-        2 * self.alive().len() > self.known().count()
+    pub fn hears_everyone(&self) -> bool {
+        self.alive().len() == self.known().count()
     }
 
     /// If most machines are out of hearing, it may be the coordinator that is cut off, so it lets another take over.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_protocol::{AgentInput, Command, Refusal};
+use tidewarp_protocol::{AgentInput, Command, Doubt, Refusal};
 use tidewarp_store::{Manifest, Outcome, RunId, Settings, manifest_name};
 
 use super::machine::{Life, Machine, machine_at};
@@ -160,6 +160,7 @@ impl World<'_> {
                 self.end(Ending::ModelFault);
             }
             _ if !self.is_settled() => {}
+            (None, _) if self.must_restore_by_itself() => {}
             (_, None) if !self.machines.iter().any(|machine| self.has_manifest(machine)) => {
                 self.give(submission(&self.plan, RUN));
             }
@@ -176,6 +177,13 @@ impl World<'_> {
         }
         let stall = self.now - since.max(self.operator.excused_at);
         assert!(stall < LONGEST_STALL, "the run waits for a fault to end, though it could go on without");
+    }
+
+    /// A run that some disk remembers must come back into the record unaided, unless the record says why not.
+    fn must_restore_by_itself(&self) -> bool {
+        let doubt = self.register.record.as_ref().and_then(|record| record.doubt.as_ref());
+        !matches!(doubt, Some(Doubt::LaterCheckpoint { .. }))
+            && self.machines.iter().any(|it| self.has_manifest(it))
     }
 
     pub(super) fn has_manifest(&self, machine: &Machine) -> bool {

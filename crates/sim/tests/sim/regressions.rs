@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewarp_sim::{Blow, Fault, Mark, Plan, Unscripted, simulate};
 
 use crate::seeds::pass;
+use crate::wire::{finish, quiet_plan};
 
 /// A seed keeps its plan for good, but its timing shifts with any change to the protocols.
 #[test]
@@ -48,4 +49,28 @@ fn workers_may_retreat_while_recomputing() {
         plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
     });
     assert!(sweep(plans.take(120), blow, &[Mark::Recomputing, Mark::Retreat]) >= 5);
+}
+
+/// The first run finishes, a second takes minutes, and the fault strikes early in that. The simulation ends once the
+/// first is in the record again with all its copies, and that must not have to wait for the second.
+#[test]
+fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
+    for (seed, fault) in (0..).zip([Fault::DestroyedMachine, Fault::FreshRegister]) {
+        let mut plan = quiet_plan(seed);
+        (plan.cluster.latency, plan.cluster.work_time) =
+            (Duration::from_millis(15), Duration::from_millis(20));
+        plan.settings.checkpoint_interval = Duration::from_secs(10);
+        let blow = |fault, seconds| Blow {
+            after: None,
+            delay: Duration::from_secs(seconds),
+            fault,
+            may_follow_finish: true,
+        };
+        plan.blows = vec![blow(Fault::OtherRun, 480), blow(fault, 5)];
+        let marks = finish(plan, &mut Unscripted).marks;
+        assert!(
+            marks.contains_key(&Mark::LiveRunSteppedAside) && !marks.contains_key(&Mark::OtherRunFinished),
+            "{marks:?}"
+        );
+    }
 }
