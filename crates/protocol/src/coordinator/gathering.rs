@@ -275,7 +275,9 @@ impl Gathered {
             manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)
         };
         // An old disk cannot be told from a current one, so too few machines to go on are too few to be believed.
-        let are_too_few = self.machines.len() < copies;
+        // How many it takes to go on is for a resume to say.
+        let are_too_few =
+            self.machines.len() < intent.settings.as_ref().unwrap_or(&manifest.settings).copies as usize;
         let is_unsure = are_too_few || (!intent.resume && (could_go_on || absent.iter().any(has_later)));
         (is_unsure && !absent.is_empty())
             .then(|| Doubt::LaterCheckpoint { run: self.run, absent: absent.into_iter().cloned().collect() })
