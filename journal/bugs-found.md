@@ -82,3 +82,19 @@ ones were drawn by earlier versions of the simulator. [simulator.md](simulator.m
 events and constant moves can breed wrong events faster than anti-messages catch them. Only the byte budget stops it.
 The seeds that were let finish gave the right answer, one after 71 s where 20 ms is usual. It was not seen with the
 adaptive step.
+
+## By the black-box check
+
+It also met the cut-off coordinator, number 10 above, in its fourth random story.
+
+1. **Readers kept `resume --recompute` from ever finishing** (seeds 4 and 9). A manifest goes on naming the last holders of a lost
+   piece. Each time a reader asked such a holder for it, the holder reported damage, which ended the epoch. Reports were limited to one
+   for each manifest, but every epoch publishes a new manifest. The run stopped with "failed again and again", and the stopped run then went
+   on to epoch 891. An agent now reports only a piece that it has told the coordinator it has (`cea8fe8`).
+2. **A resumed run stopped for lack of room while the room was on its way** (the story `memory`). "No room" was final if no machine was
+   missing. Three had just come back, so they were not missing, but they had not yet joined the epoch. It is now final only if every
+   known machine is at work (`0721f64`).
+3. **A finished run was neglected while the next one ran** (on 22 machines). The coordinator has one job at a time, and a live run came
+   first for as long as it lasted. So the earlier run's parts still named two destroyed machines, and after a power cut, which makes a new
+   etcd, it was not entered in the record and answered 503. A live run now steps aside for one epoch once such work has waited a minute
+   (`93e02a8`). The story `earlier` does the same to one machine's cluster.
