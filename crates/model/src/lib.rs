@@ -77,7 +77,7 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// Sets up an LP. It may send only to itself, though with no delay if it likes, and may emit no rows.
     fn start(&self, lp: &mut Context<Self>);
 
-    /// Warns of an event that will soon be handled, so that the model can [`prefetch`] the cells and terrain
+    /// Warns of an event that will soon be handled, so that the model can [`prefetch()`] the cells and terrain
     /// that it will read. It is worth having only if they are too many to stay in the cache.
     fn foresee(&self, _terrain: &Self::Terrain, _lp: LpId, _cells: &[Self::Cell], _event: &Self::Event) {}
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,7 @@ pub enum Message {
     /// Asks which of these machines the agent cannot reach.
     Probe {
         probe: u64,
+        timeout: Duration,
         machines: Vec<Address>,
     },
     Probed {

@@ -132,7 +132,7 @@ impl Plan {
         if !is_affordable {
             settings.pacing = Pacing::Adaptive;
         }
-        settings.step = dice.one_in(3).then(|| typical_delay.div_ceil(dice.pick(&[1, 1, 2])));
+        settings.step = dice.one_in(3).then(|| (typical_delay * dice.pick(&[2, 4, 1])).div_ceil(2));
         // A few kinds of fault at a time meet each other more often than all kinds would.
         let kinds: Vec<_> = (0..dice.pick(&[2, 3, 5, 30])).map(|_| dice.pick(&Fault::ALL)).collect();
         let blows =

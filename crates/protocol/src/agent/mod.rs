@@ -18,7 +18,6 @@ pub(crate) use chore::{Survey, Task};
 use damage::Damage;
 use election::Election;
 use member::Member;
-pub(crate) use prober::PROBE_TIMEOUT;
 use prober::Prober;
 use tidewarp_balance::WorkerId;
 use tidewarp_store::{Address, Contents, PieceId, RunId, Stamp};
@@ -261,7 +260,9 @@ impl Agent {
             Message::Pulse { term } => self.election.take_pulse(now, from, term, outbox),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
-            Message::Probe { probe, machines } => self.prober.start(now, probe, from, machines, outbox),
+            Message::Probe { probe, timeout, machines } => {
+                self.prober.start(now, probe, timeout, from, machines, outbox)
+            }
             Message::Gather { epoch, run } if epoch > self.epoch => {
                 self.epoch = epoch;
                 self.member = Some(Member::new(epoch, run, from.clone(), outbox));

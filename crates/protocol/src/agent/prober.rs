@@ -9,8 +9,6 @@ use super::HEARTBEAT;
 use crate::Message;
 use crate::outbox::Outbox;
 
-pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
-
 #[derive(Default)]
 pub struct Prober {
     probes: BTreeMap<u64, Probe>,
@@ -28,15 +26,14 @@ impl Prober {
         &mut self,
         now: Duration,
         probe: u64,
+        timeout: Duration,
         asker: &Address,
         machines: Vec<Address>,
         outbox: &mut Outbox,
     ) {
         let silent = machines.into_iter().collect();
-        self.probes.insert(
-            probe,
-            Probe { asker: asker.clone(), silent, deadline: now + PROBE_TIMEOUT, next_ping: now },
-        );
+        self.probes
+            .insert(probe, Probe { asker: asker.clone(), silent, deadline: now + timeout, next_ping: now });
         self.tick(now, outbox);
     }
 

@@ -20,7 +20,8 @@ use crate::{Broadcast, Message, ToAgent, ToCoordinator};
 const SUSPICIOUS_STALL: Duration = Duration::from_secs(2);
 /// A stall of this many worker timeouts ends the epoch even if no cause is found.
 const ENDLESS_STALL: u32 = 4;
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// From the end of one probe to the start of the next, which makes its answers worthless.
+const PROBE_GAP: Duration = Duration::from_millis(500);
 /// After a failure the first cut comes this soon, so that a run under repeated failures still advances.
 const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
@@ -103,7 +104,7 @@ impl Epoch {
             worker_timeout,
             borrows,
             probe: 0,
-            next_probe: now + PROBE_INTERVAL,
+            next_probe: now + desk.roster.timeout() + PROBE_GAP,
             cut_off: None,
             newcomer: None,
             joining: None,
@@ -241,7 +242,8 @@ impl Epoch {
             return Err(Setback::Trouble(format!("nothing moved for {} s", stall.as_secs())));
         }
         if desk.now >= self.next_probe {
-            (self.probe, self.next_probe) = (desk.roster.new_probe(), desk.now + PROBE_INTERVAL);
+            let timeout = desk.roster.timeout();
+            (self.probe, self.next_probe) = (desk.roster.new_probe(), desk.now + timeout + PROBE_GAP);
             for (machine, hello) in desk.roster.alive() {
                 let is_member = self.tree.rank(machine).is_some();
                 let is_suspect = is_member && stall > SUSPICIOUS_STALL;
@@ -249,7 +251,7 @@ impl Epoch {
                 if is_suspect || could_join {
                     desk.outbox.send(
                         machine,
-                        Message::Probe { probe: self.probe, machines: self.tree.members.to_vec() },
+                        Message::Probe { probe: self.probe, timeout, machines: self.tree.members.to_vec() },
                     );
                 }
             }

@@ -10,11 +10,12 @@ use tidewarp_store::{Address, Manifest, Outcome, RunId, Stamp};
 
 use super::Desk;
 use super::job::{Base, Intent, Setback};
-use crate::agent::{PROBE_TIMEOUT, Survey, Task};
+use crate::agent::{Survey, Task};
 use crate::{Doubt, Entry, Message, Record, Stock, ToAgent, ToCoordinator};
 
-/// A machine is left out if it has not joined the epoch by the first of these, or read its files by the second.
-const JOINING_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
+/// A machine is left out if it has not joined the epoch by the first of these after the probe's timeout, or read its
+/// files by the second.
+const JOINING_TIME: Duration = Duration::from_millis(1500);
 const READING_TIME: Duration = Duration::from_secs(120);
 const FETCHING_TIME: Duration = Duration::from_secs(20);
 
@@ -22,6 +23,7 @@ pub struct Gathering {
     epoch: u64,
     run: RunId,
     probe: u64,
+    timeout: Duration,
     began: Duration,
     /// In the roster's order.
     candidates: Vec<Candidate>,
@@ -60,18 +62,29 @@ pub struct Gathered {
 
 impl Gathering {
     pub(super) fn new(epoch: u64, run: RunId, model: Option<(Scenario, Survey)>, desk: &mut Desk) -> Self {
-        let probe = desk.roster.new_probe();
+        let (probe, timeout) = (desk.roster.new_probe(), desk.roster.timeout());
         let alive = desk.roster.alive();
         let machines: Vec<Address> = alive.iter().map(|&(address, _)| address.clone()).collect();
         let mut candidates = Vec::new();
         for (address, hello) in alive {
             desk.outbox.send(address, Message::Gather { epoch, run });
-            desk.outbox.send(address, Message::Probe { probe, machines: machines.clone() });
+            desk.outbox.send(address, Message::Probe { probe, timeout, machines: machines.clone() });
             let (address, cores, incarnation) = (address.clone(), hello.cores, hello.incarnation);
             candidates.push(Candidate { address, cores, incarnation, stock: None, unreachable: None });
         }
         let (scenario, survey) = model.map(|(scenario, survey)| (scenario, Ok(survey))).unzip();
-        Self { epoch, run, probe, began: desk.now, candidates, step: None, manifest: None, scenario, survey }
+        Self {
+            epoch,
+            run,
+            probe,
+            timeout,
+            began: desk.now,
+            candidates,
+            step: None,
+            manifest: None,
+            scenario,
+            survey,
+        }
     }
 
     pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
@@ -154,7 +167,7 @@ impl Gathering {
             let Some(hello) = desk.roster.hello(&candidate.address) else { return false };
             let has_joined =
                 hello.epoch == self.epoch && hello.trouble.is_none() && candidate.unreachable.is_some();
-            let allowance = if has_joined { READING_TIME } else { JOINING_TIME };
+            let allowance = if has_joined { READING_TIME } else { self.timeout + JOINING_TIME };
             hello.incarnation == candidate.incarnation && (candidate.has_answered() || waited < allowance)
         });
         if !self.candidates.iter().all(Candidate::has_answered) {

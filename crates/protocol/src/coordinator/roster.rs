@@ -8,8 +8,10 @@ use tidewarp_store::{Address, RunId, Stamp};
 
 use crate::{AgentConfig, Hello, Record};
 
-/// A machine is taken for lost after this long without a heartbeat.
+/// A machine is taken for lost after this long without a heartbeat, or an answer to a probe.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// A silence that proved harmless lengthens the timeout for this long.
+const LULL_MEMORY: Duration = Duration::from_secs(30);
 /// How long to wait for hosts that have not been heard from: briefly if the record says all that they could,
 /// and longer if they may have something to add to it or to a new run.
 const BRIEF_GRACE: Duration = Duration::from_secs(1);
@@ -33,6 +35,8 @@ pub struct Roster {
     recheck_at: Option<Duration>,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
+    /// The longest recent silence after which a machine spoke again, and when it did.
+    lull: (Duration, Duration),
     /// Until then it writes nothing, so that an agent which cannot hear it may take over.
     pub making_way_until: Duration,
     last_probe: u64,
@@ -56,6 +60,7 @@ impl Roster {
             has_changed: false,
             recheck_at: None,
             failures: 0,
+            lull: (Duration::ZERO, now),
             making_way_until: now,
             last_probe: mix(config.incarnation ^ now.as_nanos() as u64),
         }
@@ -70,6 +75,12 @@ impl Roster {
             self.last_arrival = now;
         }
         let same = old.filter(|old| old.hello.incarnation == incarnation);
+        // A much longer silence was a real fault, and says nothing of the network.
+        if let Some(lull) = same.as_ref().map(|old| now - old.heard_at)
+            && (self.lull.0..2 * SILENCE).contains(&lull)
+        {
+            self.lull = (lull, now);
+        }
         self.has_changed |=
             !same.as_ref().is_some_and(|old| old.is_alive && old.hello.disk_fault.is_none() == is_writable);
         damage.filter(|_| same.is_none_or(|old| old.hello.damage != damage)).map(|(run, _)| run)
@@ -78,7 +89,10 @@ impl Roster {
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.has_changed |= self.recheck_at.take_if(|due| now >= *due).is_some();
-        let silence = SILENCE + SILENCE * self.failures.saturating_sub(1).min(6) / 2;
+        if now > self.lull.1 + LULL_MEMORY {
+            self.lull = (Duration::ZERO, now);
+        }
+        let silence = self.timeout();
         for machine in self.machines.values_mut().filter(|machine| machine.is_alive) {
             if gap > OWN_PAUSE {
                 machine.heard_at = now.min(machine.heard_at + gap);
@@ -86,6 +100,12 @@ impl Roster {
             machine.is_alive = now < machine.heard_at + silence;
             self.has_changed |= !machine.is_alive;
         }
+    }
+
+    /// How long a silence is borne: longer after a series of failures, or if the network has lately been slow.
+    pub fn timeout(&self) -> Duration {
+        let usual = SILENCE.max(self.lull.0 * 3 / 2);
+        (usual + SILENCE * self.failures.saturating_sub(1) / 2).min(4 * SILENCE)
     }
 
     /// A machine that is alive was left out of an epoch. No heartbeat will show when the cause has gone.

@@ -50,9 +50,8 @@ impl World<'_> {
 
     /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
     pub(super) fn can_go_on(&self) -> bool {
-        // A machine whose agent answers is kept, however slow it is and however often its workers die.
-        let crashes = self.machines.iter().map(|machine| &machine.workers_crash_until);
-        self.network.slow_until.values().chain(crashes).all(|&until| self.now > until)
+        // A machine whose agent answers is kept, however often its workers die.
+        self.machines.iter().all(|machine| self.now > machine.workers_crash_until)
             && self.now > self.register.down_until.max(self.register.flaky_until)
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()
