@@ -3,7 +3,8 @@
 #
 #     scripts/main-job.sh [FOLDER [OPTION...]]
 #
-# The results go to FOLDER, by default a new one under out/. The options go to `tidewarp run`.
+# The results go to FOLDER, by default a new one under out/. The options go to `tidewarp run`, in place of
+# those that this script would choose.
 set -euo pipefail
 project="$(cd "$(dirname "$0")/.." && pwd)"
 source "$project/scripts/packages.sh"
@@ -12,11 +13,11 @@ pinned=(digest=38ff4c2c0e93688d event_digest=c309b3557841ad94)
 folder="${1:-$project/out/tidewater-$(date +%Y%m%d-%H%M%S)}"
 options=("${@:2}")
 
-# At the peak the city takes 2 GiB before any history, so a few workers need more than the default budget each.
-all_budgets_mib=6144
-share_mib=$((all_budgets_mib / $(nproc)))
-if [ $share_mib -gt 512 ] && [[ ! "${options[*]}" =~ --(memory|workers) ]]; then
-    options+=(--memory "${share_mib}MiB")
+# The defaults suit 16 workers or more. With fewer, each needs a larger share of the city's memory, and saving the
+# whole city every three seconds would take most of their time. Neither can change the results.
+if [ "$(nproc)" -lt 16 ] && [ ${#options[@]} = 0 ]; then
+    options=(--memory "$((8192 / $(nproc)))MiB" --checkpoint-interval "$((60 / $(nproc)))s")
+    echo "This machine has few cores, so the run gets ${options[*]}"
 fi
 
 need cc build-essential
