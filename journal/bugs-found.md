@@ -41,7 +41,7 @@ ones were drawn by earlier versions of the simulator. [simulator.md](simulator.m
    (851, `527f154`); the coordinator heard nobody (2841, `d09e99a`); the only machine that knew was not among the
    listed hosts (145815, `7d45493`).
 7. **The published GVT could fall after etcd was formed afresh** (found by reading, while working out what the referee
-   should allow). The design says that reading the manifests prevents this, but not if every machine with the last one
+   should allow). We had thought that reading the manifests prevents this, but not if every machine with the last one
    is away. If the absent machines are enough to have gone on alone, and between them hold every piece of the manifest
    that was found, the coordinator now waits for them or for `resume` (`d5cc578`). Planted again as
    `trust-a-fresh-register`. What is left of this case is in [the guarantees](../docs/guarantees.md).

@@ -25,7 +25,7 @@ at the far edge of the window.
 In free flow a correction dies out. In a jam it does not: a vehicle leaves a little later, so its place is freed later,
 so the next one enters later, across the border and back. Each hop gains a second or so of virtual time, and GVT waits
 for every hop. To save packets we had let stragglers wait, for up to 40 ms, to ride along with the next step. That wait was
-paid on every hop. The design had said to flush before sleeping, and we had overruled it without a measurement.
+paid on every hop. We had first meant to flush before sleeping, and had dropped that without a measurement.
 
 | a held worker deals with a straggler | seconds | frames | committed |
 |---|---|---|---|

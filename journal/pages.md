@@ -60,7 +60,7 @@ Looking at screenshots found faults that no assertion had:
   empty map half an hour after the peak. It now opens where delay times traffic is greatest.
 - Every run kept in `something/run` was titled "run".
 
-One thing asked for is not there: *which* trips were forced. The model counts forced releases and has no row for them, and
+One thing that we wanted is not there: *which* trips were forced. The model counts forced releases and has no row for them, and
 its output is pinned. The page gives the count and says so.
 
 ## The charting library

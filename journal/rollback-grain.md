@@ -15,8 +15,8 @@ A bare Time Warp loop on a uniform grid, written before this project, had measur
 | a square of 16 x 16 | 16.5 | 0.61 |
 | nothing (lock-step) | 55.3 | 1 |
 
-So one LP rolls back alone. That loop kept one timing wheel and one history for the whole worker, and the design
-proposed the same. It also showed that regions as small as 8 x 8 commit 0.96 of their work at a lead of 32 s.
+So one LP rolls back alone. That loop kept one timing wheel and one history for the whole worker, and we first
+planned the same. It also showed that regions as small as 8 x 8 commit 0.96 of their work at a lead of 32 s.
 
 ## The choice: every tile is a Time Warp of its own
 
