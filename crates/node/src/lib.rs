@@ -12,5 +12,6 @@ mod process;
 mod worker;
 
 pub use agent::{AgentOptions, run_agent};
+pub use process::{cpu_ns, resident_bytes};
 pub use tidewarp_coordination::die_with_this_thread;
 pub use worker::run_worker;

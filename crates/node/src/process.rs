@@ -39,13 +39,13 @@ pub(crate) fn allow_many_files() -> io::Result<()> {
 }
 
 /// By all of this process's threads so far.
-pub(crate) fn cpu_ns() -> u64 {
+pub fn cpu_ns() -> u64 {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 /// Resident memory now and at its peak, or zeros if the system does not say.
-pub(crate) fn resident_bytes() -> (u64, u64) {
+pub fn resident_bytes() -> (u64, u64) {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let bytes = |field: &str| {
         let kibibytes = status.split_once(field).and_then(|(_, rest)| rest.split_whitespace().next());

@@ -62,6 +62,17 @@ pub enum Outcome {
     Stopped { reason: String },
 }
 
+impl Outcome {
+    /// As users are told it.
+    pub fn state_and_reason(&self) -> (&'static str, Option<&str>) {
+        match self {
+            Self::Running => ("running", None),
+            Self::Finished => ("finished", None),
+            Self::Stopped { reason } => ("stopped", Some(reason)),
+        }
+    }
+}
+
 /// A piece, and the machines that had it synced when the manifest was written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Held {

@@ -99,7 +99,7 @@ impl Run<'_> {
         let wall_ms = (self.stopwatch.seconds() * 1000.0) as u64;
         let since_ms = wall_ms - self.timeline.last().map_or(0, |row| row.wall_ms);
         if is_last || Duration::from_millis(since_ms) >= TIMELINE_INTERVAL {
-            let rss_bytes = own_memory("VmRSS:");
+            let rss_bytes = tidewarp_node::resident_bytes().0;
             self.timeline.push(TimelineRow {
                 wall_ms,
                 gvt: outcome.gvt,
@@ -131,16 +131,9 @@ impl Run<'_> {
             wall_s: self.stopwatch.seconds(),
             saved_s: self.stopwatch.seconds(),
             cpu_s: own_cpu_s(),
-            peak_worker_rss_bytes: own_memory("VmHWM:"),
+            peak_worker_rss_bytes: tidewarp_node::resident_bytes().1,
             model: named_totals(self.outline, &self.saved.totals),
             ..Summary::default()
         }
     }
-}
-
-/// A figure of this process's memory, in bytes; 0 where the system does not tell.
-fn own_memory(label: &str) -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes = status.split_whitespace().skip_while(|word| *word != label).nth(1);
-    kibibytes.and_then(|number| number.parse().ok()).unwrap_or(0) * 1024
 }

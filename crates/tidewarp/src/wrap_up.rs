@@ -4,7 +4,6 @@ use std::io::Write;
 use std::time::Instant;
 
 use indicatif::{HumanBytes, HumanCount};
-use rustix::time::{ClockId, clock_gettime};
 use tidewarp_model::Outline;
 use tidewarp_results::{Folder, State, Summary, Writer};
 
@@ -33,8 +32,7 @@ impl Stopwatch {
 
 /// The processor time that this process has used.
 pub fn own_cpu_s() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+    tidewarp_node::cpu_ns() as f64 / 1e9
 }
 
 /// Completes the folder. A stopped run becomes an error that gives its reason.

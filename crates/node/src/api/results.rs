@@ -19,14 +19,10 @@ const LONGEST_WAIT_MS: u64 = 30_000;
 
 /// The fields of an entry, and these others.
 fn describe(entry: &Entry, mut others: Value) -> Value {
-    let (state, reason) = match &entry.outcome {
-        Outcome::Running => ("running", None),
-        Outcome::Finished => ("finished", None),
-        Outcome::Stopped { reason } => ("stopped", Some(reason)),
-    };
+    let (state, reason) = entry.outcome.state_and_reason();
     others["run"] = entry.run.to_string().into();
     others["state"] = state.into();
-    others["reason"] = reason.cloned().into();
+    others["reason"] = reason.into();
     others["published_gvt"] = entry.gvt.into();
     others
 }

@@ -35,11 +35,8 @@ pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
 async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
     let manifest = run.manifest().await.map_err(from_client)?;
     let (outline, gvt) = (&manifest.outline, manifest.gvt);
-    let (state, reason, overview) = match &manifest.outcome {
-        Outcome::Running => ("running", None, run.overview().await.ok()),
-        Outcome::Finished => ("finished", None, None),
-        Outcome::Stopped { reason } => ("stopped", Some(reason), None),
-    };
+    let (state, reason) = manifest.outcome.state_and_reason();
+    let overview = if manifest.outcome == Outcome::Running { run.overview().await.ok() } else { None };
     let moment = |time| format!("{} ({:.0}%)", outline.format_time(time), 100.0 * share_done(outline, time));
     let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    up to {}", moment(gvt))];
     lines.extend(reason.map(|reason| format!("because  {reason}")));

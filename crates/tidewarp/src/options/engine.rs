@@ -24,7 +24,7 @@ pub struct EngineOptions {
     /// What the balancer evens out [default: committed]
     #[arg(long, value_parser = one_of::<Metric>())]
     balancer: Option<Metric>,
-    /// How the balancer chooses its moves
+    /// How the balancer chooses its moves [default: auto]
     #[arg(long, value_parser = one_of::<Planner>())]
     planner: Option<Planner>,
     /// The starting placement [default: auto]
@@ -36,13 +36,13 @@ pub struct EngineOptions {
     /// Machines that hold each checkpoint, 2 or more [default: 2]
     #[arg(long, value_name = "N")]
     copies: Option<u32>,
-    /// From one checkpoint to the next, such as 2s
+    /// From one checkpoint to the next [default: 3s]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     checkpoint_interval: Option<Duration>,
-    /// How long a worker may stay silent before it is replaced
+    /// How long a worker may stay silent before it is replaced [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     worker_timeout: Option<Duration>,
-    /// How long the run waits for missing machines or pieces before it stops
+    /// How long the run waits for missing machines or pieces before it stops [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     patience: Option<Duration>,
     /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
