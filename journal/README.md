@@ -16,6 +16,7 @@ the decisions fit together, and [docs/performance.md](../docs/performance.md) ha
 | [cache-misses](cache-misses.md) | Where does the inner loop's time go? |
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
+| [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
 
 ## Saving and surviving
@@ -29,6 +30,7 @@ the decisions fit together, and [docs/performance.md](../docs/performance.md) ha
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [security](security.md) | What must one folder of credentials do? |
+| [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |
 

@@ -8,6 +8,12 @@ Every bug that a fault test found in the system. Each entry gives the symptom, t
 owner cut the tile and shipped it; the tile overtook the poll on its way to the new owner, who cut it again. No poll
 now does both (`6f219b7`). Planted again as `move-in-a-cut`.
 
+## By the other tests with real processes
+
+**A paused worker outlived a killed run**, once, on a very busy machine. A worker asked to be killed with its parent as
+its first act, and this one had been paused before it got that far. Its parent now asks on its behalf, between `fork` and
+`exec`, before anyone can know its id (`40b34e4`). Agents of a local run had the same gap.
+
 ## By the deterministic simulator
 
 Seeds from 10,000 up, and those in `crates/sim/tests/sim/regressions.rs`, still draw the plans that failed. The lower

@@ -31,6 +31,23 @@ begins, when something stalls, and before a machine is let back in.
 On one busy cluster, a healthy machine was silent for 1.5 s once in about six minutes of running. It was dropped, and
 was back in 2.4 s later; the two epochs cost about 4 s. A longer timeout would add to every real loss, so we kept it.
 
+### On a slow network
+
+The simulator's slow network takes 250 ms, and now and then 2.6 s. Under it some runs saved nothing for 40 s. At first the
+referee was taught to excuse that, on the guess that everyone simply went at the slow machine's pace (`d4038dc`). A review
+replayed the seeds, and found false alarms ending one epoch after another: every checkpoint put the timeout back to 1.5 s,
+and a probe's timeout never grew at all. The excuse is gone, and probes and heartbeats share `Roster::timeout`.
+
+| the timeout | seeds that failed, of those with a slow network |
+|---|---|
+| Grows only with failures in a row | 5 of 20,746 stalled |
+| Also with each false alarm after the first | 1 of 28,929 stalled |
+| 1.5 times the longest recent harmless silence, with twice that to join an epoch | 1 of 28,929 waited out its patience and stopped |
+| **The same for silences under 3 s only, with 1.5 s more to join** | 0 of 28,929 |
+
+"Recent" is 30 s. So nothing changes until a heartbeat is a second late, and after that a real loss takes up to 3 s longer
+to notice. This has been tried in the simulator and on one machine, and its cost on a noisy cluster is not measured.
+
 ## Joining
 
 A machine joins through a new epoch, begun just after a checkpoint is published. That costs the work done while the
