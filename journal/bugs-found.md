@@ -16,8 +16,8 @@ its first act, and this one had been paused before it got that far. Its parent n
 
 ## By the deterministic simulator
 
-Seeds from 10,000 up, and those in `crates/sim/tests/sim/regressions.rs`, still draw the plans that failed. The lower
-ones were drawn by earlier versions of the simulator. [simulator.md](simulator.md) says how each stays guarded.
+A seed's number says how soon the bug showed. It replays the failure only on the commit that it failed on;
+[simulator.md](simulator.md) says how the fixes stay guarded.
 
 ### Wrong answers
 
@@ -45,12 +45,14 @@ ones were drawn by earlier versions of the simulator. [simulator.md](simulator.m
    before the coordinator had read the disks. A fresh record now carries a *doubt*, which makes that a 503
    (`d5cc578`). Three more seeds found three ways to lift the doubt too early: a disk that knew the run came back later
    (851, `527f154`); the coordinator heard nobody (2841, `d09e99a`); the only machine that knew was not among the
-   listed hosts (145815, `7d45493`).
+   listed hosts (145815, `7d45493`). Hearing a majority was still not enough, as four seeds with harsher faults
+   showed, so the doubt now stays until every machine has been heard (`93e02a8`).
 7. **The published GVT could fall after etcd was formed afresh** (found by reading, while working out what the referee
    should allow). We had thought that reading the manifests prevents this, but not if every machine with the last one
    is away. If the absent machines are enough to have gone on alone, and between them hold every piece of the manifest
    that was found, the coordinator now waits for them or for `resume` (`d5cc578`). Planted again as
-   `trust-a-fresh-register`. What is left of this case is in [the guarantees](../docs/guarantees.md).
+   `trust-a-fresh-register`. Seed 410372 then had a lone machine with an old disk record a stop at an old GVT, so fewer
+   machines than copies are never believed while others are away (`266682b`). What is left of this case is in [the guarantees](../docs/guarantees.md).
 8. **A repeated submission could start a run again from nothing** (also by reading), if etcd had been formed afresh in
    between. The disks are now asked first (`d5cc578`).
 9. **A repeated submission was confirmed before the run was in the record** (seed 1065). A new coordinator had found
@@ -81,13 +83,25 @@ ones were drawn by earlier versions of the simulator. [simulator.md](simulator.m
 18. **A needless epoch after a finish** (seed 11677), which read every saved file again. The last machine's arrival
     was noticed a tick late, after the run had entered the record, and so looked like a reason to repair it
     (`527f154`).
+19. **Two coordinators used one epoch's number** (seed 597328). One was left from before etcd was formed afresh, and its
+    call arrived late. The other saw its own number in the heartbeats, and settled down to wait two minutes for answers
+    that had gone elsewhere. A heartbeat now says when the epoch is another's (`d63c9b4`).
+20. **The coordinator left its own machine out** (seed 571465), to settle a tie between two that could not reach each
+    other, and then reported as lost a manifest that was on its own disk (`d63c9b4`).
+21. **A run with lost pieces went on counting as finished** (seed 2024). Its recomputation failed before saving
+    anything, and nothing looked at the run again. A failed recomputation is now followed by a check.
+22. **Earlier runs were neither repaired nor served while a long run went on** (found by the black-box check on real
+    machines; the simulator's runs were too short). The coordinator has one job at a time. A live run now steps aside
+    once others have waited a minute (`93e02a8`).
 
 ### Seen, and not fixed
 
-**Wrong work can multiply.** With pacing off, or a fixed step of two mean delays or more, PHOLD with mostly remote
-events and constant moves can breed wrong events faster than anti-messages catch them. Only the byte budget stops it.
-The seeds that were let finish gave the right answer, one after 71 s where 20 ms is usual. It was not seen with the
-adaptive step.
+**Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of
+50), PHOLD with mostly remote events and constant moves breeds wrong events faster than anti-messages catch them. Only
+the byte budget stops it. The seeds that were let finish gave the right answer, one after 71 s where 20 ms is usual.
+
+**A machine whose workers always die is never left out.** Its agent answers, so the run tries it again and again, and
+then stops and names it.
 
 ## By the black-box check
 

@@ -179,6 +179,8 @@ impl Coordinator {
                 self.backlog.unchecked.remove(&job.run);
             }
             if let Some(result) = ending {
+                // A recomputation that could not begin may leave a run that counts as finished with pieces missing.
+                self.backlog.unchecked.extend(job.intent.recompute.then_some(job.run));
                 self.job = None;
                 self.answer_requests(result);
             } else if job.intent == Intent::NONE && self.record.entry(job.run).is_some() {

@@ -1,0 +1,85 @@
+# The deterministic simulator
+
+## The problem
+
+The protocols were written before any of them had run. Tests with real processes take seconds each, meet only the
+interleavings that the machine happens to give, and cannot be replayed. We wanted a hundred thousand different
+failures in a few minutes, each repeatable.
+
+## What it is
+
+`crates/sim` runs the real `Agent`, `Worker`, `Chore` and kernel, and plays the processes around them. One calendar
+orders everything, and one generator makes every choice.
+
+| part | how it is played |
+|---|---|
+| links and channels | Ordered streams. A partition holds them up, and breaks them if it lasts. Workers of successive epochs share ports, and there is no greeting, so old frames reach new workers |
+| a worker's clock | It moves on each time that the worker looks at it, at a rate that differs between machines |
+| chores | In any order, with the result arriving later. A crash stops them after a few changes to the disk |
+| disks | Unsynced files are cut short by a power cut, and deleted ones may come back. A disk can be full, corrupt, empty, or put back to an earlier day |
+| the register | One linearizable value. A swap that timed out may land up to 3 s later. It can be formed afresh, empty |
+| clients | Two readers ask random agents through `Agent::published`, the function that the HTTP API uses |
+| the operator | Submits, cancels and resumes. At the end it adds machines, resumes, then recomputes, and gives up only if nothing is left |
+
+The referee knows the oracle's whole run. At each swap of the record it compares the manifest with the oracle's prefix,
+and counts the copies that would outlive a power cut. It also checks each deletion, each announced GVT, each answer to
+a client, and the reason for each stop.
+
+```sh
+cargo run --release -p tidewarp-sim -- --from 1 --seeds 100000   # prints how often each path was reached
+cargo run --release -p tidewarp-sim -- --replay 26447            # tells one seed's story
+scripts/planted-bugs/run.sh                                      # shows that it can fail
+```
+
+## Choices
+
+**Our own calendar, not a library.** `turmoil` and `stateright` were not tried. The state machines own no socket or
+task, so there is nothing for the first to intercept, and the second explores states, which a kernel has too many of.
+
+**No hooks in the product.** Paths are counted from frames, messages, disks and the agents' own log lines. The price is
+that rewording a log line can blind a counter, so the test of a thousand seeds demands that the main ones were reached.
+
+**Faults aim at moments.** A fault waits for a cut, a manifest on the wire, a repair or a tile in transit. At first
+most faults fell after the short runs had finished: only 20% of seeds ever loaded a checkpoint. Making a waiting fault
+strike at the closing cut at the latest raised that to 30%, and faults during saving from 43% of seeds to 66%. Most
+seeds draw from only two to five kinds of fault, so that the same kinds meet each other.
+
+**Seeds are cheap.** A scenario has a few thousand events, and a seed takes about 14,000 steps and 17 ms.
+
+**A stop must be true.** "Too few machines" and "no copy is left" are checked against the machines that no fault has
+touched for 8 s. A run that could do without the victims must also save something every 40 s while the fault lasts.
+That check was added late, and found bugs 15, 16 and 19 of [bugs-found.md](bugs-found.md).
+
+## Wrong guesses
+
+- **That a failing seed is a regression test.** It is only until the timing changes. Seed 26447 stopped showing its
+  bug after one change to the pacing. The seeds are still run, but the real guards are invariants and directed sweeps
+  (`tests/sim/regressions.rs`), and the planted bugs show that those work. The fixes numbered 11 to 16 and 18 to 21 have
+  only their seeds and the large campaigns.
+- **That the audit is enough to show a wrong GVT.** With that bug put back, a sweep of 120 plans aimed at it passed.
+  Checking each announced GVT against the workers' reports made the same sweep fail.
+- **That any planted bug would be caught.** A coordinator that takes in *reports* from an old epoch passed 40,000
+  seeds. We think that is because each link is in order, so such reports come before the new epoch's first answer. An
+  agent that takes in old *orders* is caught by the sixth seed.
+
+## Changes to the checks after a failure
+
+Nearly every failure was fixed in the system. These were put down to the simulator.
+
+- Faults of the rig itself: a destroyed machine got its old disk back; messages to a paused agent stayed held up after
+  it was killed; two manifests with one stamp were taken for each other; a machine that had not yet started was slow to
+  refuse a connection.
+- A run that stops just after etcd was formed afresh may publish a manifest with one copy, and may blame the pieces of
+  a manifest that was never published. It cannot know better.
+- A run that has no room for its tiles, or whose workers die again and again on one machine, need not go on.
+- A repair that is given up is not judged as a stop.
+- A slow network was allowed to excuse a stall. A reviewer showed that this hid a real weakness in failure detection.
+- For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
+  at most 100 rounds for a typical delay, pacing is off only in short runs, and long fixed steps were dropped. The
+  reason is the last entry of [bugs-found.md](bugs-found.md).
+
+## What it does not reach
+
+Sockets, TLS, HTTP, the real etcd and its supervisors are not in it; the black-box check has those. Nor are clocks that
+run at different rates, mixed builds, more than 32 runs, tables large enough for several parts in one checkpoint, or an
+etcd that is restored from a backup.
