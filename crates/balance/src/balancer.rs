@@ -19,8 +19,8 @@ const MOVE_NS: f64 = 100_000.0;
 const MOVE_NS_PER_BYTE: f64 = 2.0;
 /// The most that one worker spends on moves, as a part of a period's work. It bounds the dip that they cause.
 const MOVING_SHARE: f64 = 0.3;
-/// An overload smaller than this is left alone, however steady the measurements.
-const LEAST_TOLERANCE: f64 = 0.03;
+/// An overload smaller than this is left alone, however steady it seems: chasing it cost more than it gained.
+const LEAST_TOLERANCE: f64 = 0.10;
 /// The tolerance grows by this multiple of the noise.
 const NOISE_TOLERANCE: f64 = 4.0;
 /// An overload larger than this is relieved, however noisy they are.
