@@ -117,4 +117,4 @@ It also met the cut-off coordinator, number 10 above, in its fourth random story
 3. **A finished run was neglected while the next one ran** (on 22 machines). The coordinator has one job at a time, and a live run came
    first for as long as it lasted. So the earlier run's parts still named two destroyed machines, and after a power cut, which makes a new
    etcd, it was not entered in the record and answered 503. A live run now steps aside for one epoch once such work has waited a minute
-   (`93e02a8`). The story `earlier` does the same to one machine's cluster.
+   (`93e02a8`). The story `earlier` repeats the case on one machine: it fails before that commit, and passes after.

@@ -54,7 +54,8 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    return [memory, *map(drawn, seeds)]
+    earlier = Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run])
+    return [memory, earlier, *map(drawn, seeds)]
 
 
 def drawn(seed):

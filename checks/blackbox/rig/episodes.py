@@ -163,3 +163,16 @@ def salvage(trial):
     with trial.cluster.down(*trial.cluster.machines):
         trial.run.note("kill every machine at once, and salvage")
         trial.salvage_without_each_disk()
+
+
+def harm_an_earlier_run(trial):
+    """A finished run must be served and repaired without waiting for a long one to end. For PHOLD only."""
+    trial.finish_run()
+    earlier = trial.run
+    trial.start_run("--set", "phold.work_ns=800_000")
+    trial.run.advance()
+    with trial.cluster.down(*trial.cluster.machines):
+        trial.cluster.machines[0].wipe()
+        trial.run.note("kill every machine and wipe one, with an earlier run on the disks")
+    earlier.await_copies()
+    assert trial.run.status()["state"] == "running", "the earlier run was kept waiting"

@@ -16,10 +16,10 @@ class Trial:
     def run(self):
         return self.runs[-1]
 
-    def start_run(self):
+    def start_run(self, *options):
         folder = self.cluster.folder / f"run{len(self.runs)}"
         self.runs.append(Run(self.cluster.api, self.binary, folder, self.tables))
-        self.run.submit(*self.arguments)
+        self.run.submit(*self.arguments, *options)
 
     def finish_run(self):
         if self.run.results_left().exit_code != 0:
