@@ -52,8 +52,8 @@ That check was added late, and found bugs 15, 16 and 19 of [bugs-found.md](bugs-
 
 ## Wrong guesses
 
-- **That a failing seed is a regression test.** It is only until the timing changes. Seed 26447 stopped showing its
-  bug after one change to the pacing. The seeds are still run, but the real guards are invariants and directed sweeps
+- **That a failing seed is a regression test.** It is only until the timing changes. With its bug put back, seed 26447
+  passed after a few changes to the pacing. The seeds are still run, but the real guards are invariants and directed sweeps
   (`tests/sim/regressions.rs`), and the planted bugs show that those work. The fixes numbered 11 to 16 and 18 to 21 have
   only their seeds and the large campaigns.
 - **That the audit is enough to show a wrong GVT.** With that bug put back, a sweep of 120 plans aimed at it passed.
@@ -73,10 +73,11 @@ Nearly every failure was fixed in the system. These were put down to the simulat
   a manifest that was never published. It cannot know better.
 - A run that has no room for its tiles, or whose workers die again and again on one machine, need not go on.
 - A repair that is given up is not judged as a stop.
-- A slow network was allowed to excuse a stall. A reviewer showed that this hid a real weakness in failure detection.
+- A slow network was allowed to excuse a stall. That was wrong: it hid a real weakness in failure detection, so the
+  excuse was taken out again and the system fixed (`9f88452`).
 - For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
-  at most 100 rounds for a typical delay, pacing is off only in short runs, and long fixed steps were dropped. The
-  reason is the last entry of [bugs-found.md](bugs-found.md).
+  at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
+  delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).
 
 ## What it does not reach
 
