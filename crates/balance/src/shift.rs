@@ -9,7 +9,7 @@ use crate::{WorkerId, placement, transfer};
 /// With this many machines whose workers share cores, a run is bound by messages more than by work. A tile
 /// among strangers then costs more than an overload, unless that is gross.
 const CROWDED_MACHINES: usize = 8;
-const CROWDED_TOLERANCE: f64 = 1.0;
+const CROWDED_TOLERANCE: f64 = 3.0;
 
 pub struct Shift {
     /// The owners that strays return to: the first that were seen, until the torus is dealt.

@@ -7,12 +7,13 @@
 use crate::capacity::Capacity;
 
 /// A machine is slow if it has less than this part of the median capacity, in so many periods running.
-const SLOW: f64 = 0.65;
-const SLOW_PERIODS: u32 = 3;
+const SLOW: f64 = 0.62;
+const SLOW_PERIODS: u32 = 4;
 /// At most one machine in this many sits out, so that the rest gain little work.
 const ONE_IN: usize = 6;
-/// Every change moves nearly all the tiles, so changes are at least this many periods apart.
-const QUIET_PERIODS: u32 = 6;
+/// Every change moves nearly all the tiles, and stalls the run for most of a second. So the second change
+/// comes at least this many periods after the first, and each wait is twice the last, up to a probation.
+const QUIET_PERIODS: u32 = 30;
 /// An idle machine cannot show that it is still slow, so after this many periods it is tried again.
 const PROBATION_PERIODS: u32 = 200;
 
@@ -20,12 +21,19 @@ pub struct Sidelines {
     /// For each machine, the periods for which it has been slow, and those for which it has still to sit out.
     slow_for: Vec<u32>,
     out_for: Vec<u32>,
+    /// The periods until a change is allowed, and those that the next change will be followed by.
     quiet_for: u32,
+    next_quiet: u32,
 }
 
 impl Sidelines {
     pub fn new(machines: usize) -> Self {
-        Self { slow_for: vec![0; machines], out_for: vec![0; machines], quiet_for: QUIET_PERIODS }
+        Self {
+            slow_for: vec![0; machines],
+            out_for: vec![0; machines],
+            quiet_for: 0,
+            next_quiet: QUIET_PERIODS,
+        }
     }
 
     pub fn is_out(&self, machine: usize) -> bool {
@@ -43,20 +51,20 @@ impl Sidelines {
         }
         // The last period of a probation lasts until a change is allowed.
         self.out_for.iter_mut().filter(|periods| **periods > 1).for_each(|periods| *periods -= 1);
-        self.quiet_for += 1;
+        self.quiet_for = self.quiet_for.saturating_sub(1);
 
         let places =
             (capacities.len() / ONE_IN).saturating_sub(self.out_for.iter().filter(|&&n| n > 1).count());
         ranking.retain(|&machine| !self.is_out(machine) && self.slow_for[machine] > 0);
         ranking.truncate(places);
         let is_due = self.out_for.contains(&1) || ranking.iter().any(|&it| self.slow_for[it] >= SLOW_PERIODS);
-        if !is_due || self.quiet_for < QUIET_PERIODS {
+        if !is_due || self.quiet_for > 0 {
             return false;
         }
         // Those that have only begun to look slow go too, or each would cause an upheaval of its own.
         self.out_for.iter_mut().filter(|periods| **periods == 1).for_each(|periods| *periods = 0);
         ranking.into_iter().for_each(|machine| self.out_for[machine] = PROBATION_PERIODS);
-        self.quiet_for = 0;
+        (self.quiet_for, self.next_quiet) = (self.next_quiet, PROBATION_PERIODS.min(2 * self.next_quiet));
         true
     }
 }
