@@ -31,6 +31,7 @@ the decisions fit together, and [docs/performance.md](../docs/performance.md) ha
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [security](security.md) | What must one folder of credentials do? |
 | [simulator](simulator.md) | How are a hundred thousand failures tried in minutes? |
+| [simulator](simulator.md) | How are a hundred thousand failures tried in minutes, and replayed? |
 | [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |
