@@ -94,6 +94,14 @@ A seed's number says how soon the bug showed. It replays the failure only on the
     machines; the simulator's runs were too short). The coordinator has one job at a time. A live run now steps aside
     once others have waited a minute (`93e02a8`).
 
+### In the closing campaign
+
+**A fresh etcd trusted a restatement that was never published** (seed 1,033,530, one in 100,000). Two machines wrote a
+restatement and were cut off. The other two went on from the same pieces, and then etcd lost its contents. A new coordinator
+reached only the first pair, saw that their manifest named no absent machine as a holder, and carried on with an epoch
+number that had been used. The GVT did not fall in this seed, but could have. A restatement names only its own members, so it
+is no longer taken as proof that the absent machines lack its pieces.
+
 ### Seen, and not fixed
 
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of

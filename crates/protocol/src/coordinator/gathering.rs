@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewarp_model::Scenario;
 use tidewarp_model::hash::mix;
-use tidewarp_store::{Address, Manifest, Outcome, RunId, Stamp};
+use tidewarp_store::{Address, Held, Manifest, Outcome, RunId, Stamp};
 
 use super::Desk;
 use super::job::{Base, Intent, Setback};
@@ -281,8 +281,11 @@ impl Gathered {
         let blank = self.machines.iter().filter(is_blank).map(|machine| &machine.address);
         let suspects: BTreeSet<&Address> = blank.chain(absent.iter().copied()).collect();
         let copies = manifest.settings.copies as usize;
-        let could_go_on = suspects.len() >= copies
-            && manifest.pieces().all(|piece| piece.holders.iter().any(|holder| suspects.contains(holder)));
+        // A restatement names only its own epoch's members as holders, and may never have been published. Those that
+        // it left out may hold the same pieces.
+        let hides_holders = manifest.stamp.sequence == 0 && manifest.outcome == Outcome::Running;
+        let is_theirs = |piece: &Held| piece.holders.iter().any(|holder| suspects.contains(holder));
+        let could_go_on = suspects.len() >= copies && (hides_holders || manifest.pieces().all(is_theirs));
         let has_later = |&address: &&Address| {
             let mut manifests = desk.roster.hello(address).into_iter().flat_map(|hello| &hello.manifests);
             manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)

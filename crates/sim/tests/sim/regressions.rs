@@ -80,3 +80,8 @@ fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
 fn false_alarms_on_a_slow_network_do_not_keep_a_run_from_saving() {
     pass([131_425, 173_824, 198_143, 236_435, 282_741, 293_978, 331_522].into_iter());
 }
+
+#[test]
+fn a_fresh_register_does_not_trust_the_holders_in_a_restatement() {
+    pass([1_033_530].into_iter());
+}
