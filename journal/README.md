@@ -18,6 +18,10 @@ the decisions fit together, and [docs/performance.md](../docs/performance.md) ha
 | [pacing](pacing.md) | How far may a worker run ahead? |
 | [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
+| [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
+| [planner](planner.md) | Where do tiles start, and which ones move? |
+| [slow-machines](slow-machines.md) | What is done about a slow machine on a crowded cluster? |
+| [one-machine](one-machine.md) | Where does the time go on one machine? |
 
 ## Saving and surviving
 
