@@ -17,6 +17,7 @@ the decisions fit together, and [docs/performance.md](../docs/performance.md) ha
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
 | [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
+| [slow-machines](slow-machines.md) | What can balancing do where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
 | [planner](planner.md) | Where do tiles start, and which ones move? |
@@ -34,7 +35,6 @@ the decisions fit together, and [docs/performance.md](../docs/performance.md) ha
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [security](security.md) | What must one folder of credentials do? |
-| [simulator](simulator.md) | How are a hundred thousand failures tried in minutes? |
 | [simulator](simulator.md) | How are a hundred thousand failures tried in minutes, and replayed? |
 | [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
