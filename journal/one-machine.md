@@ -32,7 +32,7 @@ Commit 1191732 has each option behind a variable in the environment. These are s
 | at 16 s | | 4.8 (119) | 2.9 (62) | 208k |
 | at 32 s | | 5.3 (124) | 3.2 (66) | 139k |
 
-On the main job, again one run each:
+On the main job, again one run each. Only the first also made the report. With it, repairs later ran for 38.0 to 39.0 s.
 
 | | running | core-seconds | waiting for GVT | for neighbours | frames | largest worker |
 |---|---|---|---|---|---|---|
