@@ -55,6 +55,10 @@ On the main job, again one run each. Only the first also made the report. With i
 - **The longer lead was left**, though it was the fastest. It takes 401 of a worker's 512 MiB, and on a cluster a wide
   window loses.
 
+**Repairs have a price** where there are no chains. Run alternately, twice each, `phold-sparse` committed 80M and 77M events a
+second without them, and 66M and 73M with them, at twice the frames. `phold-no-locality` was level: 29M and 37M, against 33M and
+35M. This was found after they were chosen. Breaking in only while GVT is what workers wait for might avoid it, and was not tried.
+
 ## Wrong guesses
 - We expected the 21% to become work. Most of it became waiting for neighbours: the chains had been hiding uneven sweeps.
   Thirty-two workers also share their cores with the agents, which take 70 to 100 core-seconds.
