@@ -79,6 +79,15 @@ Nearly every failure was fixed in the system. These were put down to the simulat
   at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
   delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).
 
+A second reader went through these, and the history of the referee. All but two follow from the promises, and the slow network's excuse is
+gone. The two:
+
+- The excuse for workers that keep dying covers a limit of the system, not of the rig: the run could go on without that machine. The
+  guarantees now list it as not covered.
+- `e737366` was not in the list. It stopped excusing a fallen GVT for any empty disk, but began to excuse one whenever the last manifest was
+  gone, even with destroyed machines, whose absence the cluster can see. That excuse now also needs a wiped disk. Seeds 2,000,001 to
+  2,100,000 pass with it too, and `HistoryLost` is still 60.
+
 ## What it does not reach
 
 Sockets, TLS, HTTP, the real etcd and its supervisors are not in it; the black-box check has those. Nor are clocks that

@@ -120,7 +120,8 @@ impl World<'_> {
         let has_stranger =
             manifest.scenario.holders.iter().any(|it| machine_at(it) >= self.plan.cluster.machines);
         let misleads = |fault| self.story.marks.contains_key(&Mark::Struck(fault));
-        let is_gone = !self.machines.iter().any(has_it);
+        let is_gone = !self.machines.iter().any(has_it)
+            && [Fault::EmptyDisk, Fault::LostPiece].into_iter().any(misleads);
         let is_misled = [Fault::OldDisk, Fault::CorruptFiles, Fault::FullDisk].into_iter().any(misleads);
         !self.sound_machines().any(has_it)
             && (is_gone || is_misled || has_stranger || self.operator.has_overruled())
