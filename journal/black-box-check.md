@@ -42,3 +42,14 @@ minutes for a hang. The short form took 124 s on two cores of a busy machine, an
 The three bugs that only this check found all needed something besides the fault: readers who keep asking for a lost piece, a `resume` in
 the very second that machines return, an earlier run on the same cluster. None gave a wrong row. The first was seen in two stories of
 ten, and never in the short form.
+
+## A second reader
+
+**Following copies by the part's name is as strict as the promise.** The older form was never committed, so the present one was judged
+by itself. A piece's name includes the checkpoint that it was born in, which recomputing changes. Each part must still be served by two
+different machines from their own disks, which check its hash, and a part that leaves the list stays short for good. That its bytes are
+the same is the business of *parts never change*.
+
+**The repeat found two more places where the check is wrong**, and one flaw in `GET /runs`. They are in
+[the guarantees](../docs/guarantees.md#repeated-after-the-last-fixes). The first looked like the worst breach there could be, a saved part
+with other rows, until two runs' folders turned out to hold the same id.
