@@ -18,7 +18,7 @@ class Workload:
 
 PHOLD = Workload("phold", (HERE / "phold.toml",), ("--set", "phold.work_ns=0"))
 BULKY = Workload("bulky", (HERE / "bulky.toml",), PHOLD.oracle_options)
-TRAFFIC = Workload("traffic", (HERE.parents[1] / "scenarios/small.toml",))
+TRAFFIC = Workload("traffic", (HERE / "town.toml",))
 
 
 @dataclass

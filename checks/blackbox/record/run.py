@@ -1,5 +1,6 @@
 """One run on a cluster, with the crowd of clients that watches it."""
 
+import json
 import os
 import random
 import threading
@@ -72,13 +73,16 @@ class Run:
     def submit(self, *arguments):
         """Starts `tidewarp run` and the clients."""
 
-        def listed():
-            status, runs = self.api.ask(f"{random.choice(self.api.agents)}/runs")
-            return status == 200 and {None, *(run["run"] for run in runs)}
+        def answers(path):
+            return self.api.ask(f"{random.choice(self.api.agents)}{path}")[0] == 200
 
-        earlier = wait_for("the cluster to form", listed)
+        wait_for("the cluster to form", lambda: answers("/runs"))
         self.attend("run", *arguments, "--out", self.results, *self.cluster)
-        (self.folder / "id").write_text(wait_for("the run to be listed", lambda: (listed() or earlier) - earlier).pop())
+        request = self.results / "run.json"
+        wait_for("the run to be requested", request.exists)
+        run = f"{json.loads(request.read_text())['engine']['cluster']['job']['run']:016x}"
+        wait_for("the run to be known", lambda: answers(f"/runs/{run}"))
+        (self.folder / "id").write_text(run)
         for agent in self.api.agents:
             self.repeat(partial(clients.poll, self, agent), 0.1)
         self.repeat(partial(clients.intrude, self), 0.2)

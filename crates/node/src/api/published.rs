@@ -74,9 +74,7 @@ impl Api {
 
     pub(super) async fn entries(&self) -> Result<Vec<Entry>, Failure> {
         let record = self.record().await?;
-        let answers = self.context.agent.inspect(move |agent| {
-            record.runs.iter().map(|entry| agent.published(&record, entry.run)).collect::<Result<_, _>>()
-        });
+        let answers = self.context.agent.inspect(move |agent| agent.all_published(&record));
         answers.await.map_err(Failure::unsure)
     }
 

@@ -208,6 +208,19 @@ impl Agent {
         }
     }
 
+    /// What a client may be told of all the runs. A fresh record may lack some, and a list without them would take
+    /// back what was said before.
+    pub fn all_published(&self, record: &Record) -> Result<Vec<Entry>, NoAnswer> {
+        let unentered =
+            |(&run, &newest): (&RunId, &Stamp)| record.entry(run).is_none() && record.is_behind(run, newest);
+        if self.newest_manifests.iter().any(unentered) {
+            return Err(NoAnswer::Unsure(
+                "this agent's disk has a run that the cluster's record lacks".into(),
+            ));
+        }
+        record.runs.iter().map(|entry| self.published(record, entry.run)).collect()
+    }
+
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.
     pub fn overview(&self) -> Option<Overview> {
         self.election.coordinator()?.log().overview()
