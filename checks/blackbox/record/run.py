@@ -14,6 +14,7 @@ from . import clients, commands
 from .history import History, now
 
 # Far beyond any timeout of the system's, so that passing it means a hang and not a busy machine.
+REMEMBERED_RUNS = 32
 HANG_S = 180
 
 
@@ -73,15 +74,17 @@ class Run:
     def submit(self, *arguments):
         """Starts `tidewarp run` and the clients."""
 
-        def answers(path):
-            return self.api.ask(f"{random.choice(self.api.agents)}{path}")[0] == 200
+        def listed():
+            status, runs = self.api.ask(f"{random.choice(self.api.agents)}/runs")
+            return {None, *(run["run"] for run in runs)} if status == 200 else set()
 
-        wait_for("the cluster to form", lambda: answers("/runs"))
+        earlier = wait_for("the cluster to form", listed)
         self.attend("run", *arguments, "--out", self.results, *self.cluster)
         request = self.results / "run.json"
         wait_for("the run to be requested", request.exists)
         run = f"{json.loads(request.read_text())['engine']['cluster']['job']['run']:016x}"
-        wait_for("the run to be known", lambda: answers(f"/runs/{run}"))
+        later = wait_for("the run to be listed", lambda: run in (runs := listed()) and runs)
+        assert later == earlier | {run} or len(later) > REMEMBERED_RUNS, f"the runs listed went from {earlier} to {later}"
         (self.folder / "id").write_text(run)
         for agent in self.api.agents:
             self.repeat(partial(clients.poll, self, agent), 0.1)
