@@ -30,7 +30,7 @@ trimmed in 3.4 is the log in memory, whose last 5,000 entries stay: by arithmeti
 
 An etcd member that restarts on an old or empty disk can vote away acknowledged writes, and an agent cannot tell an old
 disk from a current one. So no member ever restarts. The argument that there are never two etcds is at the top of
-`crates/coordination/src/supervisor/mod.rs`. I began with generation numbers and promises on disk, as in Paxos, and dropped
+`crates/cluster/register/src/supervisor/mod.rs`. I began with generation numbers and promises on disk, as in Paxos, and dropped
 them, because an empty disk forgets its promises. What remains rests only on which processes are alive. The traps:
 
 1. **Remove-then-add shrinks the quorum.** If two of five hosts each remove their old member, two of the remaining three

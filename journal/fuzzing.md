@@ -1,6 +1,6 @@
 # Fuzzing the decoders
 
-`crates/fuzz` has 16 targets: agents' messages, a worker's assignment, orders and notices, supervisors' reports, the record,
+`testing/fuzz` has 16 targets: agents' messages, a worker's assignment, orders and notices, supervisors' reports, the record,
 submissions, frames, tiles, state pieces, manifests, file names, row blocks, Parquet parts, scenarios, and the files of the
 three import formats. A target fails on a panic, on memory past its limit (1 to 256 MiB), or when what it accepted does not
 survive the next step: a message must encode again, a tile must move again, a scenario must run its first events. HTTP is

@@ -34,5 +34,5 @@ checkpoints 50 ms apart. The audit refused every such checkpoint, so no result w
 
 Each tile sums fingerprints of the events that it executed and of those that they sent, and rollback subtracts them. At a
 cut, over all tiles, sent must equal committed plus pending, and every tile must be listed once. The sum of the committed
-is also the run's event digest, so the audit costs one more hash for each event. `crates/sim` drops and doubles forwarded
+is also the run's event digest, so the audit costs one more hash for each event. `testing/simulator` drops and doubles forwarded
 events and drops an anti-message, and sees each caught.

@@ -20,7 +20,7 @@ The follower only watches the folder, so it needs nothing from the engine or the
 too. Sums are whole numbers, so the page's contents do not depend on how parts were cut or in what order they were read;
 a test holds it to that.
 
-What is left at the end depends on how much the last checkpoint brings. `crates/report/examples/replay.rs` replays a
+What is left at the end depends on how much the last checkpoint brings. `crates/models/traffic/report/examples/replay.rs` replays a
 finished folder, with a share of the parts appearing at the very instant that the run ends:
 
 | share that comes last | first version, seconds | now |
@@ -67,7 +67,7 @@ its output is pinned. The page gives the count and says so.
 
 uPlot: 50 KB, no dependencies, and quick enough to redraw twice a second. It goes into every report, so size matters.
 Fetching it from npm in `build.rs` would make `cargo build` need node and a second registry, so its two files are kept in
-`crates/pages/vendor` with their licence, and `scripts/update-uplot.sh` replaces them. The maps are drawn on a plain canvas.
+`crates/web/vendor` with their licence, and `scripts/update-uplot.sh` replaces them. The maps are drawn on a plain canvas.
 Both pages carry a content security policy that forbids loading anything, so the browser enforces that promise.
 
 ## The live page

@@ -11,7 +11,7 @@ get through the main job, 2.36 billion events over 2 million LPs, in well under 
 | Pages of time, each sorted when its turn comes | 1.70, 1.96, 2.10 | 2.85, 1.79, 3.03 |
 
 Millions of events a second for the whole command, three runs each, in the `dev` profile on a busy machine. For the heap,
-set `page_bits` to 62 in `crates/oracle/src/calendar.rs`: everything sent then falls into the open page's heap. A test
+set `page_bits` to 62 in `crates/engine/sequential/src/calendar.rs`: everything sent then falls into the open page's heap. A test
 runs both, and they agree.
 
 The pages won by more than three times, for about thirty lines. They do not depend on the model's lookahead being true, and

@@ -8,7 +8,7 @@ failures in a few minutes, each repeatable.
 
 ## What it is
 
-`crates/sim` runs the real `Agent`, `Worker`, `Chore` and kernel, and plays the processes around them. One calendar
+`testing/simulator` runs the real `Agent`, `Worker`, `Chore` and kernel, and plays the processes around them. One calendar
 orders everything, and one generator makes every choice.
 
 | part | how it is played |
@@ -26,9 +26,9 @@ and counts the copies that would outlive a power cut. It also checks each deleti
 a client, and the reason for each stop.
 
 ```sh
-cargo run --release -p tidewarp-sim -- --from 1 --seeds 100000   # prints how often each path was reached
-cargo run --release -p tidewarp-sim -- --replay 26447            # tells one seed's story
-scripts/planted-bugs/run.sh                                      # shows that it can fail
+cargo run --release -p tidewarp-simulator -- --from 1 --seeds 100000   # prints how often each path was reached
+cargo run --release -p tidewarp-simulator -- --replay 26447            # tells one seed's story
+testing/planted-bugs/run.sh                                      # shows that it can fail
 ```
 
 ## Choices

@@ -29,7 +29,7 @@ give a tile a negative count.
 Reading the main scenario takes 1.2 ms. All tiles' roads and timetables take 3.1 core-seconds and 516 MiB.
 
 ## Making it a real morning
-The hot spots were not changed. Three full runs, judged by `scripts/check-morning.py`:
+The hot spots were not changed. Three full runs, judged by `benchmarks/check-morning.py`:
 
 | city | core speed at 08:00, 08:30 | full links in a row | busiest part | finished | forced |
 |---|---|---|---|---|---|

@@ -34,7 +34,7 @@ also began padding frames to raise the kernel's estimate of a segment's size, an
 one kernel's heuristics for at most a quarter of the packets, so neither was kept. Fewer frames is the better lever.
 
 With 600 workers, 38% of all CPU time was workers' time in the operating system, mostly loopback TCP. No function
-of `crates/node` or of TLS reached 1%. A worker's report for a GVT round costs its agent one write and one read.
+of `crates/cluster/node` or of TLS reached 1%. A worker's report for a GVT round costs its agent one write and one read.
 
 `SCHED_BATCH`, so that a woken receiver does not preempt a sender with more frames to write, gave 42.2, 40.1 and 40.1
 core-seconds against 43.4, 41.7 and 38.6. That is no difference. `chrt -b 0 tidewarp run ...` tries it again.

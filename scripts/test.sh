@@ -30,7 +30,7 @@ prepare() {
 
     [ -x .tools/python/bin/pip ] || python3 -m venv .tools/python
     export PATH="$PWD/.tools/python/bin:$PATH:/usr/sbin:/sbin"
-    pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
+    pip install --quiet --disable-pip-version-check --requirement testing/requirements.txt
     scripts/fetch-etcd.sh
     # The example gets the versions that the workspace is tested with.
     cp Cargo.lock examples/parcels/
@@ -58,9 +58,9 @@ stage_networks() {
 
 stage_example() { cargo test "${example[@]}"; }
 
-stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider tests/pages; }
+stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider testing/browser; }
 
-stage_blackbox() { cargo_test --quiet --no-run && checks/blackbox/check.py --binary "$TIDEWARP"; }
+stage_blackbox() { cargo_test --quiet --no-run && testing/blackbox/check.py --binary "$TIDEWARP"; }
 
 [ $# -gt 0 ] || set -- lint cargo networks example pages blackbox
 for stage; do

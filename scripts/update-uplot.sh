@@ -3,7 +3,7 @@
 # The copy is kept in the repository so that building needs nothing but cargo.
 set -euo pipefail
 version="${1:?usage: update-uplot.sh VERSION}"
-vendor="$(cd "$(dirname "$0")/.." && pwd)/crates/pages/vendor/uplot"
+vendor="$(cd "$(dirname "$0")/.." && pwd)/crates/web/vendor/uplot"
 scratch="$(mktemp -d)"
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clap::Parser;
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_model::{Model, Outline, Scenario, ScenarioError};
-use tidewarp_oracle::{Fault, Oracle, Sequential};
+use tidewarp_sequential::{Fault, Oracle, Sequential};
 
 use crate::commands::CommandLine;
 use crate::exit::{self, Exit};

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_import::Labels;
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
-use tidewarp_store::{RunId, Settings};
 
 use crate::exit::Exit;
 

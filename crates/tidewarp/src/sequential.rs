@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use tidewarp_model::Outline;
-use tidewarp_oracle::{Outcome, Sequential};
 use tidewarp_results::{State, Summary, TimelineRow, Writer, hex, named_totals};
 use tidewarp_rows::{RowDigest, encode_part, run_digest};
+use tidewarp_sequential::{Outcome, Sequential};
 
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;

@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use tidewarp_security::{AUTHORITY_FILE, Credentials, TOKEN_FILE};
+use tidewarp_credentials::{AUTHORITY_FILE, Credentials, TOKEN_FILE};
 
 use crate::exit::Exit;
 

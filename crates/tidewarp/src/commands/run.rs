@@ -1,10 +1,10 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
+use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_report::Run;
 use tidewarp_results::{Folder, Writer};
-use tidewarp_store::{RunId, Settings};
 
 use super::report::AfterRun;
 use crate::distributed::{self, Start};

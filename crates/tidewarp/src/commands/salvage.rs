@@ -2,8 +2,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use tidewarp_checkpoint::{Contents, Held, Manifest, Outcome, RealDisk, RunId, Shelf};
 use tidewarp_results::{Writer, part_name};
-use tidewarp_store::{Contents, Held, Manifest, Outcome, RealDisk, RunId, Shelf};
 
 use crate::distributed::summarise;
 use crate::exit::Exit;

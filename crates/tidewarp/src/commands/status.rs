@@ -1,8 +1,8 @@
 use indicatif::HumanCount;
 use serde_json::json;
+use tidewarp_checkpoint::Outcome;
 use tidewarp_client::Run;
 use tidewarp_results::Folder;
-use tidewarp_store::Outcome;
 
 use crate::Models;
 use crate::distributed::block_on;

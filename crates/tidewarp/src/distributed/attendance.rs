@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_checkpoint::Settings;
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{Outline, Scenario, Table};
 use tidewarp_results::{Folder, State, Summary, Writer};
-use tidewarp_store::Settings;
 use tokio::time::{sleep, timeout};
 
 use super::monitor::Monitor;

@@ -3,8 +3,8 @@
 use std::io::{IsTerminal, stderr};
 use std::path::Path;
 
+use tidewarp_checkpoint::RunId;
 use tidewarp_client::Agents;
-use tidewarp_store::RunId;
 
 use crate::progress::note;
 

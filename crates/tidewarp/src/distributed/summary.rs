@@ -1,8 +1,8 @@
 //! A summary from a manifest.
 
+use tidewarp_checkpoint::Manifest;
 use tidewarp_results::{Folder, State, Summary, hex, named_totals, part_name};
 use tidewarp_rows::run_digest;
-use tidewarp_store::Manifest;
 
 /// The run counts as finished if there is no reason to give. Its times are those that the cluster measured.
 pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tidewarp_client::{Agents, Trust};
-use tidewarp_security::{ClientCredentials, Token};
+use tidewarp_credentials::{ClientCredentials, Token};
 
 use crate::exit::{Exit, from_client};
 use crate::progress::note;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
 use tidewarp_balance::{Metric, Placement, Planner};
-use tidewarp_store::{Pacing, Settings};
+use tidewarp_checkpoint::{Pacing, Settings};
 
 use super::duration;
 use crate::exit::Exit;

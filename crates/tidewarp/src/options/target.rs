@@ -1,8 +1,8 @@
 //! Which run `status`, `follow` and `cancel` mean.
 
+use tidewarp_checkpoint::RunId;
 use tidewarp_client::{Agents, Run};
 use tidewarp_results::Folder;
-use tidewarp_store::RunId;
 
 use super::Access;
 use crate::distributed::ClusterFile;

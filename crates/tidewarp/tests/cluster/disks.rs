@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
-use tidewarp_store::{Manifest, Outcome, RealDisk, Settings, Shelf};
+use tidewarp_checkpoint::{Manifest, Outcome, RealDisk, Settings, Shelf};
 
 use crate::job::{Job, settings};
 use crate::rig::{Cluster, eventually};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal};
-use tidewarp_store::{Outcome, Settings};
+use tidewarp_checkpoint::{Outcome, Settings};
 
 use crate::job::{Job, SLOW, settings};
 use crate::rig::{Cluster, eventually, signal};

@@ -10,8 +10,8 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use tidewarp_credentials::Credentials;
 use tidewarp_fuzz::Mutator;
-use tidewarp_security::Credentials;
 
 use crate::job::{Job, SCENARIO, settings};
 use crate::rig::{Cluster, eventually};
@@ -48,7 +48,7 @@ fn knock((address, opening): &Door) -> TcpStream {
 
 fn dial(door: &Door, config: &Arc<ClientConfig>) -> Tls {
     StreamOwned::new(
-        ClientConnection::new(config.clone(), tidewarp_security::node_name()).unwrap(),
+        ClientConnection::new(config.clone(), tidewarp_credentials::node_name()).unwrap(),
         knock(door),
     )
 }
@@ -57,7 +57,7 @@ fn dial(door: &Door, config: &Arc<ClientConfig>) -> Tls {
 fn showing(cluster: &Cluster, holder: &ClientConfig) -> Arc<ClientConfig> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(PemObject::from_pem_file(cluster.path("credentials/ca.crt")).unwrap()).unwrap();
-    let builder = ClientConfig::builder_with_provider(tidewarp_security::provider());
+    let builder = ClientConfig::builder_with_provider(tidewarp_credentials::provider());
     let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
     Arc::new(builder.with_client_cert_resolver(holder.client_auth_cert_resolver.clone()))
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use arrow_ipc::reader::StreamReader;
 use reqwest::{Method, StatusCode};
 use rustix::process::{Pid, Signal};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
 use tidewarp_model::{Model, Scenario, Table};
 use tidewarp_phold::Phold;
-use tidewarp_store::{Manifest, Outcome, RunId, Settings};
 
 use crate::rig::{Api, Cluster, eventually, signal};
 
@@ -41,7 +41,7 @@ pub struct Job {
 impl Job {
     pub fn submit(cluster: &Cluster, overrides: &[&str], settings: &Settings) -> Self {
         let model = model(overrides);
-        let (outcome, mut rows) = tidewarp_oracle::run(&model).unwrap();
+        let (outcome, mut rows) = tidewarp_sequential::run(&model).unwrap();
         let path = format!("/runs/{}", RunId(RandomState::new().hash_one(())));
         let scenario = Scenario::new("test.toml", SCENARIO, overrides).unwrap();
         command(cluster, Method::PUT, &path, postcard::to_stdvec(&(scenario, settings)).unwrap());

@@ -13,7 +13,7 @@ use reqwest::blocking::{Client, RequestBuilder};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewarp_security::Credentials;
+use tidewarp_credentials::Credentials;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewarp");
 /// Only a failing test waits this long.
@@ -85,7 +85,7 @@ impl Cluster {
         let mut cluster = Self::new(hosts);
         let url = |port| format!("http://{}", cluster.api.addresses[hosts].replace("7400", port));
         let (peers, clients) = (url("2380"), url("2379"));
-        let etcd = Command::new(tidewarp_coordination::find_etcd().unwrap())
+        let etcd = Command::new(tidewarp_register::find_etcd().unwrap())
             .current_dir(cluster.folder.path())
             .args(["--initial-cluster", &format!("default={peers}")])
             .args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers])

@@ -1,0 +1,156 @@
+//! The requests that a client makes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::Method;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tidewarp_checkpoint::{Address, Held, Manifest, RunId, Settings, Stamp};
+use tidewarp_model::{Scenario, Time};
+use tidewarp_protocol::{Overview, TimelineRow};
+
+use crate::agents::Question;
+use crate::{Agents, Error};
+
+/// How long an agent holds a request for a newer manifest. Short, since it delays noticing a frozen agent.
+const LONG_POLL: Duration = Duration::from_millis(500);
+/// For what is only watched, and can be asked for again later.
+const GLANCE: Duration = Duration::from_secs(1);
+const COMMAND_NEEDS: Duration = Duration::from_secs(1);
+/// A slow link's speed, below which a large scenario is sent to a second agent as well.
+const BYTES_A_SECOND: u64 = 2_000_000;
+
+/// A line of the cluster's list of runs.
+#[derive(Clone, Debug, Deserialize)]
+pub struct RunStatus {
+    pub run: String,
+    pub state: String,
+    pub reason: Option<String>,
+    pub published_gvt: Time,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct AgentStatus {
+    pub pid: u32,
+    pub worker_pids: Vec<u32>,
+    pub hosts: Vec<Address>,
+}
+
+impl Agents {
+    /// The runs that the cluster remembers, oldest first.
+    pub async fn runs(&self) -> Result<Vec<RunStatus>, Error> {
+        from_json(&self.ask(&Question::get("/runs".into()), self.patience()).await?)
+    }
+
+    /// What the first agent to answer says of itself.
+    pub async fn agent(&self) -> Result<AgentStatus, Error> {
+        let agent: AgentStatus =
+            from_json(&self.ask(&Question::get("/agent".into()), self.patience()).await?)?;
+        self.learn(&agent.hosts);
+        Ok(agent)
+    }
+}
+
+/// One run on one cluster.
+#[derive(Clone)]
+pub struct Run {
+    pub agents: Agents,
+    pub id: RunId,
+}
+
+impl Run {
+    pub async fn submit(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
+        let body = postcard::to_stdvec(&(scenario, settings)).map_err(Error::local)?;
+        self.command(Method::PUT, "", "application/octet-stream", body.into()).await
+    }
+
+    /// `dead` names hosts whose etcd members are gone for good.
+    pub async fn resume(&self, settings: &Settings, recompute: bool, dead: &[String]) -> Result<(), Error> {
+        let body = json!({"settings": settings, "recompute": recompute, "dead": dead});
+        self.command(Method::POST, "/resume", "application/json", body.to_string().into()).await
+    }
+
+    pub async fn cancel(&self, reason: &str) -> Result<(), Error> {
+        self.command(
+            Method::POST,
+            "/cancel",
+            "application/json",
+            json!({"reason": reason}).to_string().into(),
+        )
+        .await
+    }
+
+    /// The published manifest.
+    pub async fn manifest(&self) -> Result<Manifest, Error> {
+        self.read_manifest(&self.agents.ask(&self.get("/manifest"), self.agents.patience()).await?)
+    }
+
+    /// Waits until a later manifest is published, or the run no longer runs.
+    pub async fn manifest_after(&self, Stamp { epoch, sequence }: Stamp) -> Result<Manifest, Error> {
+        let path = format!("/manifest?after={epoch}-{sequence}&wait_ms={}", LONG_POLL.as_millis());
+        let question = Question { needs: LONG_POLL, ..self.get(&path) };
+        loop {
+            let answer = self.agents.ask(&question, self.agents.patience()).await?;
+            if !answer.is_empty() {
+                return self.read_manifest(&answer);
+            }
+        }
+    }
+
+    /// A piece's bytes, checked against its hash: from a holder if possible, and else through any agent.
+    pub async fn piece(&self, piece: &Held, patience: Duration) -> Result<Bytes, Error> {
+        let question = Question { piece: Some(piece), ..Question::get(format!("/pieces/{}", piece.id)) };
+        self.agents.ask(&question, patience).await
+    }
+
+    pub async fn overview(&self) -> Result<Overview, Error> {
+        from_json(&self.agents.ask(&self.get("/overview"), GLANCE).await?)
+    }
+
+    /// The present coordinator's timeline, from this position.
+    pub async fn timeline(&self, from: usize) -> Result<Vec<TimelineRow>, Error> {
+        let question = self.get(&format!("/timeline?from={from}&postcard=true"));
+        from_postcard(&self.agents.ask(&question, GLANCE).await?)
+    }
+
+    fn get(&self, path: &str) -> Question<'static> {
+        Question::get(format!("/runs/{}{path}", self.id))
+    }
+
+    async fn command(
+        &self,
+        method: Method,
+        path: &str,
+        content_type: &'static str,
+        body: Bytes,
+    ) -> Result<(), Error> {
+        let needs = COMMAND_NEEDS + Duration::from_secs(body.len() as u64 / BYTES_A_SECOND);
+        let question = Question { method, body: Some((content_type, body)), needs, ..self.get(path) };
+        self.agents.ask(&question, self.agents.patience()).await.map(drop)
+    }
+
+    fn read_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
+        let manifest: Manifest = from_postcard(bytes)?;
+        if manifest.parts.len() != manifest.outline.tables.len() {
+            return Err(garbled("its tables and parts do not match"));
+        }
+        self.agents.learn(manifest.pieces().flat_map(|piece| &piece.holders));
+        Ok(manifest)
+    }
+}
+
+fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(bytes).map_err(garbled)
+}
+
+fn from_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(bytes).map_err(garbled)
+}
+
+fn garbled(problem: impl std::fmt::Display) -> Error {
+    Error::Local(format!(
+        "cannot read an agent's answer ({problem}); is it the same version of this program?"
+    ))
+}

@@ -1,0 +1,73 @@
+//! Where this cluster keeps its record: a locked file, the operator's etcd, or an etcd that the agents run.
+
+use tidewarp_credentials::Credentials;
+use tidewarp_register::{EtcdTls, Host, Register, Supervision, SupervisionSettings, find_etcd};
+
+use super::options::{AgentOptions, Identity, split};
+
+/// The hosts that run etcd until some are declared dead.
+const FIRST_VOTERS: usize = 5;
+
+pub(crate) struct Coordination {
+    pub register: Register,
+    supervision: Option<Supervision>,
+}
+
+impl Coordination {
+    pub(super) fn start(
+        options: &AgentOptions,
+        identity: &Identity,
+        credentials: &Credentials,
+    ) -> anyhow::Result<Self> {
+        let unsupervised = |register| Ok(Self { register, supervision: None });
+        if let Some(folder) = &options.local {
+            return unsupervised(Register::file(folder)?);
+        }
+        if !options.etcd.is_empty() {
+            let AgentOptions { etcd_ca: authority, etcd_cert: certificate, etcd_key: key, .. } =
+                options.clone();
+            return unsupervised(Register::etcd(
+                &options.etcd,
+                &EtcdTls { authority, certificate, key },
+                &options.etcd_name,
+            )?);
+        }
+        let host = |address| {
+            split(address).map(|(name, port)| Host { name: name.into(), port: port.saturating_add(1) })
+        };
+        let me = identity.hosts.iter().position(|host| *host == identity.address);
+        let etcd = match find_etcd() {
+            Err(_) if me.is_none_or(|me| me >= FIRST_VOTERS) => "etcd".into(),
+            found => found?,
+        };
+        let supervision = Supervision::start(SupervisionSettings {
+            hosts: identity.hosts.iter().map(|address| host(address)).collect::<anyhow::Result<_>>()?,
+            me,
+            listen: identity.listen.ip(),
+            folder: options.data.join("etcd"),
+            credentials: credentials.clone(),
+            etcd,
+        })?;
+        Ok(Self { register: supervision.register(), supervision: Some(supervision) })
+    }
+
+    pub(crate) fn etcd_pid(&self) -> Option<u32> {
+        self.supervision.as_ref()?.member_pid()
+    }
+
+    /// Adds to a complaint what the operator can do about it.
+    pub(crate) fn explain(&self, complaint: impl std::fmt::Display) -> String {
+        match &self.supervision {
+            Some(supervision) => format!("{complaint} ({})", supervision.requirement()),
+            None => complaint.to_string(),
+        }
+    }
+
+    /// The operator's own etcd is the operator's to repair, so there this does nothing.
+    pub(crate) async fn declare_dead(&self, hosts: &[usize]) -> tidewarp_register::Result<()> {
+        match &self.supervision {
+            Some(supervision) => supervision.declare_dead(hosts).await,
+            None => Ok(()),
+        }
+    }
+}

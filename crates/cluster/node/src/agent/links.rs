@@ -1,0 +1,273 @@
+//! The links to other agents.
+//!
+//! Each agent sends on connections that it dialled, one for each [`Lane`]. A message that cannot be sent is
+//! dropped, never kept for later, and the state machine is told so.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::Address;
+use tidewarp_credentials::Credentials;
+use tidewarp_protocol::{AgentInput, Message};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle as Runtime;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use super::Handle;
+use super::lobby::Guest;
+use crate::framing::{self, LARGEST_FRAME, LARGEST_GREETING};
+use crate::net;
+
+const MOST_QUEUED: usize = 16_384;
+/// Small messages that are queued together share a write, up to about one TLS record.
+const BATCH_BYTES: usize = 16 << 10;
+const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(160);
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
+
+/// The values open a connection, and can begin neither TLS nor HTTP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Lane {
+    /// Served by the state machine's own thread, so that a poll passes through without waking another.
+    Control = 0xf0,
+    Bulk = 0xf1,
+}
+
+impl Lane {
+    const BOTH: [Self; 2] = [Self::Control, Self::Bulk];
+
+    pub(super) fn announced_by(byte: u8) -> Option<Self> {
+        Self::BOTH.into_iter().find(|&lane| lane as u8 == byte)
+    }
+
+    fn patience(self) -> Duration {
+        Duration::from_secs(if self == Self::Control { 3 } else { 8 })
+    }
+}
+
+/// The dialler greets, and sends messages only once it is greeted back.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Greeting {
+    pub address: Address,
+    pub incarnation: u64,
+}
+
+/// The sending ends of one peer's lanes.
+struct Peer {
+    control: mpsc::Sender<Message>,
+    bulk: mpsc::Sender<Message>,
+    /// The incarnation that last dialled us.
+    heard_from: watch::Sender<Option<u64>>,
+}
+
+pub(super) struct Links {
+    me: Greeting,
+    agent: Handle,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    control_runtime: Runtime,
+    bulk_runtime: Runtime,
+    peers: Mutex<HashMap<Address, Peer>>,
+    readers: tokio::sync::Mutex<HashMap<(Address, Lane), JoinHandle<()>>>,
+}
+
+impl Links {
+    pub(super) fn new(
+        me: Greeting,
+        agent: Handle,
+        credentials: &Credentials,
+        control_runtime: Runtime,
+        bulk_runtime: Runtime,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            me,
+            agent,
+            connector: credentials.node_client().into(),
+            acceptor: credentials.node_server().into(),
+            control_runtime,
+            bulk_runtime,
+            peers: Mutex::default(),
+            readers: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Dials ahead of need, so that a run does not begin with handshakes. The peer dials back.
+    pub(super) fn introduce(self: &Arc<Self>, address: &Address) {
+        self.with_peer(address, |_| ());
+    }
+
+    /// Returns false if the message had to be dropped at once.
+    pub(super) fn send(self: &Arc<Self>, to: &Address, message: Message) -> bool {
+        self.with_peer(to, |peer| {
+            if message.is_bulk() { &peer.bulk } else { &peer.control }.try_send(message).is_ok()
+        })
+    }
+
+    fn with_peer<T>(self: &Arc<Self>, address: &Address, act: impl FnOnce(&Peer) -> T) -> T {
+        let mut peers = self.peers.lock().expect("nothing panics while holding the lock");
+        act(peers.entry(address.clone()).or_insert_with(|| {
+            let heard_from = watch::Sender::new(None);
+            let [control, bulk] = Lane::BOTH.map(|lane| {
+                let (sender, queue) = mpsc::channel(MOST_QUEUED);
+                let outbound = Outbound {
+                    links: self.clone(),
+                    peer: address.clone(),
+                    lane,
+                    queue,
+                    heard_from: heard_from.subscribe(),
+                };
+                self.runtime(lane).spawn(outbound.run());
+                sender
+            });
+            Peer { control, bulk, heard_from }
+        }))
+    }
+
+    fn runtime(&self, lane: Lane) -> &Runtime {
+        if lane == Lane::Control { &self.control_runtime } else { &self.bulk_runtime }
+    }
+
+    pub(super) async fn accept(
+        self: &Arc<Self>,
+        lane: Lane,
+        socket: TcpStream,
+        guest: Arc<Guest>,
+    ) -> io::Result<()> {
+        // A socket belongs to the runtime that registered it. The set ends the task if the guest is turned out.
+        let (links, socket, mut task) = (self.clone(), socket.into_std()?, JoinSet::new());
+        let welcome = async move {
+            let mut stream = links.acceptor.accept(TcpStream::from_std(socket)?).await?;
+            let greeting: Greeting = framing::receive(&mut stream, LARGEST_GREETING).await?;
+            guest.admit();
+            links.with_peer(&greeting.address, |peer| {
+                peer.heard_from.send_replace(Some(greeting.incarnation))
+            });
+            let mut readers = links.readers.lock().await;
+            let key = (greeting.address.clone(), lane);
+            // What is left in an earlier connection must not come after what this one brings.
+            if let Some(earlier) = readers.remove(&key) {
+                earlier.abort();
+                earlier.await.ok();
+            }
+            readers.insert(key, tokio::spawn(links.clone().read(greeting.address, stream)));
+            Ok(())
+        };
+        task.spawn_on(welcome, self.runtime(lane));
+        task.join_next().await.transpose()?.unwrap_or(Ok(()))
+    }
+
+    /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
+    async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
+        if write(&mut stream, &framing::encode(&self.me)).await.is_ok() {
+            while let Ok(message) = framing::receive(&mut stream, LARGEST_FRAME).await {
+                self.agent.traffic.messages_received.inc();
+                self.agent.tell(AgentInput::Message { from: from.clone(), message }).await;
+            }
+        }
+    }
+}
+
+/// The task behind one lane to one peer.
+struct Outbound {
+    links: Arc<Links>,
+    peer: Address,
+    lane: Lane,
+    queue: mpsc::Receiver<Message>,
+    heard_from: watch::Receiver<Option<u64>>,
+}
+
+impl Outbound {
+    async fn run(mut self) {
+        let (mut first, mut back_off) = (None, FIRST_BACK_OFF);
+        loop {
+            let loss = match self.dial().await {
+                Ok((stream, incarnation)) => {
+                    back_off = FIRST_BACK_OFF;
+                    self.carry(stream, incarnation, first.take()).await.err()
+                }
+                // A dial ahead of need loses nothing by failing.
+                Err(error) => first.take().map(|_| error),
+            };
+            if let Some(error) = loss {
+                tracing::debug!(peer = %self.peer, lane = ?self.lane, %error, "link broke");
+                self.links.agent.traffic.links_broken.inc();
+                while self.queue.try_recv().is_ok() {}
+                self.links.agent.tell(AgentInput::LinkBroken { peer: self.peer.clone() }).await;
+                tokio::time::sleep(back_off).await;
+                back_off = LONGEST_BACK_OFF.min(2 * back_off);
+            }
+            tokio::select! {
+                message = self.queue.recv() => first = message,
+                _ = self.heard_from.changed() => {}
+            }
+        }
+    }
+
+    async fn dial(&self) -> io::Result<(client::TlsStream<TcpStream>, u64)> {
+        let mut socket = net::connect(&self.peer, self.lane.patience()).await?;
+        let handshake = async {
+            socket.write_u8(self.lane as u8).await?;
+            let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
+            write(&mut stream, &framing::encode(&self.links.me)).await?;
+            let greeting: Greeting = framing::receive(&mut stream, LARGEST_GREETING).await?;
+            // One machine under two names must not pass for two copies.
+            if greeting.address != self.peer {
+                tracing::warn!(dialled = %self.peer, answered = %greeting.address, "an agent has another name");
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            Ok((stream, greeting.incarnation))
+        };
+        tokio::time::timeout(LONGEST_HANDSHAKE, handshake).await?
+    }
+
+    async fn carry(
+        &mut self,
+        stream: client::TlsStream<TcpStream>,
+        incarnation: u64,
+        mut first: Option<Message>,
+    ) -> io::Result<std::convert::Infallible> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let traffic = &self.links.agent.traffic;
+        let sending = async {
+            loop {
+                let message = match first.take() {
+                    Some(message) => message,
+                    None => self.queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
+                };
+                let mut batch = framing::encode_politely(message).await?;
+                while batch.len() < BATCH_BYTES
+                    && self.lane == Lane::Control
+                    && let Ok(message) = self.queue.try_recv()
+                {
+                    batch.extend(framing::encode_politely(message).await?);
+                }
+                write(&mut writer, &batch).await?;
+                traffic.bytes_sent.inc_by(batch.len() as u64);
+            }
+        };
+        // A machine that lost its power closed nothing, so its return is the first sign that this link is dead.
+        let restarted = async {
+            while self.heard_from.changed().await.is_ok() && *self.heard_from.borrow() == Some(incarnation) {}
+        };
+        let error = tokio::select! {
+            failure = sending => return failure,
+            // The peer never writes, so this returns only when the connection ends.
+            ended = reader.read_u8() => ended.err().unwrap_or(io::ErrorKind::InvalidData.into()),
+            () = restarted => io::Error::other("the peer has restarted"),
+        };
+        // One more dial, in case the peer is already back.
+        self.heard_from.mark_changed();
+        Err(error)
+    }
+}
+
+async fn write(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}

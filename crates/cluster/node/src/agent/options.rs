@@ -1,0 +1,172 @@
+//! The agent's command line, and how it finds itself among the hosts.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use tidewarp_checkpoint::Address;
+
+use crate::net;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct AgentOptions {
+    /// The cluster's first machines, as HOST or HOST:PORT, in the same order on every machine
+    #[arg(long, required = true, value_delimiter = ',', value_name = "A,B,...")]
+    pub hosts: Vec<String>,
+    /// Where this machine keeps checkpoints and output
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// The cluster's credentials
+    #[arg(long, env = "TIDEWARP_CREDENTIALS", value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// The port of hosts that name none. A supervised etcd member takes the next two, and workers those after
+    #[arg(long, default_value_t = 7400)]
+    pub port: u16,
+    /// This machine's name [default: the host that resolves to this machine]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub address: Option<String>,
+    /// The interface to listen on [default: all, unless the hosts are on loopback]
+    #[arg(long, value_name = "IP")]
+    pub listen: Option<IpAddr>,
+    /// The operator's etcd [default: the first hosts' agents supervise one]
+    #[arg(long, value_delimiter = ',', value_name = "URL,...", conflicts_with = "local")]
+    pub etcd: Vec<String>,
+    /// The authority that vouches for the operator's etcd, in PEM
+    #[arg(long, requires = "etcd", value_name = "FILE")]
+    pub etcd_ca: Option<PathBuf>,
+    /// The certificate to show to the operator's etcd, in PEM
+    #[arg(long, requires = "etcd_key", value_name = "FILE")]
+    pub etcd_cert: Option<PathBuf>,
+    /// That certificate's key, in PEM
+    #[arg(long, requires = "etcd_cert", value_name = "FILE")]
+    pub etcd_key: Option<PathBuf>,
+    /// Clusters that share the operator's etcd need different names
+    #[arg(long, default_value = "default", value_name = "NAME")]
+    pub etcd_name: String,
+    /// How many workers to take when a run does not say [default: the cores]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub cores: Option<u32>,
+    #[arg(long, value_enum, default_value_t = LogFormat::Text)]
+    pub log_format: LogFormat,
+    /// For a cluster within one machine: a locked file in this folder stands in for etcd, and the API is plain HTTP
+    #[arg(long, value_name = "DIR")]
+    pub local: Option<PathBuf>,
+    /// Die when this process, the agent's parent, does
+    #[arg(long, value_name = "PID")]
+    pub parent: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+/// Who this agent is, and who the others are.
+#[derive(Debug)]
+pub(crate) struct Identity {
+    pub address: Address,
+    pub hosts: Vec<Address>,
+    pub listen: SocketAddr,
+}
+
+impl Identity {
+    /// Finds a host as the operator names it, with or without its port.
+    pub(crate) fn position_of(&self, host: &str) -> Option<usize> {
+        self.hosts
+            .iter()
+            .position(|address| split(address).is_ok_and(|(_, port)| with_port(host, port) == *address))
+    }
+}
+
+impl AgentOptions {
+    pub(super) fn identity(&self) -> anyhow::Result<Identity> {
+        let hosts: Vec<Address> = self.hosts.iter().map(|host| with_port(host, self.port)).collect();
+        if let Some(twice) =
+            hosts.iter().find(|&host| hosts.iter().filter(|&other| other == host).count() > 1)
+        {
+            bail!("--hosts names {twice} twice");
+        }
+        // A host that does not resolve may be one that a scheduler has yet to start.
+        let resolved: Vec<_> =
+            hosts.iter().filter_map(|host| Some((host, net::resolve(host).ok()?))).collect();
+        let address = match &self.address {
+            Some(address) => with_port(address, self.port),
+            None => find_self(&resolved, self.port)?,
+        };
+        let own = net::resolve(&address).with_context(|| format!("cannot resolve {address}"))?;
+        // Debian resolves a machine's own name to loopback, so its own address alone does not tell.
+        let on_loopback = own.ip().is_loopback()
+            && resolved.iter().filter(|(_, host)| host.ip().is_loopback()).count() == hosts.len();
+        let ip = self.listen.unwrap_or(if on_loopback { own.ip() } else { any_address(own) });
+        ensure!(self.local.is_none() || on_loopback && ip.is_loopback(), "--local works on loopback only");
+        Ok(Identity { address, hosts, listen: SocketAddr::new(ip, own.port()) })
+    }
+}
+
+fn find_self(hosts: &[(&Address, SocketAddr)], port: u16) -> anyhow::Result<Address> {
+    let mut here = hosts.iter().filter(|(_, address)| UdpSocket::bind((address.ip(), 0)).is_ok());
+    match (here.next(), here.next()) {
+        (Some((host, _)), None) => Ok(Address::clone(host)),
+        (Some((one, _)), Some((other, _))) => {
+            bail!("{one} and {other} are both this machine; give --address")
+        }
+        (None, _) => {
+            let (_, host) = hosts.first().context("none of the hosts can be resolved")?;
+            // This sends nothing. It only has the system choose a route.
+            let socket = UdpSocket::bind((any_address(*host), 0))?;
+            socket.connect(host).context("there is no route to the hosts; give --address")?;
+            Ok(SocketAddr::new(socket.local_addr()?.ip(), port).to_string().into())
+        }
+    }
+}
+
+fn any_address(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+pub(super) fn split(address: &str) -> anyhow::Result<(&str, u16)> {
+    let parts = address
+        .rsplit_once(':')
+        .and_then(|(name, port)| Some((name.trim_matches(['[', ']']), port.parse().ok()?)));
+    parts.with_context(|| format!("{address} is not HOST:PORT"))
+}
+
+fn with_port(host: &str, port: u16) -> Address {
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) => SocketAddr::new(ip, port).to_string().into(),
+        Err(_) if host.contains(':') => host.into(),
+        Err(_) => format!("{host}:{port}").into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    fn identity(line: &str) -> anyhow::Result<(String, String)> {
+        let words = "agent --data d --credentials c".split(' ').chain(line.split(' '));
+        let matches = AgentOptions::augment_args(Command::new("agent")).try_get_matches_from(words)?;
+        let identity = AgentOptions::from_arg_matches(&matches)?.identity()?;
+        Ok((identity.address.to_string(), identity.listen.to_string()))
+    }
+
+    #[test]
+    fn an_agent_finds_itself_and_listens_no_wider_than_it_must() {
+        let found = |line| identity(line).unwrap();
+        assert_eq!(found("--hosts 192.0.2.200,localhost"), ("localhost:7400".into(), "0.0.0.0:7400".into()));
+        let line = "--hosts 127.0.0.1:8,127.0.0.2 --port 9 --address 127.0.0.2";
+        assert_eq!(found(line), ("127.0.0.2:9".into(), "127.0.0.2:9".into()));
+        assert_eq!(&*with_port("::1", 9), "[::1]:9");
+    }
+
+    #[test]
+    fn doubtful_lines_are_refused() {
+        let refusal = |line| identity(line).unwrap_err().to_string();
+        assert!(refusal("--hosts 127.0.0.1,127.0.0.2").contains("--address"));
+        assert!(refusal("--hosts 127.0.0.1,127.0.0.1:7400").contains("twice"));
+        assert!(refusal("--hosts 192.0.2.200,localhost --local file").contains("loopback"));
+    }
+}

@@ -1,0 +1,121 @@
+//! The HTTP API, as `docs/http.md` describes it.
+
+mod commands;
+mod failure;
+mod ipc;
+mod metrics;
+mod peers;
+mod pieces;
+mod published;
+mod results;
+mod server;
+mod stream;
+mod watching;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Request, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use prometheus_client::metrics::gauge::Gauge;
+use tidewarp_checkpoint::{RealDisk, RunId};
+use tidewarp_credentials::Credentials;
+use tokio::runtime::Handle as Runtime;
+
+use self::failure::Failure;
+pub(crate) use self::server::Server;
+use self::server::Visit;
+use crate::agent::{Coordination, Handle, Identity};
+
+/// An imported city travels in its scenario.
+const LARGEST_BODY: usize = 1 << 30;
+
+/// What the API is given by its agent.
+pub(crate) struct Context {
+    pub identity: Identity,
+    pub agent: Handle,
+    pub disk: RealDisk,
+    pub coordination: Coordination,
+    pub credentials: Credentials,
+    /// Whether the whole cluster is on this machine's loopback, where the API has no TLS.
+    pub local: bool,
+    pub foreground: Runtime,
+    /// For the work of streaming rows, which gives way to the run.
+    pub background: Runtime,
+}
+
+struct Api {
+    context: Context,
+    published: published::Memory,
+    pieces: pieces::Memory,
+    encoded_parts: stream::Cache,
+    open_streams: Gauge,
+}
+
+type Shared = State<Arc<Api>>;
+
+impl Api {
+    fn new(context: Context) -> Self {
+        Self {
+            published: published::Memory::new(&context),
+            pieces: pieces::Memory::default(),
+            encoded_parts: stream::cache(),
+            open_streams: Gauge::default(),
+            context,
+        }
+    }
+}
+
+fn router(api: Arc<Api>) -> Router {
+    let guarded = Router::new()
+        .route("/runs", get(results::list))
+        .route("/runs/{run}", get(results::status).put(commands::submit))
+        .route("/runs/{run}/cancel", post(commands::cancel))
+        .route("/runs/{run}/resume", post(commands::resume))
+        .route("/runs/{run}/manifest", get(results::manifest))
+        .route("/runs/{run}/manifests/{stamp}", get(results::manifest_on_disk))
+        .route("/runs/{run}/tables/{table}", get(stream::rows))
+        .route("/runs/{run}/tables/{table}/parts", get(results::parts))
+        .route("/runs/{run}/overview", get(watching::overview))
+        .route("/runs/{run}/tiles", get(watching::tiles))
+        .route("/runs/{run}/timeline", get(watching::timeline))
+        .route("/pieces/{name}", get(pieces::serve))
+        .route("/agent", get(watching::agent))
+        .route("/metrics", get(metrics::scrape))
+        .fallback(async || Failure::not_found("there is no such path"))
+        .layer(DefaultBodyLimit::max(LARGEST_BODY))
+        .layer(middleware::from_fn_with_state(api.clone(), demand_token));
+    // These tell nothing of any run, and so need no token.
+    let open = Router::new().route("/health", get(watching::health)).route("/live", get(watching::live_page));
+    guarded.merge(open).with_state(api)
+}
+
+async fn demand_token(State(api): Shared, request: Request, next: Next) -> Response {
+    let presented = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    if presented.is_some_and(|presented| api.context.credentials.token().accepts_header(presented)) {
+        if let Some(visit) = request.extensions().get::<Visit>() {
+            visit.admit();
+        }
+        return next.run(request).await;
+    }
+    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
+    (headers, Failure::new(StatusCode::UNAUTHORIZED, "the token is missing or wrong")).into_response()
+}
+
+/// The run that a request's path names.
+struct Run(RunId);
+
+impl<S: Send + Sync> FromRequestParts<S> for Run {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let Path(names) =
+            Path::<Vec<String>>::from_request_parts(parts, state).await.map_err(Failure::bad_input)?;
+        let run = names.first().and_then(|name| name.parse().ok());
+        run.map(Self).ok_or_else(|| Failure::not_found("a run is named by 16 hexadecimal digits"))
+    }
+}

@@ -1,0 +1,79 @@
+//! Pieces by name: from this disk if they are intact there, or else from another holder.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use bytes::Bytes;
+use moka::future::Cache;
+use serde::Deserialize;
+use tidewarp_checkpoint::{Held, PieceId, RunId, Shelf, Stamp};
+use tidewarp_protocol::AgentInput;
+
+use super::{Api, Failure, Shared};
+
+/// Every reader may meet the same damage, but each report starts the repair afresh.
+const REPAIR_TIME: Duration = Duration::from_secs(15);
+
+pub(super) struct Memory {
+    reported: Cache<(RunId, Stamp), ()>,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self { reported: Cache::builder().time_to_live(REPAIR_TIME).build() }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Scope {
+    #[serde(default)]
+    local: bool,
+}
+
+pub(super) async fn serve(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(scope): Query<Scope>,
+) -> Result<Bytes, Failure> {
+    let id = PieceId::parse(&name).ok_or_else(|| Failure::not_found("that is not the name of a piece"))?;
+    if scope.local {
+        api.piece_here(id).await?.map_err(|_| Failure::not_found("this agent has no intact copy"))
+    } else {
+        api.piece(id).await
+    }
+}
+
+impl Api {
+    pub(super) async fn piece(&self, id: PieceId) -> Result<Bytes, Failure> {
+        let holders = match self.piece_here(id).await? {
+            Ok(bytes) => return Ok(bytes),
+            Err(held) => held.holders,
+        };
+        let names = holders.join(", ");
+        let path = format!("/pieces/{id}?local=true");
+        let bytes = self.fetch_from_any(holders, &path, |bytes| id.matches(&bytes).then_some(bytes)).await;
+        bytes.ok_or_else(|| Failure::unsure(format!("no intact copy of {id} can be had from {names}")))
+    }
+
+    /// The piece, or failing that what the published manifest says of it.
+    async fn piece_here(&self, id: PieceId) -> Result<Result<Bytes, Held>, Failure> {
+        let disk = self.context.disk.clone();
+        let error = match tokio::task::spawn_blocking(move || Shelf(&disk).piece(id))
+            .await
+            .map_err(Failure::unsure)?
+        {
+            Ok(bytes) => return Ok(Ok(bytes)),
+            Err(error) => error,
+        };
+        let manifest = self.published(id.run).await?.manifest;
+        let held = manifest.pieces().find(|held| held.id == id);
+        let held = held.ok_or_else(|| Failure::not_found("the published manifest lists no such piece"))?;
+        if held.holders.contains(&self.context.identity.address)
+            && self.pieces.reported.entry((id.run, manifest.stamp)).or_default().await.is_fresh()
+        {
+            tracing::warn!(piece = %id, %error, "a saved piece is missing or damaged");
+            self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;
+        }
+        Ok(Err(held.clone()))
+    }
+}

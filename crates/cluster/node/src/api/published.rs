@@ -1,0 +1,137 @@
+//! What a run has published, as of some moment after the question was asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use moka::future::Cache;
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, Shelf, Stamp};
+use tidewarp_protocol::{Entry, NoAnswer, Record};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::{Api, Context, Failure};
+
+/// A disk is ahead of the record for a moment at every checkpoint, so doubt is first waited out.
+const LONGEST_DOUBT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(15);
+/// Waiting readers look again this often, since neither a stop nor a run elsewhere is announced here.
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) struct Memory {
+    /// Wakes all who wait at the same moment, so that they share one read.
+    news: watch::Sender<()>,
+    manifests: Cache<(RunId, Stamp), Arc<Manifest>>,
+}
+
+impl Memory {
+    pub(super) fn new(context: &Context) -> Self {
+        let (news, mut published) = (watch::Sender::new(()), context.agent.published.subscribe());
+        let herald = news.clone();
+        context.foreground.spawn(async move {
+            loop {
+                timeout(LOOK_INTERVAL, published.changed()).await.ok();
+                herald.send_replace(());
+            }
+        });
+        let manifests =
+            Cache::builder().max_capacity(8).eviction_policy(moka::policy::EvictionPolicy::lru()).build();
+        Self { news, manifests }
+    }
+
+    pub(super) fn news(&self) -> watch::Receiver<()> {
+        self.news.subscribe()
+    }
+}
+
+/// A run's entry in the record, and the manifest that the entry names.
+pub(super) struct Published {
+    pub entry: Entry,
+    pub manifest: Arc<Manifest>,
+}
+
+impl Api {
+    /// Fails with [`Failure::stopped`] if the run is stopped and its manifest is lost.
+    pub(super) async fn published(&self, run: RunId) -> Result<Published, Failure> {
+        outwait_doubt(|| async move {
+            let entry = self.entry(run).await?;
+            match (self.manifest(run, entry.manifest).await, &entry.outcome) {
+                (Some(manifest), _) => Ok(Published { entry, manifest }),
+                (None, Outcome::Stopped { reason }) => Err(Failure::stopped(reason)),
+                (None, _) => Err(Failure::unsure("no agent within reach has the published manifest")),
+            }
+        })
+        .await
+    }
+
+    pub(super) async fn entry(&self, run: RunId) -> Result<Entry, Failure> {
+        let record = self.record().await?;
+        let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
+        answer.map_err(|reason| match reason {
+            NoAnswer::Unsure(_) => Failure::unsure(reason),
+            NoAnswer::UnknownRun => Failure::not_found(format!("the cluster knows of no run {run}")),
+        })
+    }
+
+    pub(super) async fn entries(&self) -> Result<Vec<Entry>, Failure> {
+        let record = self.record().await?;
+        let answers = self.context.agent.inspect(move |agent| agent.all_published(&record));
+        answers.await.map_err(Failure::unsure)
+    }
+
+    async fn record(&self) -> Result<Record, Failure> {
+        // Concurrent callers share a read, the state machine among them, so a background thread must not make it.
+        let register = self.context.coordination.register.clone();
+        let read = self
+            .context
+            .foreground
+            .spawn(async move { register.read().await })
+            .await
+            .map_err(Failure::unsure)?;
+        let bytes = read.map_err(|error| Failure::unsure(self.context.coordination.explain(error)))?;
+        let record = bytes.and_then(|bytes| Record::decode(&bytes));
+        record.ok_or_else(|| Failure::unsure("the cluster has no record yet"))
+    }
+
+    async fn manifest(&self, run: RunId, stamp: Stamp) -> Option<Arc<Manifest>> {
+        let is_wanted = |manifest: &Arc<Manifest>| (manifest.run, manifest.stamp) == (run, stamp);
+        let find = async {
+            if let Some(manifest) = self.manifest_here(run, stamp).await {
+                return Some(manifest);
+            }
+            let agents =
+                self.coordinator().await.into_iter().chain(self.context.identity.hosts.clone()).collect();
+            let path = format!("/runs/{run}/manifests/{}-{}", stamp.epoch, stamp.sequence);
+            self.fetch_from_any(agents, &path, |bytes| postcard::from_bytes(&bytes).ok().filter(is_wanted))
+                .await
+        };
+        self.published.manifests.optionally_get_with((run, stamp), find).await
+    }
+
+    pub(super) async fn manifest_here(&self, run: RunId, stamp: Stamp) -> Option<Arc<Manifest>> {
+        let latest = self.context.agent.published.borrow().clone();
+        if let Some(manifest) = latest.filter(|manifest| (manifest.run, manifest.stamp) == (run, stamp)) {
+            return Some(manifest);
+        }
+        let disk = self.context.disk.clone();
+        tokio::task::spawn_blocking(move || Shelf(&disk).manifest(run, stamp)).await.ok()?.ok().map(Arc::new)
+    }
+}
+
+/// Tries until the answer is anything but "unsure", or that has lasted too long.
+pub(super) async fn outwait_doubt<T, F>(attempt: impl Fn() -> F) -> Result<T, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let mut doubt = Failure::unsure("the cluster's record cannot be read in time");
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Err(failure) if failure.is_unsure() => doubt = failure,
+                answer => return answer,
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    };
+    let answer = timeout(LONGEST_DOUBT, attempts).await;
+    answer.unwrap_or(Err(doubt))
+}

@@ -1,0 +1,135 @@
+//! What has been saved: runs, their state, their manifests and their parts.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tidewarp_checkpoint::{Manifest, Outcome, Part, Stamp};
+use tidewarp_protocol::{Entry, encode};
+use tokio::time::{Instant, timeout_at};
+
+use super::published::{Published, outwait_doubt};
+use super::{Failure, Run, Shared};
+
+const LONGEST_WAIT_MS: u64 = 30_000;
+
+/// The fields of an entry, and these others.
+fn describe(entry: &Entry, mut others: Value) -> Value {
+    let (state, reason) = entry.outcome.state_and_reason();
+    others["run"] = entry.run.to_string().into();
+    others["state"] = state.into();
+    others["reason"] = reason.into();
+    others["published_gvt"] = entry.gvt.into();
+    others
+}
+
+pub(super) async fn list(State(api): Shared) -> Result<Json<Vec<Value>>, Failure> {
+    let entries = outwait_doubt(|| api.entries()).await?;
+    Ok(Json(entries.iter().map(|entry| describe(entry, json!({}))).collect()))
+}
+
+pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Json<Value>, Failure> {
+    let Published { entry, manifest } = match api.published(run).await {
+        // The manifest is lost, but the record still says how far the run came and why it stopped.
+        Err(failure) if failure.status == StatusCode::GONE => {
+            return Ok(Json(describe(&outwait_doubt(|| api.entry(run)).await?, json!({}))));
+        }
+        published => published?,
+    };
+    let outline = &manifest.outline;
+    let tables = outline.tables.iter().zip(&manifest.parts).map(|(table, parts)| {
+        let rows: u64 = parts.iter().map(|part| part.digest.rows).sum();
+        json!({ "name": table.name, "rows": rows, "parts": parts.len() })
+    });
+    let details = json!({
+        "start": outline.start,
+        "end": outline.end,
+        "time_of_day": outline.time_of_day,
+        "events_committed": manifest.events_committed,
+        "tables": tables.collect::<Value>(),
+    });
+    Ok(Json(describe(&entry, details)))
+}
+
+pub(super) fn table_number(manifest: &Manifest, name: &str) -> Result<usize, Failure> {
+    let number = manifest.outline.tables.iter().position(|table| table.name == name);
+    number.ok_or_else(|| Failure::not_found(format!("the run has no table `{name}`")))
+}
+
+/// Each part, after the position of its first row.
+pub(super) fn positioned(parts: &[Part]) -> impl Iterator<Item = (u64, &Part)> {
+    parts.iter().scan(0, |rows, part| Some((std::mem::replace(rows, *rows + part.digest.rows), part)))
+}
+
+pub(super) async fn parts(
+    State(api): Shared,
+    Run(run): Run,
+    Path((_, table)): Path<(String, String)>,
+) -> Result<Json<Value>, Failure> {
+    let Published { entry, manifest } = api.published(run).await?;
+    let parts = positioned(&manifest.parts[table_number(&manifest, &table)?]);
+    let parts = parts.enumerate().map(|(number, (first_row, part))| {
+        let path = format!("/pieces/{}", part.piece.id);
+        json!({
+            "name": format!("part-{number:06}.parquet"),
+            "first_row": first_row,
+            "rows": part.digest.rows,
+            "bytes": part.bytes,
+            "url": api.url(&api.context.identity.address, &path),
+            "urls": part.piece.holders.iter().map(|holder| api.url(holder, &path)).collect::<Value>(),
+        })
+    });
+    Ok(Json(describe(&entry, json!({ "parts": parts.collect::<Value>() }))))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Wait {
+    after: Option<String>,
+    wait_ms: Option<u64>,
+}
+
+pub(super) async fn manifest(
+    State(api): Shared,
+    Run(run): Run,
+    Query(wait): Query<Wait>,
+) -> Result<Response, Failure> {
+    let after = wait.after.as_deref().map(parse_stamp).transpose()?;
+    let deadline = Instant::now() + Duration::from_millis(wait.wait_ms.unwrap_or(2000).min(LONGEST_WAIT_MS));
+    let mut news = api.published.news();
+    loop {
+        let Published { entry, manifest } = api.published(run).await?;
+        if Some(entry.manifest) > after || entry.outcome != Outcome::Running {
+            return Ok(
+                encode(&Manifest { outcome: entry.outcome, ..Manifest::clone(&manifest) }).into_response()
+            );
+        }
+        if Instant::now() >= deadline || timeout_at(deadline, news.changed()).await.is_err() {
+            return Ok(StatusCode::NO_CONTENT.into_response());
+        }
+    }
+}
+
+/// For an agent that knows from the record which manifest is published, but lacks it.
+pub(super) async fn manifest_on_disk(
+    State(api): Shared,
+    Run(run): Run,
+    Path((_, stamp)): Path<(String, String)>,
+) -> Result<Vec<u8>, Failure> {
+    let manifest = api.manifest_here(run, parse_stamp(&stamp)?).await;
+    manifest
+        .map(|manifest| encode(&*manifest))
+        .ok_or_else(|| Failure::not_found("this agent has no such manifest"))
+}
+
+fn parse_stamp(text: &str) -> Result<Stamp, Failure> {
+    let parse = |(epoch, sequence): (&str, &str)| {
+        Some(Stamp { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? })
+    };
+    text.split_once('-')
+        .and_then(parse)
+        .ok_or_else(|| Failure::bad_input("a stamp is written EPOCH-SEQUENCE"))
+}

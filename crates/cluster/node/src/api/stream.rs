@@ -1,0 +1,190 @@
+//! A table's saved rows as a stream.
+//!
+//! A stream reads only published parts, at its client's pace, so the run never knows of it. Each part is encoded
+//! once for all the readers who are near it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_schema::SchemaRef;
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use serde::Deserialize;
+use tidewarp_checkpoint::{Outcome, PieceId};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::published::Published;
+use super::results::{positioned, table_number};
+use super::server::Visit;
+use super::{Api, Failure, Run, Shared, ipc};
+
+const CACHE_BYTES: u64 = 256 << 20;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const LONGEST_DOUBT: Duration = Duration::from_secs(10);
+
+/// A part's batches from some row of it on, as IPC messages.
+pub(super) type Cache = moka::future::Cache<(PieceId, u64), Arc<[Bytes]>>;
+
+pub(super) fn cache() -> Cache {
+    let weight =
+        |messages: &[Bytes]| messages.iter().map(Bytes::len).sum::<usize>().try_into().unwrap_or(u32::MAX);
+    Cache::builder()
+        .eviction_policy(moka::policy::EvictionPolicy::lru())
+        .weigher(move |_, messages| weight(messages))
+        .max_capacity(CACHE_BYTES)
+        .time_to_idle(Duration::from_secs(60))
+        .build()
+}
+
+#[derive(Deserialize)]
+pub(super) struct Start {
+    #[serde(default)]
+    from: u64,
+    #[serde(default)]
+    heartbeat: bool,
+}
+
+pub(super) async fn rows(
+    State(api): Shared,
+    Run(run): Run,
+    Path((_, table)): Path<(String, String)>,
+    Query(start): Query<Start>,
+    Extension(visit): Extension<Visit>,
+) -> Result<Response, Failure> {
+    let news = api.published.news();
+    let published = api.published(run).await?;
+    let table = table_number(&published.manifest, &table)?;
+    let schema = tidewarp_rows::schema(&published.manifest.outline.tables[table]);
+    let ready = [ipc::schema(&schema).map_err(Failure::unsure)?].into();
+    let (position, heartbeat) = (start.from, start.heartbeat);
+    let mut reader = Reader { api, table, schema, published, news, position, heartbeat, ready, ending: None };
+    // What can be foreseen is better said by a status than by a cut connection.
+    reader.take_saved().await?;
+    visit.demote();
+    let messages =
+        futures_util::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
+    let headers =
+        [(header::CONTENT_TYPE, "application/vnd.apache.arrow.stream"), (header::CONNECTION, "close")];
+    Ok((headers, Body::from_stream(messages.fuse())).into_response())
+}
+
+#[derive(Clone, Copy)]
+enum Ending {
+    Clean,
+    Cut,
+}
+
+struct Reader {
+    api: Arc<Api>,
+    table: usize,
+    schema: SchemaRef,
+    published: Published,
+    news: watch::Receiver<()>,
+    /// The first row that is neither sent nor ready.
+    position: u64,
+    heartbeat: bool,
+    ready: VecDeque<Bytes>,
+    /// What follows once nothing is ready.
+    ending: Option<Ending>,
+}
+
+impl Reader {
+    async fn next(&mut self) -> Option<io::Result<Bytes>> {
+        loop {
+            match (self.ready.pop_front(), self.ending) {
+                (Some(message), _) => return Some(Ok(message)),
+                (None, Some(Ending::Clean)) => return None,
+                (None, Some(Ending::Cut)) => {
+                    // The server drops what it has not yet written when a body fails, so it is given time to write.
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    return Some(Err(io::ErrorKind::ConnectionAborted.into()));
+                }
+                (None, None) => {}
+            }
+            if let Err(failure) = self.wait_for_more().await {
+                let key = if failure.status == axum::http::StatusCode::GONE { "stopped" } else { "unsure" };
+                self.ready.extend(ipc::note(&self.schema, key, &failure.error));
+                self.ready.push_back(Bytes::from_static(ipc::HALF_A_MESSAGE));
+                self.ending = Some(Ending::Cut);
+            }
+        }
+    }
+
+    async fn wait_for_more(&mut self) -> Result<(), Failure> {
+        let (began, mut last_sure) = (Instant::now(), Instant::now());
+        let mut taken = self.take_saved().await;
+        loop {
+            match taken {
+                Ok(()) if !self.ready.is_empty() => return Ok(()),
+                Ok(()) if self.heartbeat && began.elapsed() >= HEARTBEAT_INTERVAL => {
+                    self.ready.push_back(ipc::note(&self.schema, "waiting", "").map_err(Failure::unsure)?);
+                    return Ok(());
+                }
+                Ok(()) => last_sure = Instant::now(),
+                Err(failure) if failure.is_unsure() && last_sure.elapsed() < LONGEST_DOUBT => {}
+                Err(failure) => return Err(failure),
+            }
+            self.news.changed().await.ok();
+            taken = async {
+                self.published = self.api.published(self.published.entry.run).await?;
+                self.take_saved().await
+            }
+            .await;
+        }
+    }
+
+    /// Makes ready the rest of the part at this position, or the table's end, if either is published.
+    async fn take_saved(&mut self) -> Result<(), Failure> {
+        let Published { entry, manifest } = &self.published;
+        let mut parts = positioned(&manifest.parts[self.table]);
+        match (parts.find(|(first, part)| first + part.digest.rows > self.position), &entry.outcome) {
+            (Some((first, part)), outcome) => {
+                let messages = self.api.encoded(part.piece.id, self.position - first).await;
+                let messages = messages.map_err(|failure| match outcome {
+                    Outcome::Stopped { reason } => Failure::stopped(format!("{reason}; {}", failure.error)),
+                    _ => failure,
+                })?;
+                self.ready.extend(messages.iter().cloned());
+                self.position = first + part.digest.rows;
+            }
+            (None, Outcome::Running) => {}
+            (None, Outcome::Finished) => {
+                self.ready.push_back(Bytes::from_static(ipc::END_OF_STREAM));
+                self.ending = Some(Ending::Clean);
+            }
+            (None, Outcome::Stopped { reason }) => return Err(Failure::stopped(reason)),
+        }
+        Ok(())
+    }
+}
+
+impl Api {
+    async fn encoded(&self, part: PieceId, skip: u64) -> Result<Arc<[Bytes]>, Failure> {
+        let encode = async {
+            let parquet = self.piece(part).await?;
+            let messages = self.context.background.spawn_blocking(move || transcode(parquet, skip as usize));
+            messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)
+        };
+        self.encoded_parts.try_get_with((part, skip), encode).await.map_err(Arc::unwrap_or_clone)
+    }
+}
+
+fn transcode(parquet: Bytes, mut skip: usize) -> anyhow::Result<Arc<[Bytes]>> {
+    let mut messages = Vec::new();
+    for batch in tidewarp_rows::read_batches(parquet)? {
+        let batch = batch?;
+        if skip < batch.num_rows() {
+            messages.push(ipc::batch(&batch.slice(skip, batch.num_rows() - skip))?);
+        }
+        skip = skip.saturating_sub(batch.num_rows());
+    }
+    Ok(messages.into())
+}

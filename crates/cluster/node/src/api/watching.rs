@@ -1,0 +1,91 @@
+//! The live view of a run and of this agent. None of it is saved or promised.
+
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::response::{Html, IntoResponse, Response};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tidewarp_checkpoint::RunId;
+use tidewarp_protocol::{Agent, encode};
+
+use super::peers::Original;
+use super::{Api, Failure, Run, Shared};
+
+pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
+    api.coordinator().await.map(|_| "ok").ok_or_else(|| Failure::unsure("this agent knows no coordinator"))
+}
+
+pub(super) async fn live_page() -> Html<String> {
+    Html(tidewarp_web::live_page())
+}
+
+pub(super) async fn agent(State(api): Shared) -> Json<Value> {
+    let coordinator = api.coordinator().await;
+    Json(json!({
+        "address": api.context.identity.address,
+        "pid": std::process::id(),
+        "worker_pids": *api.context.agent.worker_pids.lock(),
+        "etcd_pid": api.context.coordination.etcd_pid(),
+        "open_streams": api.open_streams.get(),
+        "coordinator": coordinator,
+        "hosts": api.context.identity.hosts,
+    }))
+}
+
+pub(super) async fn overview(
+    State(api): Shared,
+    Run(run): Run,
+    request: Original,
+) -> Result<Response, Failure> {
+    api.ask_coordinator(run, &request, Json, move |agent| {
+        agent.overview().filter(|overview| overview.run == run)
+    })
+    .await
+}
+
+pub(super) async fn tiles(State(api): Shared, Run(run): Run, request: Original) -> Result<Response, Failure> {
+    let look = move |agent: &Agent| {
+        agent.overview().filter(|overview| overview.run == run).and_then(|_| agent.tile_map())
+    };
+    api.ask_coordinator(run, &request, Json, look).await
+}
+
+#[derive(Deserialize)]
+pub(super) struct TimelineQuery {
+    #[serde(default)]
+    from: usize,
+    #[serde(default)]
+    postcard: bool,
+}
+
+pub(super) async fn timeline(
+    State(api): Shared,
+    Run(run): Run,
+    Query(query): Query<TimelineQuery>,
+    request: Original,
+) -> Result<Response, Failure> {
+    let present = |rows: Vec<_>| {
+        if query.postcard { encode(&rows).into_response() } else { Json(rows).into_response() }
+    };
+    api.ask_coordinator(run, &request, present, move |agent| Some(agent.timeline(run, query.from).to_vec()))
+        .await
+}
+
+impl Api {
+    /// `look` runs on the state machine's thread, and so only copies. `present` does the encoding.
+    async fn ask_coordinator<T: Send + 'static, R: IntoResponse>(
+        &self,
+        run: RunId,
+        request: &Original,
+        present: impl FnOnce(T) -> R,
+        look: impl FnOnce(&Agent) -> Option<T> + Send + 'static,
+    ) -> Result<Response, Failure> {
+        if let Some(response) = self.pass_on(request).await? {
+            return Ok(response);
+        }
+        let seen = self.context.agent.inspect(look).await;
+        let seen = seen
+            .ok_or_else(|| Failure::not_found(format!("the coordinator has nothing to show of run {run}")))?;
+        Ok(present(seen).into_response())
+    }
+}

@@ -1,0 +1,147 @@
+//! Finds the etcd binary, and runs one member with it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+
+use super::hosts::{member_name, peer_urls};
+use super::{CLIENT_SOCKET, PRIVATE_FOLDER, SupervisionSettings};
+use crate::supervisor::Identity;
+use crate::{Error, Result};
+
+/// Looks at `TIDEWARP_ETCD`, then in a `.tools` folder above this program, then on the `PATH`.
+pub fn find_etcd() -> Result<PathBuf> {
+    if let Some(path) = std::env::var_os("TIDEWARP_ETCD") {
+        return fs::canonicalize(&path).map_err(Error::at(path.as_ref()));
+    }
+    let program = std::env::current_exe().unwrap_or_default();
+    // Only in a checkout: anyone might own a `.tools` in a shared folder further up.
+    let checkouts = program.ancestors().filter(|folder| folder.join("Cargo.lock").is_file()).take(1);
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let folders = checkouts.map(|folder| folder.join(".tools")).chain(std::env::split_paths(&search_path));
+    folders.map(|folder| folder.join("etcd")).find(|path| path.is_absolute() && path.is_file()).ok_or_else(
+        || {
+            Error::Settings(
+                "no etcd found: install etcd-server, run scripts/fetch-etcd.sh or set TIDEWARP_ETCD".into(),
+            )
+        },
+    )
+}
+
+/// The reasons for these are in journal/coordination.md.
+const TUNING: [&str; 12] = [
+    "--heartbeat-interval=50",
+    "--election-timeout=400",
+    "--pre-vote",
+    // No member ever reads its disk again, so syncing would only make it wait behind checkpoints.
+    "--unsafe-no-fsync",
+    // The check refuses to add a member while another is down, and for 5 s after.
+    "--strict-reconfig-check=false",
+    // It compares a peer's source address with its certificate, which fails behind NAT or without DNS.
+    "--experimental-peer-skip-client-san-verification",
+    "--snapshot-count=500",
+    "--max-wals=2",
+    "--enable-grpc-gateway=false",
+    "--grpc-keepalive-interval=30s",
+    "--logger=zap",
+    // A member warns of every message to a dead peer and of every stranger, and would fill the disk.
+    "--log-level=error",
+];
+
+const LONGEST_LOG: u64 = 1 << 20;
+
+/// Killed when dropped, and by the kernel when the thread that started it ends.
+pub(super) struct MemberProcess {
+    child: Child,
+    log: File,
+}
+
+impl MemberProcess {
+    pub fn start(
+        settings: &SupervisionSettings,
+        me: Identity,
+        members: &[Identity],
+        founding: bool,
+    ) -> io::Result<Self> {
+        let data = std::path::absolute(settings.folder.join("data"))?;
+        remove_folder(&data)?;
+        let private = settings.folder.join(PRIVATE_FOLDER);
+        let _ = fs::remove_file(private.join(CLIENT_SOCKET));
+        let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
+        let mut cluster = Vec::new();
+        for &member in members {
+            cluster.extend(urls(member)?.map(|url| format!("{}={url}", member_name(member))));
+        }
+        let listen = settings.listening_host().expect("only listed hosts are voters");
+
+        let mut command = Command::new(&settings.etcd);
+        command.current_dir(private).env_clear().env("GOMAXPROCS", "2").args(TUNING);
+        command.args(["--name", &member_name(me)]).arg("--data-dir").arg(data);
+        // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
+        command.args(["--initial-cluster", &cluster.join(",")]);
+        command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
+        command.args(["--initial-advertise-peer-urls", &urls(me)?.join(",")]);
+        command.arg(format!("--listen-peer-urls=https://{}", listen.peer_address()));
+        command.args(["--peer-client-cert-auth", "--peer-trusted-ca-file", AUTHORITY_FILE]);
+        command.args(["--peer-cert-file", CERTIFICATE_FILE, "--peer-key-file", KEY_FILE]);
+        command
+            .args(["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=unix://{CLIENT_SOCKET}")));
+        let log = settings.folder.join("etcd.log");
+        let _ = fs::rename(&log, settings.folder.join("etcd.previous.log"));
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.try_clone()?);
+        die_with_this_thread(&mut command);
+        Ok(Self { child: command.spawn()?, log })
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// A member without a quorum logs every request that it fails, for as long as that lasts.
+    pub fn trim_log(&self) {
+        if self.log.metadata().is_ok_and(|file| file.len() > LONGEST_LOG) {
+            let _ = self.log.set_len(0);
+        }
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(Some(_)))
+    }
+}
+
+impl Drop for MemberProcess {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+pub(super) fn remove_folder(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Has the system kill the command's process when the thread that starts it ends. This holds before anyone can know
+/// its id, so even one that is paused before it runs any code of its own is not left behind.
+#[allow(
+    unsafe_code,
+    reason = "nothing else ends a foreign or paused program when its parent is sent SIGKILL"
+)]
+pub fn die_with_this_thread(command: &mut Command) {
+    let parent = getpid();
+    let arm = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The parent may have died before the signal was armed.
+        if getppid() == Some(parent) { Ok(()) } else { Err(ErrorKind::BrokenPipe.into()) }
+    };
+    // SAFETY: between fork and exec, `arm` makes two raw system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(arm) };
+}

@@ -1,0 +1,78 @@
+//! An etcd that somebody else runs.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidewarp_credentials::Credentials;
+use tidewarp_register::{EtcdTls, Register, Swap, find_etcd};
+use tokio::process::{Child, Command};
+
+use crate::rig::loopback_subnet;
+
+fn etcd(folder: &Path, scheme: &str, address: &str, more: &[&str]) -> Child {
+    let (peers, clients) = (format!("http://{address}:7402"), format!("{scheme}://{address}:7403"));
+    let mut command = Command::new(find_etcd().unwrap());
+    command.current_dir(folder).args(more).args([
+        "--unsafe-no-fsync",
+        "--initial-cluster",
+        &format!("default={peers}"),
+    ]);
+    command.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
+    command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+    command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn until_true(mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition().await {
+        assert!(Instant::now() < deadline);
+    }
+}
+
+#[tokio::test]
+async fn dead_and_silent_endpoints_are_passed_over_and_history_is_compacted() {
+    let (folder, subnet) = (tempfile::tempdir().unwrap(), loopback_subnet());
+    let _etcd = etcd(folder.path(), "http", &format!("{subnet}.1"), &[]);
+    let _silent = TcpListener::bind(format!("{subnet}.2:7403")).unwrap();
+    let urls = [1, 2, 3].map(|host| format!("http://{subnet}.{host}:7403"));
+    let register = Register::etcd(&urls, &EtcdTls::default(), "ours").unwrap();
+    until_true(async || register.read().await.is_ok()).await;
+
+    let mut current = None;
+    for count in 0..600 {
+        let next = Bytes::from(count.to_string());
+        assert_eq!(register.swap(current.replace(next.clone()), next).await.unwrap(), Swap::Done);
+    }
+    assert_eq!(register.swap(None, "late".into()).await.unwrap(), Swap::Conflict(current));
+    let neighbour = Register::etcd(&urls, &EtcdTls::default(), "theirs").unwrap();
+    assert_eq!(neighbour.read().await.unwrap(), None);
+
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--data", r#"{"key": "eA==", "revision": 2}"#]);
+    curl.arg(format!("{}/v3/kv/range", urls[0]));
+    until_true(async || String::from_utf8_lossy(&curl.output().await.unwrap().stdout).contains("compacted"))
+        .await;
+}
+
+#[tokio::test]
+async fn mutual_tls_lets_in_only_the_holder_of_a_certificate() {
+    let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
+    Credentials::create(folder.path(), &[&address]).unwrap();
+    let flags =
+        ["--client-cert-auth", "--trusted-ca-file=ca.crt", "--cert-file=node.crt", "--key-file=node.key"];
+    let _etcd = etcd(folder.path(), "https", &address, &flags);
+
+    let urls = [format!("https://{address}:7403")];
+    let [authority, certificate, key] =
+        ["ca.crt", "node.crt", "node.key"].map(|name| Some(folder.path().join(name)));
+    let holder =
+        Register::etcd(&urls, &EtcdTls { authority: authority.clone(), certificate, key }, "ours").unwrap();
+    until_true(async || holder.read().await.is_ok()).await;
+    let stranger = Register::etcd(&urls, &EtcdTls { authority, ..EtcdTls::default() }, "ours").unwrap();
+    assert!(stranger.read().await.is_err());
+    assert!(Register::etcd(&urls, &EtcdTls::default(), "ours").is_err());
+    assert!(Register::etcd(&[address], &EtcdTls::default(), "ours").is_err());
+}

@@ -1,0 +1,135 @@
+//! Supervisors under faults drawn from a seed. `TIDEWARP_SEEDS` sets how many seeds are tried.
+
+mod etcd;
+mod world;
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use tidewarp_register::supervisor::{Council, HostId};
+use world::World;
+
+const TIME_TO_MEND: Duration = Duration::from_secs(90);
+
+/// Returns how many etcds reigned and how many members were replaced, over all seeds.
+fn for_each_seed(scenario: fn(&mut World)) -> (usize, usize) {
+    let seeds = std::env::var("TIDEWARP_SEEDS").map_or(1000, |count| count.parse().unwrap());
+    let (mut reigns, mut replacements) = (0, 0);
+    for seed in 0..seeds {
+        let outcome = catch_unwind(|| {
+            let mut world = World::new(seed, [1, 2, 3, 3, 4, 5, 5, 5, 7, 9][seed as usize % 10]);
+            scenario(&mut world);
+            world
+        });
+        let world = outcome.unwrap_or_else(|_| panic!("seed {seed} failed"));
+        reigns += world.reigns.len();
+        replacements += world.replacements;
+    }
+    println!("{seeds} seeds: {reigns} etcds, {replacements} members replaced");
+    (reigns, replacements)
+}
+
+fn hosts(world: &World) -> Vec<HostId> {
+    (0..world.machines.len()).collect()
+}
+
+/// Harms only `victims`, and their links to anyone.
+fn storm(world: &mut World, victims: &[HostId], wipe_disks: bool) {
+    world.stragglers = world.random.bool();
+    let longest_calm = world.random.u64(300..4000);
+    for _ in 0..60 {
+        let Some(&host) = world.random.choice(victims) else { return };
+        let other = world.random.usize(..world.machines.len());
+        match world.random.u8(..16) {
+            0 => world.crash(host),
+            1..4 => {
+                world.crash(host);
+                world.machines[host].disk.take_if(|_| wipe_disks);
+                world.boot(host);
+            }
+            4 => world.kill_member(host),
+            5 => world.machines[host].paused = true,
+            6 => world.cuts.extend((host != other).then_some((host.min(other), host.max(other)))),
+            7 => {
+                let side = [host, *world.random.choice(victims).unwrap()];
+                let pairs = (0..world.machines.len()).flat_map(|high| (0..high).map(move |low| (low, high)));
+                world.cuts = pairs.filter(|(low, high)| side.contains(low) != side.contains(high)).collect();
+            }
+            8 | 9 => world.cuts.clear(),
+            10 => victims.iter().for_each(|&victim| world.boot(victim)),
+            _ => world.boot(host),
+        }
+        let calm = world.random.u64(..longest_calm) * world.random.u64(..2);
+        world.run(Duration::from_millis(calm));
+    }
+}
+
+/// Heals the network, and demands one etcd with a member on each voter among `living`.
+fn mend(world: &mut World, living: &[HostId]) {
+    world.cuts.clear();
+    world.stragglers = false;
+    living.iter().for_each(|&host| world.boot(host));
+    world.run(TIME_TO_MEND);
+    let council = world.machines[living[0]].supervisor.as_ref().unwrap().council().clone();
+    assert!(!world.reigns.is_empty());
+    for host in living {
+        let expected = world.reigns.last().copied().filter(|_| council.voters().contains(host));
+        assert_eq!(world.serving(*host), expected, "on host {host}");
+    }
+}
+
+fn minority_of_voters(world: &mut World) -> Vec<HostId> {
+    let voters = Council::first(world.machines.len()).voters().len();
+    world.random.choose_multiple(0..voters, voters / 2)
+}
+
+#[test]
+fn there_are_never_two_etcds_and_one_forms_once_a_majority_is_back() {
+    let (reigns, replacements) = for_each_seed(|world| {
+        let (everyone, lost) = (hosts(world), minority_of_voters(world));
+        everyone.iter().for_each(|&host| world.boot(host));
+        storm(world, &everyone, true);
+        lost.iter().for_each(|&host| world.crash(host));
+        mend(world, &everyone.iter().copied().filter(|host| !lost.contains(host)).collect::<Vec<_>>());
+        mend(world, &everyone);
+    });
+    assert!(reigns > 2000 && replacements > 2000, "the faults are too mild");
+}
+
+#[test]
+fn the_first_etcd_outlives_anything_that_happens_to_a_minority() {
+    for_each_seed(|world| {
+        let (everyone, victims) = (hosts(world), minority_of_voters(world));
+        mend(world, &everyone);
+        storm(world, &victims, true);
+        mend(world, &everyone);
+        assert_eq!(world.reigns.len(), 1);
+    });
+}
+
+fn declare_and_return(world: &mut World) {
+    let everyone = hosts(world);
+    let survivor = world.random.usize(..everyone.len());
+    let (living, dead): (Vec<_>, Vec<_>) =
+        everyone.iter().partition(|&&host| host == survivor || world.random.bool());
+    dead.iter().for_each(|&host| world.crash(host));
+    world.boot(survivor);
+    world.declare_dead(survivor, &dead);
+    storm(world, &living, false);
+    mend(world, &living);
+
+    let reigns = world.reigns.len();
+    mend(world, &everyone);
+    assert_eq!(world.reigns.len(), reigns);
+}
+
+#[test]
+fn true_declarations_are_safe_whoever_they_name_and_the_dead_may_return() {
+    for_each_seed(|world| {
+        let everyone = hosts(world);
+        storm(world, &everyone, true);
+        declare_and_return(world);
+        storm(world, &everyone, false);
+        declare_and_return(world);
+    });
+}

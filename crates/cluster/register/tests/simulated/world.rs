@@ -1,0 +1,277 @@
+//! Real supervisors on a made-up network, with made-up etcds, checked after every event.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_register::supervisor::{
+    Action, Change, Council, HostId, Identity, Report, Supervisor, Survey, TICK,
+};
+
+use crate::etcd::Etcd;
+
+#[derive(Default)]
+pub struct Machine {
+    pub supervisor: Option<Supervisor>,
+    pub paused: bool,
+    pub disk: Option<Council>,
+    /// The running member, and its etcd once it has found one.
+    member: Option<(Identity, Option<usize>)>,
+}
+
+enum Event {
+    Report {
+        report: Report,
+        wants_answer: bool,
+    },
+    /// Reaches the member that ran when it was sent, or nobody.
+    Change {
+        member: Identity,
+        change: Change,
+    },
+    TakeSurvey {
+        asker: Identity,
+    },
+    Survey {
+        asker: Identity,
+        survey: Option<Survey>,
+    },
+    FetchMembers {
+        identity: Identity,
+        expected: Vec<Identity>,
+    },
+}
+
+pub struct World {
+    pub random: fastrand::Rng,
+    pub machines: Vec<Machine>,
+    /// Pairs of hosts, the lower first, that cannot talk.
+    pub cuts: BTreeSet<(HostId, HostId)>,
+    /// Whether some messages take seconds, far past any time-out.
+    pub stragglers: bool,
+    pub etcds: Vec<Etcd>,
+    /// The etcds that have had a quorum, in order.
+    pub reigns: Vec<usize>,
+    pub replacements: usize,
+    now: Duration,
+    events: BTreeMap<(Duration, u64), (HostId, Event)>,
+}
+
+impl World {
+    pub fn new(seed: u64, hosts: usize) -> Self {
+        Self {
+            random: fastrand::Rng::with_seed(seed),
+            machines: (0..hosts).map(|_| Machine::default()).collect(),
+            cuts: BTreeSet::new(),
+            stragglers: false,
+            etcds: Vec::new(),
+            reigns: Vec::new(),
+            replacements: 0,
+            now: Duration::ZERO,
+            events: BTreeMap::new(),
+        }
+    }
+
+    pub fn boot(&mut self, host: HostId) {
+        let (hosts, machine) = (self.machines.len(), &mut self.machines[host]);
+        machine.paused = false;
+        let council = machine.disk.clone().unwrap_or_else(|| Council::first(hosts));
+        machine
+            .supervisor
+            .get_or_insert_with(|| Supervisor::new(self.now, host, hosts, council, self.random.u64(..)));
+    }
+
+    pub fn crash(&mut self, host: HostId) {
+        self.machines[host] = Machine { disk: self.machines[host].disk.take(), ..Machine::default() };
+    }
+
+    pub fn kill_member(&mut self, host: HostId) {
+        if !self.machines[host].paused && self.machines[host].member.take().is_some() {
+            self.tell(host, Supervisor::handle_exit);
+        }
+    }
+
+    pub fn declare_dead(&mut self, host: HostId, dead: &[HostId]) {
+        self.tell(host, |supervisor, now| supervisor.handle_declaration(now, dead));
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now += TICK;
+            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                let (host, event) = entry.remove();
+                self.deliver(host, event);
+            }
+            (0..self.machines.len()).for_each(|host| self.tick(host));
+        }
+    }
+
+    /// The etcd in which this host's member can reach a quorum right now.
+    pub fn serving(&self, host: HostId) -> Option<usize> {
+        let (identity, Some(etcd)) = self.machines[host].member? else { return None };
+        let reached = |peer: Identity| self.runs(peer, etcd) && self.connected(host, peer.host);
+        (self.etcds[etcd].lists(identity) && self.etcds[etcd].has_quorum(reached)).then_some(etcd)
+    }
+
+    fn runs(&self, identity: Identity, etcd: usize) -> bool {
+        self.machines[identity.host].member == Some((identity, Some(etcd)))
+    }
+
+    fn connected(&self, one: HostId, other: HostId) -> bool {
+        !self.cuts.contains(&(one.min(other), one.max(other)))
+            && !self.machines[one].paused
+            && !self.machines[other].paused
+    }
+
+    /// Paused and cut-off members count, since they could be back at any moment.
+    fn check(&mut self) {
+        for number in 0..self.etcds.len() {
+            let (listed, voters) =
+                (self.etcds[number].state.members.len(), self.etcds[number].founders.len());
+            assert!(
+                listed / 2 == voters / 2,
+                "a quorum of {listed} members is no majority of {voters} voters"
+            );
+            if self.etcds[number].has_quorum(|member| self.runs(member, number))
+                && self.reigns.last() != Some(&number)
+            {
+                assert!(
+                    !self.reigns.contains(&number),
+                    "etcd {number} has a quorum again, after {:?}",
+                    self.reigns
+                );
+                self.reigns.push(number);
+            }
+        }
+    }
+
+    fn tick(&mut self, host: HostId) {
+        if self.machines[host].paused {
+            return;
+        }
+        if let (Some(etcd), Some((identity, _))) = (self.serving(host), self.machines[host].member) {
+            self.etcds[etcd]
+                .state
+                .members
+                .iter_mut()
+                .for_each(|member| member.started |= member.identity == identity);
+            self.tell(host, |supervisor, now| supervisor.handle_served(now, identity));
+        }
+        self.tell(host, Supervisor::handle_tick);
+    }
+
+    fn deliver(&mut self, host: HostId, event: Event) {
+        if self.machines[host].paused {
+            self.events.insert((self.now + TICK, self.random.u64(..)), (host, event));
+            return;
+        }
+        match event {
+            Event::Report { report, wants_answer } => {
+                if wants_answer {
+                    self.send_report(host, report.from, false);
+                }
+                self.tell(host, |supervisor, now| supervisor.handle_report(now, report));
+            }
+            Event::Change { member, change } => {
+                if let Some(etcd) = self.serving(host).filter(|&etcd| self.runs(member, etcd)) {
+                    self.etcds[etcd].apply(change);
+                }
+            }
+            Event::TakeSurvey { asker } => {
+                let etcd = self.serving(host).filter(|_| self.connected(host, asker.host));
+                self.post(
+                    asker.host,
+                    Event::Survey { asker, survey: etcd.map(|etcd| self.etcds[etcd].state.clone()) },
+                );
+            }
+            Event::Survey { asker, survey } => {
+                self.tell(host, |supervisor, now| supervisor.handle_survey(now, asker, survey));
+            }
+            Event::FetchMembers { identity, expected } => self.fetch_members(identity, &expected),
+        }
+        self.check();
+    }
+
+    /// A joining etcd asks any peer for the list, and quits unless that is the list it was given.
+    fn fetch_members(&mut self, identity: Identity, expected: &[Identity]) {
+        if self.machines[identity.host].member != Some((identity, None)) {
+            return;
+        }
+        let peers = expected.iter().filter(|peer| self.connected(identity.host, peer.host));
+        let etcds: Vec<usize> = peers.filter_map(|peer| self.machines[peer.host].member?.1).collect();
+        match self
+            .random
+            .choice(etcds)
+            .filter(|&etcd| self.etcds[etcd].identities().eq(expected.iter().copied()))
+        {
+            Some(etcd) => {
+                self.replacements += 1;
+                self.enter(identity, etcd);
+            }
+            None => self.kill_member(identity.host),
+        }
+    }
+
+    fn enter(&mut self, identity: Identity, etcd: usize) {
+        assert!(
+            self.etcds.iter().all(|etcd| !etcd.started.contains(&identity)),
+            "{identity:?} started twice"
+        );
+        self.etcds[etcd].started.insert(identity);
+        self.machines[identity.host].member = Some((identity, Some(etcd)));
+    }
+
+    fn tell(&mut self, host: HostId, input: impl FnOnce(&mut Supervisor, Duration)) {
+        let Some(supervisor) = &mut self.machines[host].supervisor else { return };
+        input(supervisor, self.now);
+        for action in std::iter::from_fn(|| supervisor.poll_action()).collect::<Vec<_>>() {
+            self.perform(host, action);
+        }
+    }
+
+    fn perform(&mut self, host: HostId, action: Action) {
+        match action {
+            Action::Ask(peer) => self.send_report(host, peer, true),
+            Action::Consult { asker, via, change } => {
+                if let (Some(change), Some((member, _))) = (change, self.machines[via].member)
+                    && self.connected(host, via)
+                {
+                    self.post(via, Event::Change { member, change });
+                }
+                if self.connected(host, via) {
+                    self.post(via, Event::TakeSurvey { asker });
+                } else {
+                    self.post(host, Event::Survey { asker, survey: None });
+                }
+            }
+            Action::Start { identity, members, founding } => {
+                assert_eq!((identity.host, self.machines[host].member), (host, None));
+                self.machines[host].member = Some((identity, None));
+                if !founding {
+                    return self.post(host, Event::FetchMembers { identity, expected: members });
+                }
+                let etcd = self.etcds.iter().position(|etcd| etcd.founders == members).unwrap_or_else(|| {
+                    self.etcds.push(Etcd::found(self.etcds.len(), members));
+                    self.etcds.len() - 1
+                });
+                self.enter(identity, etcd);
+                self.check();
+            }
+            Action::Stop => self.machines[host].member = None,
+            Action::Remember(council) => self.machines[host].disk = Some(council),
+        }
+    }
+
+    fn send_report(&mut self, from: HostId, to: HostId, wants_answer: bool) {
+        if let Some(supervisor) = self.machines[from].supervisor.as_ref().filter(|_| self.connected(from, to))
+        {
+            self.post(to, Event::Report { report: supervisor.report(self.now), wants_answer });
+        }
+    }
+
+    fn post(&mut self, host: HostId, event: Event) {
+        let longest = if self.stragglers && self.random.u8(..10) == 0 { 8000 } else { 120 };
+        let at = self.now + Duration::from_millis(self.random.u64(..longest));
+        self.events.insert((at, self.random.u64(..)), (host, event));
+    }
+}

@@ -1,0 +1,172 @@
+//! Compares a results folder, row by row, with a sequential run.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::path::PathBuf;
+
+use tidewarp_model::{ColumnKind, Outline, Table, Time};
+use tidewarp_rows::{RowDigest, read_words, run_digest};
+use tidewarp_sequential::{Outcome, Sequential};
+
+use crate::{Error, Folder, State, Summary, hex, named_totals};
+
+/// Few, so that little is computed past the end of a stopped run.
+const EVENTS_IN_A_STEP: u64 = 10_000;
+
+/// The first thing found that a sequential run does not give.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Difference(String);
+
+/// A finished run must equal the sequential run in everything. Any other must be a prefix of it, which
+/// reaches the published GVT unless its summary says that parts are missing.
+pub struct Verifier<'a> {
+    outline: &'a Outline,
+    summary: Option<Summary>,
+    tables: Vec<SavedTable<'a>>,
+    /// The folder claims to hold every row before this time.
+    complete_before: Time,
+}
+
+impl<'a> Verifier<'a> {
+    pub fn new(folder: &Folder, outline: &'a Outline) -> Result<Self, Error> {
+        // Read before the parts are listed, so that a run that ends meanwhile is not taken to have lost some.
+        let summary = folder.summary()?;
+        let complete_before = match &summary {
+            Some(summary) if summary.state == State::Finished => Time::MAX,
+            Some(summary) if summary.missing.is_empty() => summary.published_gvt,
+            _ => 0,
+        };
+        let saved = |table: &'a Table| Ok(SavedTable::new(table, folder.parts(&table.name)?));
+        let tables = outline.tables.iter().map(saved).collect::<Result<_, Error>>()?;
+        Ok(Self { outline, summary, tables, complete_before })
+    }
+
+    /// Checks a little more, and says whether to call again.
+    pub fn step(&mut self, oracle: &mut dyn Sequential) -> Result<bool, Difference> {
+        let advanced = oracle.advance(EVENTS_IN_A_STEP);
+        let mut has_unchecked_rows = false;
+        for (table, rows) in self.tables.iter_mut().zip(oracle.rows()) {
+            table.compare(&std::mem::take(rows), self.complete_before)?;
+            has_unchecked_rows |= table.next_row()?.is_some();
+        }
+        let reached = advanced.as_ref().map_or_else(|fault| fault.time, |_| oracle.outcome().gvt);
+        let has_more_to_check = has_unchecked_rows || reached < self.complete_before;
+        match advanced {
+            Ok(true) => Ok(has_more_to_check),
+            Ok(false) => self.check_end(oracle.outcome()).map(|()| false),
+            Err(fault) if has_more_to_check => {
+                Err(Difference(format!("the results go on, but in the sequential run {fault}")))
+            }
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// The rows found equal so far.
+    pub fn rows(&self) -> u64 {
+        self.tables.iter().map(|table| table.checked.rows).sum()
+    }
+
+    pub fn is_finished_run(&self) -> bool {
+        self.complete_before == Time::MAX
+    }
+
+    fn check_end(&mut self, outcome: &Outcome) -> Result<(), Difference> {
+        for table in &mut self.tables {
+            if table.next_row()?.is_some() {
+                return Err(table.difference(None));
+            }
+        }
+        let Some(summary) = self.summary.as_ref().filter(|_| self.is_finished_run()) else { return Ok(()) };
+        same("digest", &summary.digest, &hex(run_digest(self.tables.iter().map(|table| table.checked))))?;
+        same("event_digest", &summary.event_digest, &hex(outcome.event_digest))?;
+        same("events_committed", &summary.events_committed, &outcome.events)?;
+        same("model", &summary.model, &named_totals(self.outline, &outcome.totals))
+    }
+}
+
+fn same<T: PartialEq + Debug>(key: &str, saved: &T, expected: &T) -> Result<(), Difference> {
+    if saved == expected {
+        return Ok(());
+    }
+    Err(Difference(format!(
+        "{}: `{key}` is {saved:?}, but the sequential run gives {expected:?}",
+        Folder::SUMMARY
+    )))
+}
+
+/// A table's saved rows, read one part at a time.
+struct SavedTable<'a> {
+    table: &'a Table,
+    unread: VecDeque<PathBuf>,
+    part: PathBuf,
+    words: Vec<u64>,
+    /// The next word to check.
+    position: usize,
+    checked: RowDigest,
+}
+
+impl<'a> SavedTable<'a> {
+    fn new(table: &'a Table, parts: Vec<PathBuf>) -> Self {
+        let (part, words, checked) = Default::default();
+        Self { table, unread: parts.into(), part, words, position: 0, checked }
+    }
+
+    fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Difference> {
+        let width = self.table.width();
+        for row in expected.chunks_exact(width) {
+            match self.next_row()? {
+                Some(saved) if saved == row => self.position += width,
+                None if row[0] >= complete_before => break,
+                _ => return Err(self.difference(Some(row))),
+            }
+            self.checked = self.checked.then(RowDigest::of_rows(width, row));
+        }
+        Ok(())
+    }
+
+    fn next_row(&mut self) -> Result<Option<&[u64]>, Difference> {
+        while self.position == self.words.len()
+            && let Some(part) = self.unread.pop_front()
+        {
+            let unreadable = |problem: &dyn std::error::Error| {
+                Difference(format!(
+                    "{} row {}: {}: {problem}",
+                    self.table.name,
+                    self.checked.rows,
+                    part.display()
+                ))
+            };
+            let bytes = std::fs::read(&part).map_err(|error| unreadable(&error))?;
+            self.words = read_words(self.table, bytes.into()).map_err(|error| unreadable(&error))?;
+            (self.part, self.position) = (part, 0);
+        }
+        Ok(self.current_row())
+    }
+
+    fn current_row(&self) -> Option<&[u64]> {
+        self.words[self.position..].get(..self.table.width())
+    }
+
+    fn difference(&self, expected: Option<&[u64]>) -> Difference {
+        let saved = self.current_row();
+        let place = saved.map_or(String::new(), |_| {
+            format!(" (row {} of {})", self.position / self.table.width(), self.part.display())
+        });
+        let [saved, expected] =
+            [saved, expected].map(|row| row.map_or("no more rows".into(), |row| self.show(row)));
+        let (name, row) = (&self.table.name, self.checked.rows);
+        Difference(format!(
+            "{name} row {row} differs{place}\n  saved:      {saved}\n  sequential: {expected}"
+        ))
+    }
+
+    fn show(&self, row: &[u64]) -> String {
+        let values = self.table.columns.iter().zip(&row[2..]).map(|(column, &word)| match column.kind {
+            ColumnKind::I64 => format!(" {}={}", column.name, word as i64),
+            ColumnKind::F64 => format!(" {}={}", column.name, f64::from_bits(word)),
+            _ => format!(" {}={word}", column.name),
+        });
+        format!("time={} lp={}{}", row[0], row[1], values.collect::<String>())
+    }
+}

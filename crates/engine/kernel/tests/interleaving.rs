@@ -1,0 +1,159 @@
+//! Several kernels under a hostile scheduler must agree with the sequential engine: any order of sweeps and
+//! deliveries, tiles moved with their history, retreats, and restarts from cuts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_kernel::{Activity, Batch, CutSums, Kernel, Released, Simulation, Sweep};
+use tidewarp_model::hash::mix;
+use tidewarp_model::{Model, Outline, Scenario, Time};
+use tidewarp_phold::Phold;
+use tidewarp_traffic::SyntheticTraffic;
+
+const WORKERS: u32 = 4;
+
+struct Rig {
+    simulation: Arc<dyn Simulation>,
+    outline: Outline,
+    kernels: Vec<Box<dyn Kernel>>,
+    owners: Vec<u32>,
+    batches: Vec<Batch>,
+    moving: Vec<Released>,
+    rows: Vec<Vec<u64>>,
+    activity: Activity,
+    seed: u64,
+}
+
+impl Rig {
+    fn new(simulation: Arc<dyn Simulation>, seed: u64) -> Self {
+        let outline = simulation.outline();
+        let owners = (0..outline.tiles()).map(|tile| tile % WORKERS).collect();
+        let (rows, activity) = (vec![Vec::new(); outline.tables.len()], Activity::default());
+        let (kernels, batches, moving) = Default::default();
+        let mut rig = Self { simulation, outline, kernels, owners, batches, moving, rows, activity, seed };
+        rig.start_afresh();
+        (0..).zip(&rig.owners).for_each(|(tile, &owner)| rig.kernels[owner as usize].create(tile));
+        rig
+    }
+
+    fn start_afresh(&mut self) {
+        self.batches.clear();
+        self.kernels =
+            (0..WORKERS).map(|id| self.simulation.clone().kernel(id, self.owners.clone())).collect();
+    }
+
+    fn draw(&mut self, below: usize) -> usize {
+        self.seed = mix(self.seed);
+        self.seed as usize % below
+    }
+
+    fn gvt(&self) -> Time {
+        let local =
+            self.kernels.iter().map(|it| it.next_time().min(it.earliest_unsent()).min(it.earliest_held()));
+        let in_flight = self.batches.iter().map(|batch| batch.earliest_sent);
+        local.chain(in_flight).chain(self.moving.iter().map(|tile| tile.next_time)).min().unwrap()
+    }
+
+    fn act(&mut self) {
+        let (worker, step, gvt) = (self.draw(WORKERS as usize), self.outline.typical_delay, self.gvt());
+        let ahead = gvt.saturating_add(1 + self.draw(4 * step as usize) as Time).min(self.outline.end);
+        match self.draw(100) {
+            0..30 => {
+                _ = self.kernels[worker].sweep(
+                    Sweep { horizon: ahead, step },
+                    Duration::MAX,
+                    &mut Duration::default,
+                )
+            }
+            30..45 => self.batches.extend(self.kernels[worker].take_batches()),
+            45..85 if !self.batches.is_empty() => {
+                let position = self.draw(self.batches.len());
+                let batch = self.batches.swap_remove(position);
+                self.kernels[batch.to as usize].receive(&batch.events).unwrap();
+            }
+            85..87 => {
+                let tile = self.draw(self.owners.len());
+                self.owners[tile] = worker as u32;
+                self.kernels.iter_mut().for_each(|kernel| kernel.assign(tile as u32, worker as u32));
+                self.moving.extend(self.kernels.iter_mut().flat_map(|kernel| kernel.release()));
+            }
+            87..93 => {
+                if let Some(tile) = self.moving.pop() {
+                    self.kernels[tile.to as usize].adopt(&tile.bytes).unwrap();
+                    self.moving.extend(self.kernels[tile.to as usize].release());
+                }
+            }
+            93 => self.kernels[worker].retreat(ahead),
+            94 if self.moving.is_empty() && gvt > self.outline.start && gvt < self.outline.end => {
+                self.cut(gvt);
+            }
+            _ => self.kernels[worker].commit(gvt.min(self.outline.end)),
+        }
+    }
+
+    /// Half the time, throws everything else away and carries on from the cut.
+    fn cut(&mut self, time: Time) -> CutSums {
+        let (mut sums, mut tiles) = (CutSums::default(), Vec::new());
+        for kernel in &mut self.kernels {
+            let (cut, activity) = (kernel.cut(time), kernel.take_activity());
+            sums += cut.sums;
+            tiles.extend(cut.tiles);
+            self.rows.iter_mut().zip(cut.rows).for_each(|(all, rows)| all.extend(rows));
+            self.activity.rollbacks += activity.rollbacks;
+            self.activity.anti_messages += activity.anti_messages;
+            self.activity.forwarded_messages += activity.forwarded_messages;
+        }
+        assert!(sums.pass_audit() && sums.fault.is_none(), "at {time}: {sums:?}");
+        if time < self.outline.end && self.draw(2) == 0 {
+            self.start_afresh();
+            for (tile, bytes) in tiles {
+                self.kernels[self.owners[tile as usize] as usize].adopt(&bytes).unwrap();
+            }
+        }
+        sums
+    }
+}
+
+fn agrees_with_the_oracle<M: Model>(text: &str, seeds: u64) {
+    let model = Arc::new(M::from_scenario(&Scenario::new("test.toml", text, &[""; 0]).unwrap()).unwrap());
+    let (expected, expected_rows) = tidewarp_sequential::run(&*model).unwrap();
+    for seed in 0..seeds {
+        let mut rig = Rig::new(model.clone(), seed);
+        while rig.gvt() < rig.outline.end || !rig.moving.is_empty() {
+            rig.act();
+        }
+        let sums = rig.cut(rig.outline.end + 1);
+        assert_eq!((sums.events, sums.event_digest), (expected.events, expected.event_digest), "seed {seed}");
+        assert_eq!(sums.totals, expected.totals, "seed {seed}");
+        for ((rows, expected), table) in rig.rows.iter().zip(&expected_rows).zip(&rig.outline.tables) {
+            let mut rows: Vec<_> = rows.chunks(table.width()).collect();
+            rows.sort_by_key(|row| (row[0], row[1]));
+            assert!(rows.concat() == *expected, "seed {seed}: {} differs", table.name);
+        }
+        let Activity { rollbacks, anti_messages, forwarded_messages, .. } = rig.activity;
+        assert!(rollbacks > 0 && anti_messages > 0 && forwarded_messages > 0, "seed {seed} was too gentle");
+    }
+}
+
+fn phold(keys: &str) -> String {
+    format!("model = 'phold'\nseed = 3\noutput.tables = ['events']\n[phold]\nremote_ppm = 400000\n{keys}")
+}
+
+#[test]
+fn phold_with_massed_ties() {
+    agrees_with_the_oracle::<Phold>(&phold("lps = 24\nlookahead = 1\nmean_delay = 2\nend = 300"), 20);
+}
+
+#[test]
+fn phold_with_delays_past_32_bits() {
+    let keys =
+        "lps = 1100\nstart_events = 1\nlookahead = 1\nmean_delay = 20_000_000_000\nend = 2_000_000_000_000";
+    agrees_with_the_oracle::<Phold>(&phold(keys), 4);
+}
+
+#[test]
+fn congested_traffic() {
+    let text = "model = 'traffic'\nseed = 5\nstart = '07:00'\nend = '07:40'\ncity.intersections = 600\n\
+                demand.trips = 30000\noutput.tables = ['trips', 'link_stats', 'events']";
+    agrees_with_the_oracle::<SyntheticTraffic>(text, 3);
+}

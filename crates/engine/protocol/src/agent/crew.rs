@@ -1,0 +1,141 @@
+//! A machine's workers in one epoch: fetching their tiles, starting them, and waiting for their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewarp_balance::WorkerId;
+use tidewarp_checkpoint::Address;
+use tidewarp_model::TileId;
+
+use crate::outbox::Outbox;
+use crate::tree::Tree;
+use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
+
+/// Loading may take this many times as long as answering a poll.
+const LOADING_ALLOWANCE: u32 = 3;
+
+pub struct Crew {
+    epoch: u64,
+    work: Arc<Work>,
+    machines: Vec<(Address, u32)>,
+    workers: Range<WorkerId>,
+    /// The saved tiles that have come so far. The workers start when they all have.
+    tiles: BTreeMap<TileId, Bytes>,
+    tiles_awaited: usize,
+    /// Each is taken once every worker has added to it.
+    ports: Option<BTreeMap<WorkerId, u16>>,
+    cuts: Option<BTreeMap<WorkerId, WorkerCut>>,
+    silent: BTreeSet<WorkerId>,
+    deadline: Duration,
+}
+
+impl Crew {
+    pub fn new(
+        now: Duration,
+        epoch: u64,
+        tree: &Tree,
+        rank: usize,
+        work: Arc<Work>,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let first = work.workers_per_machine[..rank].iter().sum();
+        let workers = first..first + work.workers_per_machine[rank];
+        let mut tiles_awaited = 0;
+        for source in &work.sources {
+            let is_ours = |tile: &TileId| workers.contains(&work.owners[*tile as usize]);
+            let tiles: Vec<_> = source.tiles.iter().copied().filter(is_ours).collect();
+            if !tiles.is_empty() {
+                tiles_awaited += tiles.len();
+                let own_disk = source.holders.iter().find(|&holder| *holder == outbox.address);
+                let holder = own_disk.unwrap_or(&source.holders[rank % source.holders.len()]);
+                outbox.tell(holder, epoch, ToAgent::SendTiles { piece: source.piece, tiles });
+            }
+        }
+        let mut crew = Self {
+            epoch,
+            machines: tree.members.iter().cloned().zip(work.workers_per_machine.iter().copied()).collect(),
+            work,
+            workers,
+            tiles: BTreeMap::new(),
+            tiles_awaited,
+            ports: Some(BTreeMap::new()),
+            cuts: None,
+            silent: BTreeSet::new(),
+            deadline: now,
+        };
+        crew.load(now, &[], outbox);
+        crew
+    }
+
+    pub fn workers(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn load(&mut self, now: Duration, tiles: &[(TileId, Bytes)], outbox: &mut Outbox) {
+        self.tiles.extend(tiles.iter().cloned());
+        if self.tiles.len() < self.tiles_awaited {
+            return;
+        }
+        let Work { scenario, settings, gvt, owners, sources, .. } = &*self.work;
+        let mut saved_tiles = vec![Vec::new(); self.workers()];
+        for (tile, bytes) in std::mem::take(&mut self.tiles) {
+            saved_tiles[(owners[tile as usize] - self.workers.start) as usize].push(bytes);
+        }
+        for (worker, tiles) in self.workers.clone().zip(saved_tiles) {
+            outbox.push(AgentOutput::StartWorker(Box::new(Assignment {
+                epoch: self.epoch,
+                worker,
+                slot: worker - self.workers.start,
+                scenario: scenario.clone(),
+                settings: settings.clone(),
+                gvt: *gvt,
+                machines: self.machines.clone(),
+                owners: owners.clone(),
+                saved_tiles: (!sources.is_empty()).then_some(tiles),
+            })));
+        }
+        self.await_answers(now + LOADING_ALLOWANCE * settings.worker_timeout);
+    }
+
+    pub fn poll(&mut self, now: Duration, poll: Arc<Poll>, outbox: &mut Outbox) {
+        if poll.cut.is_some() {
+            self.cuts = Some(BTreeMap::new());
+        }
+        self.await_answers(now + self.work.settings.worker_timeout);
+        outbox.push(AgentOutput::Order(Order::Poll(poll)));
+    }
+
+    pub fn overdue(&self, now: Duration) -> Option<WorkerId> {
+        self.silent.first().copied().filter(|_| now > self.deadline)
+    }
+
+    pub fn take_answer(&mut self, worker: WorkerId) {
+        self.silent.remove(&worker);
+    }
+
+    pub fn take_port(&mut self, worker: WorkerId, port: u16) {
+        self.take_answer(worker);
+        self.ports.as_mut().map(|ports| ports.insert(worker, port));
+    }
+
+    pub fn take_cut(&mut self, worker: WorkerId, cut: WorkerCut) {
+        self.cuts.as_mut().map(|cuts| cuts.insert(worker, cut));
+    }
+
+    /// Every worker's port, once.
+    pub fn take_ports(&mut self) -> Option<Vec<u16>> {
+        Some(self.ports.take_if(|ports| ports.len() == self.workers.len())?.into_values().collect())
+    }
+
+    /// Every worker's cut, once.
+    pub fn take_cuts(&mut self) -> Option<Vec<WorkerCut>> {
+        Some(self.cuts.take_if(|cuts| cuts.len() == self.workers.len())?.into_values().collect())
+    }
+
+    fn await_answers(&mut self, deadline: Duration) {
+        (self.silent, self.deadline) = (self.workers.clone().collect(), deadline);
+    }
+}

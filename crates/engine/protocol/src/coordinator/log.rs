@@ -1,0 +1,186 @@
+//! The coordinator's notes on its latest run: statistics, the timeline, and what the live page shows.
+
+use std::time::Duration;
+
+use tidewarp_balance::{Map, WorkerId};
+use tidewarp_checkpoint::{Counters, Manifest, RunId};
+use tidewarp_model::{Outline, Time};
+
+use crate::tree::Tree;
+use crate::worker::nanoseconds;
+use crate::{Incident, MachineOverview, Measurement, Overview, TileMap, TimelineRow, Work};
+
+/// Past these, a very long run's notes stop growing.
+const MOST_TIMELINE_ROWS: usize = 2_000_000;
+const MOST_INCIDENTS: usize = 1000;
+
+#[derive(Default)]
+pub struct Log {
+    notes: Option<Notes>,
+    /// When the coordinator took up the run.
+    taken_up_at: Duration,
+}
+
+struct Notes {
+    overview: Overview,
+    outline: Outline,
+    tiles: TileMap,
+    timeline: Vec<TimelineRow>,
+    machine_of_worker: Vec<u32>,
+    /// A moment, and how long the run had then been going.
+    clock: (Duration, Duration),
+}
+
+impl Log {
+    pub fn overview(&self) -> Option<Overview> {
+        Some(self.notes.as_ref()?.overview.clone())
+    }
+
+    pub fn tile_map(&self) -> Option<TileMap> {
+        Some(self.notes.as_ref()?.tiles.clone())
+    }
+
+    pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {
+        let notes = self.notes.as_ref().filter(|notes| notes.overview.run == run);
+        notes.and_then(|notes| notes.timeline.get(from_row..)).unwrap_or_default()
+    }
+
+    pub fn take_up(&mut self, now: Duration) {
+        self.taken_up_at = now;
+    }
+
+    pub fn note(&mut self, now: Duration, run: RunId, text: String) {
+        tracing::warn!(%run, "{text}");
+        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.run == run) {
+            notes.add_incident(now, text);
+        }
+    }
+
+    pub fn begin_epoch(
+        &mut self,
+        now: Duration,
+        manifest: &Manifest,
+        tree: &Tree,
+        work: &Work,
+        map: &Map,
+        is_recovery: bool,
+    ) {
+        // This coordinator's own notes go further than the manifest's: they include work that was lost.
+        let earlier = self.notes.take().filter(|notes| notes.overview.run == manifest.run);
+        let (mut statistics, incidents, timeline, clock) = match earlier {
+            Some(Notes { overview, timeline, clock, .. }) => {
+                (overview.statistics, overview.incidents, timeline, clock)
+            }
+            None => {
+                let clock = (self.taken_up_at, Duration::from_nanos(manifest.statistics.elapsed_ns));
+                (manifest.statistics.clone(), Vec::new(), Vec::new(), clock)
+            }
+        };
+        statistics.recoveries += u64::from(is_recovery);
+        (statistics.workers, statistics.machines) =
+            (work.workers_per_machine.iter().sum(), tree.members.len() as u32);
+        let text = format!(
+            "epoch {} began at {} with {} workers on {} machines",
+            manifest.stamp.epoch,
+            manifest.outline.format_time(work.gvt),
+            statistics.workers,
+            statistics.machines
+        );
+        tracing::info!(run = %manifest.run, "{text}");
+        let machines = tree.members.iter().zip(&work.workers_per_machine);
+        let machine = |(address, &workers): (&_, &u32)| MachineOverview {
+            address: Clone::clone(address),
+            workers,
+            ..Default::default()
+        };
+        let overview = Overview {
+            run: manifest.run,
+            epoch: manifest.stamp.epoch,
+            gvt: work.gvt,
+            events_committed: if work.gvt == manifest.gvt { manifest.events_committed } else { 0 },
+            step: 0,
+            statistics,
+            machines: machines.map(machine).collect(),
+            incidents,
+        };
+        let tiles = TileMap {
+            positions: map.positions.clone(),
+            owners: work.owners.clone(),
+            loads: vec![0; map.tiles as usize],
+        };
+        let machine_of_worker = (0..)
+            .zip(&work.workers_per_machine)
+            .flat_map(|(rank, &count)| vec![rank; count as usize])
+            .collect();
+        let outline = manifest.outline.clone();
+        self.notes
+            .insert(Notes { overview, outline, tiles, timeline, machine_of_worker, clock })
+            .add_incident(now, text);
+    }
+
+    pub fn note_ready(&mut self, now: Duration) {
+        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.statistics.startup_ns == 0) {
+            notes.overview.statistics.startup_ns = nanoseconds(notes.elapsed(now));
+        }
+    }
+
+    pub fn note_round(&mut self, took: Duration, gvt: Time, step: Time, counters: Counters) {
+        let Some(Notes { overview, .. }) = &mut self.notes else { return };
+        (overview.gvt, overview.step) = (gvt, step);
+        overview.statistics.counters += counters;
+        overview.statistics.gvt_rounds += 1;
+        overview.statistics.gvt_round_ns += nanoseconds(took);
+    }
+
+    pub fn note_measurements(&mut self, now: Duration, measurements: &[Measurement], owners: &[WorkerId]) {
+        let Some(notes) = &mut self.notes else { return };
+        let wall_ms = notes.elapsed(now).as_millis() as u64;
+        let Notes { overview, outline, tiles, timeline, machine_of_worker, .. } = notes;
+        tiles.owners.copy_from_slice(owners);
+        overview.machines.iter_mut().for_each(|machine| machine.tiles = 0);
+        for Measurement { load, events_undone, clock, memory_bytes, rss_bytes } in measurements {
+            let row = TimelineRow {
+                wall_ms,
+                epoch: overview.epoch,
+                gvt: overview.gvt,
+                worker: load.worker,
+                machine: machine_of_worker[load.worker as usize],
+                lps: load.tiles.iter().map(|tile| outline.lps_of(tile.tile).len() as u32).sum(),
+                events_committed: load.tiles.iter().map(|tile| tile.committed_events).sum(),
+                events_undone: *events_undone,
+                committed_ns: load.tiles.iter().map(|tile| tile.committed_ns).sum(),
+                clock: *clock,
+                memory_bytes: *memory_bytes,
+                rss_bytes: *rss_bytes,
+            };
+            load.tiles.iter().for_each(|tile| tiles.loads[tile.tile as usize] = tile.committed_events as u32);
+            let machine = &mut overview.machines[row.machine as usize];
+            machine.tiles += load.tiles.len() as u32;
+            machine.events_committed += row.events_committed;
+            machine.events_undone += row.events_undone;
+            overview.events_committed += row.events_committed;
+            timeline.extend((timeline.len() < MOST_TIMELINE_ROWS).then_some(row));
+        }
+    }
+
+    /// Puts the statistics so far in a manifest that is about to be written.
+    pub fn sign(&mut self, now: Duration, manifest: &mut Manifest) {
+        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.epoch == manifest.stamp.epoch)
+        {
+            notes.overview.statistics.checkpoints += u64::from(manifest.stamp.sequence > 0);
+            notes.overview.statistics.elapsed_ns = nanoseconds(notes.elapsed(now));
+            manifest.statistics = notes.overview.statistics.clone();
+        }
+    }
+}
+
+impl Notes {
+    fn elapsed(&self, now: Duration) -> Duration {
+        self.clock.1 + now.saturating_sub(self.clock.0)
+    }
+
+    fn add_incident(&mut self, now: Duration, text: String) {
+        let incident = Incident { wall_ms: self.elapsed(now).as_millis() as u64, text };
+        self.overview.incidents.extend((self.overview.incidents.len() < MOST_INCIDENTS).then_some(incident));
+    }
+}

@@ -1,0 +1,158 @@
+//! Makes a manifest the published one, in the only safe order: the pieces are synced on enough machines, then
+//! the manifest is synced on every member, and then the record is swapped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{Address, Manifest, PieceId, PieceKind, Stamp};
+
+use super::Desk;
+use crate::outbox::Outbox;
+use crate::tree::Tree;
+use crate::{Broadcast, Entry, ToAgent};
+
+/// Which members have said that they have each piece synced.
+pub struct Copies {
+    holders: BTreeMap<PieceId, BTreeSet<Address>>,
+    /// Pieces that nobody has, in a run that is stopped or being recomputed.
+    lost: BTreeSet<PieceId>,
+}
+
+impl Copies {
+    pub fn new(
+        tree: &Tree,
+        manifest: &Manifest,
+        found: &BTreeMap<PieceId, Vec<Address>>,
+        is_new_run: bool,
+    ) -> Self {
+        let members =
+            |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
+        let listed = manifest.pieces().map(|piece| piece.id);
+        Self {
+            holders: found.iter().map(|(&piece, holders)| (piece, members(holders))).collect(),
+            lost: listed.filter(|piece| !is_new_run && !found.contains_key(piece)).collect(),
+        }
+    }
+
+    /// Has every piece that is short of copies sent to more members, within its holder's copyset if it can.
+    pub fn repair(
+        &self,
+        tree: &Tree,
+        manifest: &Manifest,
+        found: &BTreeMap<PieceId, Vec<Address>>,
+        outbox: &mut Outbox,
+    ) {
+        for (turn, piece) in manifest.pieces().map(|piece| piece.id).enumerate() {
+            let (Some(sources), Some(holders)) = (found.get(&piece), self.holders.get(&piece)) else {
+                continue;
+            };
+            let rank =
+                holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
+            let mut taken = holders.clone();
+            let choices =
+                tree.copyset(rank).iter().chain(&*tree.members).filter(|&it| taken.insert(it.clone()));
+            for (to, source) in
+                choices.take(wanted(piece, tree).saturating_sub(holders.len())).zip(sources.iter().cycle())
+            {
+                outbox.tell(source, manifest.stamp.epoch, ToAgent::Copy { piece, to: to.clone() });
+            }
+        }
+    }
+
+    pub fn add(&mut self, piece: PieceId, holder: &Address) {
+        self.holders.entry(piece).or_default().insert(holder.clone());
+    }
+
+    pub fn is_lost(&self, piece: PieceId) -> bool {
+        self.lost.contains(&piece)
+    }
+
+    fn are_enough(&self, piece: PieceId, tree: &Tree) -> bool {
+        self.is_lost(piece)
+            || self.holders.get(&piece).is_some_and(|holders| holders.len() >= wanted(piece, tree))
+    }
+}
+
+/// The scenario cannot be computed again, so it goes wherever the manifest does.
+fn wanted(piece: PieceId, tree: &Tree) -> usize {
+    if piece.kind == PieceKind::Scenario { tree.members.len() } else { tree.copies }
+}
+
+pub struct Publication {
+    manifest: Arc<Manifest>,
+    step: Step,
+}
+
+enum Step {
+    /// The pieces still short of copies.
+    Pieces(Vec<PieceId>),
+    /// The ranks that have synced the manifest.
+    Manifest(BTreeSet<usize>),
+    Record,
+}
+
+impl Publication {
+    pub fn new(manifest: Manifest) -> Self {
+        Self {
+            step: Step::Pieces(manifest.pieces().map(|piece| piece.id).collect()),
+            manifest: Arc::new(manifest),
+        }
+    }
+
+    pub fn awaits_members(&self) -> bool {
+        !matches!(self.step, Step::Record)
+    }
+
+    pub fn take_receipt(&mut self, rank: usize, stamp: Stamp) {
+        if let Step::Manifest(receipts) = &mut self.step
+            && stamp == self.manifest.stamp
+        {
+            receipts.insert(rank);
+        }
+    }
+
+    /// Gives the manifest once the register is known to name it.
+    pub(super) fn advance(
+        &mut self,
+        tree: &Tree,
+        copies: &mut Copies,
+        desk: &mut Desk,
+    ) -> Option<Arc<Manifest>> {
+        let Manifest { run, stamp, gvt, .. } = *self.manifest;
+        match &mut self.step {
+            Step::Pieces(short) => {
+                while short.pop_if(|piece| copies.are_enough(*piece, tree)).is_some() {}
+                if short.is_empty() {
+                    self.send_manifest(tree, copies, desk);
+                }
+            }
+            Step::Manifest(receipts) if receipts.len() == tree.members.len() => {
+                let outcome = self.manifest.outcome.clone();
+                desk.record.enter(Entry { run, outcome, gvt, manifest: stamp, settled: stamp });
+                self.step = Step::Record;
+            }
+            Step::Record if desk.recorded.entry(run).is_some_and(|entry| entry.manifest == stamp) => {
+                return Some(self.manifest.clone());
+            }
+            Step::Manifest(_) | Step::Record => {}
+        }
+        None
+    }
+
+    fn send_manifest(&mut self, tree: &Tree, copies: &mut Copies, desk: &mut Desk) {
+        let manifest = Arc::make_mut(&mut self.manifest);
+        let mut listed = BTreeMap::new();
+        for piece in manifest.pieces_mut() {
+            // A lost piece keeps the names of its last holders, for whoever goes looking for it.
+            if let Some(holders) = copies.holders.remove(&piece.id) {
+                piece.holders = holders.iter().cloned().collect();
+                listed.insert(piece.id, holders);
+            }
+        }
+        copies.holders = listed;
+        desk.log.sign(desk.now, manifest);
+        let epoch = manifest.stamp.epoch;
+        desk.outbox.broadcast(tree.children(None), epoch, &Broadcast::Manifest(self.manifest.clone()));
+        self.step = Step::Manifest(BTreeSet::new());
+    }
+}

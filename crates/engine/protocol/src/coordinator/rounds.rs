@@ -1,0 +1,193 @@
+//! The rounds of an epoch, and all that rides on them: GVT, the pace, measurements and moves.
+
+use std::time::Duration;
+
+use tidewarp_balance::{Balancer, Map, Move, WorkerId, WorkerLoad};
+use tidewarp_checkpoint::Settings;
+use tidewarp_model::hash::mix;
+use tidewarp_model::{Outline, Time};
+
+use super::Desk;
+use super::gvt::Gvt;
+use super::job::Setback;
+use super::pace::PaceController;
+use crate::round::Tally;
+use crate::{Measurement, Poll, Report, Work};
+
+/// A round wakes every worker, so the more there are, the less often it comes.
+const LEAST_INTERVAL: Duration = Duration::from_millis(3);
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
+const GREATEST_INTERVAL: Duration = Duration::from_millis(30);
+/// Rounds come this many times as often while workers are waiting for them.
+const HURRY: u32 = 8;
+const MEASURE_INTERVAL: Duration = Duration::from_millis(150);
+const MEASURE_INTERVAL_PER_TILE: Duration = Duration::from_micros(2);
+
+pub struct Rounds {
+    round: u64,
+    tally: Option<Tally>,
+    polled_at: Duration,
+    /// `None` while a round is under way, and after the closing one.
+    next_poll: Option<Duration>,
+    gvt: Gvt,
+    end: Time,
+    is_closed: bool,
+    /// Rounds since GVT last advanced.
+    still_rounds: u32,
+    pace: PaceController,
+    wants_cut: bool,
+    is_everyone_home: bool,
+    settings: Settings,
+    machines: usize,
+    workers: u32,
+    owners: Vec<WorkerId>,
+    balancer: Balancer,
+    moves: Vec<Move>,
+    measured_at: Duration,
+    churned_at: Duration,
+}
+
+impl Rounds {
+    pub fn new(now: Duration, outline: &Outline, work: &Work, map: Map) -> Self {
+        let (settings, workers) = (&work.settings, work.workers_per_machine.iter().sum());
+        Self {
+            round: 0,
+            tally: None,
+            polled_at: now,
+            next_poll: Some(now),
+            gvt: Gvt::new(work.gvt),
+            end: outline.end,
+            is_closed: false,
+            still_rounds: 0,
+            pace: PaceController::new(now, outline, settings, workers),
+            wants_cut: false,
+            is_everyone_home: true,
+            settings: settings.clone(),
+            machines: work.workers_per_machine.len(),
+            workers,
+            owners: work.owners.clone(),
+            balancer: Balancer::new(
+                map,
+                &work.workers_per_machine,
+                settings.balancer,
+                settings.planner,
+                settings.memory,
+            ),
+            moves: Vec::new(),
+            measured_at: now,
+            churned_at: now,
+        }
+    }
+
+    /// Once nothing is left before the end, this is `end + 1`, the time of the closing cut.
+    pub fn gvt(&self) -> Time {
+        if self.gvt.time >= self.end { self.end + 1 } else { self.gvt.time }
+    }
+
+    pub fn next_poll(&self) -> Option<Duration> {
+        self.next_poll
+    }
+
+    pub fn wants_cut(&self) -> bool {
+        self.wants_cut
+    }
+
+    /// Whether no tile is in transit. A cut is made only then, so that each tile is cut once, by its owner.
+    pub fn is_everyone_home(&self) -> bool {
+        self.is_everyone_home
+    }
+
+    /// Since when a report or a frame has been awaited.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        let poll = self.tally.as_ref().map(|_| self.polled_at);
+        poll.into_iter().chain(self.gvt.in_flight_since().filter(|_| !self.is_closed)).min()
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        gvt: Time,
+        cut: Option<u32>,
+        may_move: bool,
+        children: usize,
+    ) -> Poll {
+        self.round += 1;
+        // Workers may retreat to the GVT that they are told, so a later one that was held back no longer stands.
+        self.gvt.time = self.gvt.time.min(gvt);
+        self.is_closed = cut.is_some() && gvt > self.end;
+        (self.tally, self.polled_at, self.next_poll) = (Some(Tally::new(self.round, children)), now, None);
+        let interval = MEASURE_INTERVAL.max(MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32);
+        // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
+        let may_move = may_move && self.still_rounds < 2;
+        let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };
+        let is_settled = self.moves.is_empty() && moves.is_empty() && self.is_everyone_home;
+        let measure = self.is_closed || (is_settled && now >= self.measured_at + interval);
+        if measure {
+            self.measured_at = now;
+        }
+        moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
+        Poll { round: self.round, gvt, cut, moves, measure, pace: self.pace.pace() }
+    }
+
+    pub fn take_report(&mut self, report: Report) {
+        if let Some(tally) = &mut self.tally {
+            tally.add(report);
+        }
+    }
+
+    /// Ends the round, if everyone has reported.
+    pub(super) fn conclude(&mut self, desk: &mut Desk) -> Result<(), Setback> {
+        let Some(report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
+        let (before, pace) = (self.gvt(), self.pace.pace());
+        self.gvt.advance(desk.now, &report);
+        let span = self.gvt() - before;
+        self.still_rounds = if span == 0 { self.still_rounds + 1 } else { 0 };
+        self.pace.observe(desk.now, report.counters, span);
+        self.wants_cut = report.wants_cut;
+        self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
+        desk.log.note_round(desk.now - self.polled_at, self.gvt(), pace.step, report.counters);
+
+        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers).min(GREATEST_INTERVAL);
+        let is_awaited =
+            (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
+        self.next_poll =
+            (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
+
+        if !report.measurements.is_empty() {
+            desk.log.note_measurements(desk.now, &report.measurements, &self.owners);
+            self.plan_moves(report.measurements, desk)?;
+        }
+        if self.settings.churn > 0.0 && desk.now >= self.churned_at + self.settings.churn_interval {
+            self.churned_at = desk.now;
+            self.churn();
+        }
+        Ok(())
+    }
+
+    fn plan_moves(&mut self, measurements: Vec<Measurement>, desk: &Desk) -> Result<(), Setback> {
+        let mut loads: Vec<WorkerLoad> =
+            measurements.into_iter().map(|measurement| measurement.load).collect();
+        loads.sort_unstable_by_key(|load| load.worker);
+        match self.balancer.plan(&self.owners, &loads) {
+            _ if self.is_closed => {}
+            Ok(moves) => self.moves = moves,
+            // A machine that is missing, or back but not yet at work, may bring the room.
+            Err(no_room) if self.machines == desk.roster.known().count() => {
+                return Err(Setback::Fatal(no_room.to_string()));
+            }
+            Err(no_room) => return Err(Setback::Trouble(no_room.to_string())),
+        }
+        Ok(())
+    }
+
+    /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.
+    fn churn(&mut self) {
+        let (tiles, draw) = (self.owners.len() as u64, mix(self.round ^ self.churned_at.as_nanos() as u64));
+        let shift = 1 + (draw >> 32) as u32 % (self.workers - 1).max(1);
+        let chosen = (0..(tiles as f64 * self.settings.churn).ceil() as u64)
+            .map(|offset| (draw % tiles + offset) % tiles);
+        self.moves = chosen
+            .map(|tile| Move { tile: tile as u32, to: (self.owners[tile as usize] + shift) % self.workers })
+            .collect();
+    }
+}

@@ -1,0 +1,204 @@
+//! What agents say to each other.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewarp_balance::WorkerId;
+use tidewarp_checkpoint::{Address, Manifest, PieceId, RunId, Settings, Stamp};
+use tidewarp_kernel::CutSums;
+use tidewarp_model::{Scenario, Table, TileId, Time};
+use tidewarp_rows::{Block, Key, RowDigest};
+
+use crate::round::{Poll, Report};
+
+/// Messages between two agents may be lost, but those in one lane arrive in order and never twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// An agent's heartbeat, to the coordinator.
+    Hello(Hello),
+    /// The coordinator's heartbeat.
+    Pulse {
+        term: u64,
+    },
+    Ping {
+        probe: u64,
+    },
+    Pong {
+        probe: u64,
+    },
+    /// Asks which of these machines the agent cannot reach.
+    Probe {
+        probe: u64,
+        timeout: Duration,
+        machines: Vec<Address>,
+    },
+    Probed {
+        probe: u64,
+        unreachable: Vec<Address>,
+    },
+    /// Begins an epoch: stop the workers, and take stock of the run's files.
+    Gather {
+        epoch: u64,
+        run: RunId,
+    },
+    /// Dropped unless the receiver is in this epoch.
+    ToAgent {
+        epoch: u64,
+        body: ToAgent,
+    },
+    /// Dropped unless the coordinator is in this epoch.
+    ToCoordinator {
+        epoch: u64,
+        body: ToCoordinator,
+    },
+}
+
+impl Message {
+    /// Whether it may be large, and must travel in a lane of its own so as not to delay heartbeats and polls.
+    pub fn is_bulk(&self) -> bool {
+        use {ToAgent as A, ToCoordinator as C};
+        matches!(
+            self,
+            Self::ToAgent { body: A::Keep { .. } | A::Tiles { .. } | A::Rows { .. }, .. }
+                | Self::ToCoordinator { body: C::Scenario(_), .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub incarnation: u64,
+    pub build: u64,
+    pub cores: u32,
+    pub epoch: u64,
+    /// The newest manifest of each recent run on its disk.
+    pub manifests: Vec<(RunId, Stamp)>,
+    /// Why its disk takes no writes.
+    pub disk_fault: Option<String>,
+    /// The last run found to have a damaged file here, with a count so that each find is news.
+    pub damage: Option<(RunId, u32)>,
+    /// Why it cannot go on in its epoch. Heartbeats repeat this, so it cannot be lost.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// Passed on down the tree of members.
+    Broadcast(Broadcast),
+    /// The sum of a subtree's answers to a poll.
+    Report(Report),
+    SendManifest(Stamp),
+    SendScenario(PieceId),
+    /// Send a piece from the disk to another machine, to keep.
+    Copy {
+        piece: PieceId,
+        to: Address,
+    },
+    Keep {
+        piece: PieceId,
+        bytes: Bytes,
+    },
+    SendTiles {
+        piece: PieceId,
+        tiles: Vec<TileId>,
+    },
+    Tiles(Vec<(TileId, Bytes)>),
+    /// One machine's rows for the parts that the receiver makes: by order, then by worker.
+    Rows {
+        slices: Vec<(u32, Vec<Vec<Block>>)>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Broadcast {
+    /// Names the epoch's members, and so its tree. There is no work if a run is only being repaired.
+    Begin {
+        members: Arc<[Address]>,
+        copies: u32,
+        work: Option<Arc<Work>>,
+    },
+    /// The port of every worker.
+    Go {
+        ports: Arc<[u16]>,
+    },
+    Poll(Arc<Poll>),
+    Assemble {
+        tables: Arc<[Table]>,
+        orders: Arc<[PartOrder]>,
+    },
+    Manifest(Arc<Manifest>),
+    Published(Stamp),
+    /// The run is over, so the workers can go.
+    Dismiss,
+}
+
+/// What an epoch's workers start from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Work {
+    pub scenario: Scenario,
+    pub settings: Settings,
+    pub gvt: Time,
+    pub workers_per_machine: Vec<u32>,
+    pub owners: Vec<WorkerId>,
+    /// Empty at the start of a run.
+    pub sources: Vec<Source>,
+}
+
+/// Where to get the saved state of some tiles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub piece: PieceId,
+    pub holders: Vec<Address>,
+    pub tiles: Vec<TileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartOrder {
+    pub table: u32,
+    pub keys: Range<Key>,
+    /// A position among the members.
+    pub maker: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// The run's files that were read and found intact.
+    Gathered(Stock),
+    Manifest(Arc<Manifest>),
+    Scenario(Scenario),
+    /// All the machine's workers have loaded their tiles, and listen on these ports.
+    Ready {
+        ports: Vec<u16>,
+    },
+    Report(Report),
+    /// All the machine's workers have made the cut.
+    Cut(MachineCut),
+    StateMade(PieceId),
+    PartMade {
+        order: u32,
+        piece: PieceId,
+        bytes: u64,
+        digest: RowDigest,
+    },
+    /// The piece is synced on the sender's disk.
+    Kept(PieceId),
+    ManifestKept(Stamp),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stock {
+    pub manifests: Vec<Stamp>,
+    pub pieces: Vec<PieceId>,
+    pub disk_fault: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MachineCut {
+    pub tiles_by_worker: Vec<Vec<TileId>>,
+    pub sums: CutSums,
+    /// For each table, the first key and the size of each block, from which parts are planned.
+    pub samples: Vec<Vec<(Key, u32)>>,
+}

@@ -1,0 +1,70 @@
+//! What an agent asks of the process around it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewarp_checkpoint::{Address, Manifest};
+
+use crate::{Assignment, Broadcast, Chore, Message, Order, Refusal, ToAgent};
+
+pub enum AgentOutput {
+    /// Never to the agent itself. [`Message::is_bulk`] picks the lane.
+    Send {
+        to: Address,
+        message: Message,
+    },
+    /// Start a fresh worker process, and hand it this.
+    StartWorker(Box<Assignment>),
+    /// For every running worker.
+    Order(Order),
+    /// Kill every worker.
+    StopWorkers,
+    /// Run it on another thread, in any order with others, and bring back the result.
+    Chore(Chore),
+    /// Each request to the register needs exactly one answer, and no other is made until that comes.
+    ReadRegister,
+    SwapRegister {
+        expected: Option<Bytes>,
+        new: Bytes,
+    },
+    Answer {
+        request: u64,
+        result: Result<(), Refusal>,
+    },
+    /// A hint to wake readers. Only the record says what is published.
+    Published(Arc<Manifest>),
+}
+
+pub(crate) struct Outbox {
+    pub address: Address,
+    pub outputs: VecDeque<AgentOutput>,
+    /// Messages from the agent to itself, as when it is both coordinator and member.
+    pub loopback: VecDeque<Message>,
+}
+
+impl Outbox {
+    pub fn new(address: Address) -> Self {
+        Self { address, outputs: VecDeque::new(), loopback: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, output: AgentOutput) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn send(&mut self, to: &Address, message: Message) {
+        if *to == self.address {
+            self.loopback.push_back(message);
+        } else {
+            self.push(AgentOutput::Send { to: to.clone(), message });
+        }
+    }
+
+    pub fn tell(&mut self, to: &Address, epoch: u64, body: ToAgent) {
+        self.send(to, Message::ToAgent { epoch, body });
+    }
+
+    pub fn broadcast(&mut self, children: &[Address], epoch: u64, broadcast: &Broadcast) {
+        children.iter().for_each(|child| self.tell(child, epoch, ToAgent::Broadcast(broadcast.clone())));
+    }
+}

@@ -1,0 +1,66 @@
+//! What the coordinator shows of a run in progress. None of it is saved, and none of it is promised.
+
+use serde::{Deserialize, Serialize};
+use tidewarp_balance::WorkerId;
+use tidewarp_checkpoint::{Address, RunId, Statistics};
+use tidewarp_model::Time;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    pub run: RunId,
+    pub epoch: u64,
+    /// The live GVT. It is ahead of the published one, and falls back to it after a failure.
+    pub gvt: Time,
+    /// Events before the live GVT, as of the last measurement.
+    pub events_committed: u64,
+    pub step: Time,
+    pub statistics: Statistics,
+    pub machines: Vec<MachineOverview>,
+    pub incidents: Vec<Incident>,
+}
+
+/// Amounts since the epoch began.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineOverview {
+    pub address: Address,
+    pub workers: u32,
+    pub tiles: u32,
+    pub events_committed: u64,
+    pub events_undone: u64,
+}
+
+/// A failure, a join or a recovery.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incident {
+    /// Since the run was submitted.
+    pub wall_ms: u64,
+    pub text: String,
+}
+
+/// The tiles of the present epoch, by number.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TileMap {
+    pub positions: Option<Vec<[f32; 2]>>,
+    /// Workers are numbered machine by machine, in the order of [`Overview::machines`].
+    pub owners: Vec<WorkerId>,
+    /// Committed events in the latest measurement.
+    pub loads: Vec<u32>,
+}
+
+/// One row of the timeline. Amounts are since the worker's previous row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimelineRow {
+    /// Since the run was submitted.
+    pub wall_ms: u64,
+    pub epoch: u64,
+    pub gvt: Time,
+    pub worker: WorkerId,
+    pub machine: u32,
+    pub lps: u32,
+    pub events_committed: u64,
+    pub events_undone: u64,
+    pub committed_ns: u64,
+    pub clock: Time,
+    pub memory_bytes: u64,
+    pub rss_bytes: u64,
+}

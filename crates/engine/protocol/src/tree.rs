@@ -1,0 +1,51 @@
+//! An epoch's members: the tree that joins them to the coordinator, and who keeps copies with whom.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewarp_checkpoint::Address;
+
+const GREATEST_FAN_OUT: usize = 16;
+
+/// A member's *rank* is its position in the list.
+#[derive(Clone)]
+pub(crate) struct Tree {
+    pub members: Arc<[Address]>,
+    pub copies: usize,
+}
+
+impl Tree {
+    pub fn rank(&self, machine: &Address) -> Option<usize> {
+        self.members.iter().position(|member| member == machine)
+    }
+
+    /// The children of a member, or of the coordinator.
+    pub fn children(&self, parent: Option<usize>) -> &[Address] {
+        let first = parent.map_or(0, |rank| (rank + 1) * self.fan_out());
+        self.slice(first..first + self.fan_out())
+    }
+
+    /// `None` is the coordinator.
+    pub fn parent(&self, rank: usize) -> Option<&Address> {
+        (rank / self.fan_out()).checked_sub(1).map(|parent| &self.members[parent])
+    }
+
+    /// The machines that keep a member's pieces, itself among them. With fixed groups, losing two machines is
+    /// fatal only if they are in the same one.
+    pub fn copyset(&self, rank: usize) -> &[Address] {
+        let first = (rank - rank % self.copies).min(self.members.len().saturating_sub(self.copies));
+        self.slice(first..first + self.copies)
+    }
+
+    /// The narrowest tree of two levels, if there is one, so that no agent has more children than it need.
+    fn fan_out(&self) -> usize {
+        match self.members.len() {
+            ..=GREATEST_FAN_OUT => GREATEST_FAN_OUT,
+            members => (members.isqrt() + 1).min(GREATEST_FAN_OUT),
+        }
+    }
+
+    fn slice(&self, ranks: Range<usize>) -> &[Address] {
+        &self.members[ranks.start.min(self.members.len())..ranks.end.min(self.members.len())]
+    }
+}

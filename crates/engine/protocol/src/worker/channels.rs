@@ -1,0 +1,181 @@
+//! A worker's channels to others: numbered frames, the clocks that ride on them, and their counts for GVT.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tidewarp_balance::WorkerId;
+use tidewarp_checkpoint::Pacing;
+use tidewarp_kernel::{Batch, Released};
+use tidewarp_model::Time;
+
+use super::WorkerOutput;
+use crate::{Report, encode};
+
+/// After this many flushes with no events for it, a neighbour is told not to wait for this worker any more.
+const QUIET_FLUSHES: u32 = 16;
+/// Larger batches are split, so that the receiver's buffer stays small.
+const FRAME_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Frame<'a> {
+    pub epoch: u64,
+    /// Counts the channel's frames, from 0.
+    pub sequence: u64,
+    pub colour: u64,
+    /// The time of the sender's next event, or `Time::MAX` if it is not to be waited for.
+    pub clock: Time,
+    #[serde(serialize_with = "as_bytes")]
+    pub events: &'a [u8],
+    #[serde(borrow, serialize_with = "as_list_of_bytes")]
+    pub tiles: Vec<&'a [u8]>,
+}
+
+/// Left to itself, serde would write a slice one byte at a time.
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+fn as_list_of_bytes<S: serde::Serializer>(list: &[&[u8]], serializer: S) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct Item<'a>(#[serde(serialize_with = "as_bytes")] &'a [u8]);
+    serializer.collect_seq(list.iter().map(|bytes| Item(bytes)))
+}
+
+struct Channel {
+    frames_sent: u64,
+    frames_received: u64,
+    clock_told: Time,
+    clock_heard: Time,
+    quiet_flushes: u32,
+}
+
+impl Default for Channel {
+    fn default() -> Self {
+        Self {
+            frames_sent: 0,
+            frames_received: 0,
+            clock_told: Time::MAX,
+            clock_heard: Time::MAX,
+            quiet_flushes: 0,
+        }
+    }
+}
+
+pub struct Channels {
+    epoch: u64,
+    pacing: Pacing,
+    channels: BTreeMap<WorkerId, Channel>,
+    /// The next report's account of frames. Its round is the one after the present colour.
+    ledger: Report,
+    /// Whether a tile has come from a worker that was a round ahead.
+    early_tiles: bool,
+}
+
+impl Channels {
+    pub fn new(epoch: u64, pacing: Pacing) -> Self {
+        Self { epoch, pacing, channels: BTreeMap::new(), ledger: Report::empty(1), early_tiles: false }
+    }
+
+    pub fn round(&self) -> u64 {
+        self.ledger.round - 1
+    }
+
+    /// Changes colour, and gives the account of the old one.
+    pub fn begin_round(&mut self, round: u64) -> Report {
+        std::mem::replace(&mut self.ledger, Report::empty(round + 1))
+    }
+
+    pub fn take_early_tiles(&mut self) -> bool {
+        std::mem::take(&mut self.early_tiles)
+    }
+
+    pub fn slowest_clock(&self) -> Time {
+        self.channels.values().map(|channel| channel.clock_heard).min().unwrap_or(Time::MAX)
+    }
+
+    /// Whether some neighbour is being held back by a clock that is out of date.
+    pub fn owes_clock(&self, clock: Time, step: Time) -> bool {
+        self.channels.values().any(|channel| channel.clock_told / step < clock / step)
+    }
+
+    /// Checks and counts a frame. One from another epoch is ignored.
+    pub fn accept<'a>(&mut self, from: WorkerId, bytes: &'a [u8]) -> Result<Option<Frame<'a>>, &'static str> {
+        let frame: Frame = postcard::from_bytes(bytes).map_err(|_| "is garbled")?;
+        if frame.epoch != self.epoch {
+            return Ok(None);
+        }
+        let channel = self.channels.entry(from).or_default();
+        if frame.sequence != channel.frames_received {
+            return Err("is out of sequence");
+        }
+        channel.frames_received += 1;
+        channel.clock_heard = frame.clock;
+        self.ledger.count_received(frame.colour, 1);
+        self.early_tiles |= !frame.tiles.is_empty() && frame.colour > self.round();
+        Ok(Some(frame))
+    }
+
+    /// Ends a sweep: sends the events, and the new clock to every neighbour that waits on it.
+    pub fn flush(
+        &mut self,
+        batches: Vec<Batch>,
+        clock: Time,
+        step: Time,
+        outputs: &mut VecDeque<WorkerOutput>,
+    ) {
+        for batch in batches {
+            let mut chunks = batch.events.chunks(FRAME_BYTES.next_multiple_of(batch.event_bytes)).peekable();
+            self.ledger.earliest_sent = self.ledger.earliest_sent.min(batch.earliest_sent);
+            self.channels.entry(batch.to).or_default().quiet_flushes = 0;
+            while let Some(events) = chunks.next() {
+                let clock = chunks.peek().is_none().then_some(clock);
+                outputs.push_back(self.frame(batch.to, clock, events, Vec::new()));
+            }
+        }
+        let mut news = Vec::new();
+        for (&to, channel) in &mut self.channels {
+            if channel.clock_told != Time::MAX && channel.clock_told / step != clock / step {
+                channel.quiet_flushes += 1;
+                let parts = channel.quiet_flushes > QUIET_FLUSHES && self.pacing != Pacing::LockStep;
+                news.push((to, if parts { Time::MAX } else { clock }));
+            }
+        }
+        for (to, clock) in news {
+            outputs.push_back(self.frame(to, Some(clock), &[], Vec::new()));
+        }
+    }
+
+    pub fn ship(&mut self, mut tiles: Vec<Released>, outputs: &mut VecDeque<WorkerOutput>) {
+        tiles.sort_by_key(|tile| tile.to);
+        let mut tiles = tiles.iter().peekable();
+        while let Some(to) = tiles.peek().map(|tile| tile.to) {
+            let (mut load, mut bytes) = (Vec::new(), 0);
+            while let Some(tile) = tiles.next_if(|tile| tile.to == to && bytes < FRAME_BYTES) {
+                self.ledger.earliest_sent = self.ledger.earliest_sent.min(tile.next_time);
+                bytes += tile.bytes.len();
+                load.push(&tile.bytes[..]);
+            }
+            outputs.push_back(self.frame(to, None, &[], load));
+        }
+    }
+
+    /// With no `clock`, the last one is repeated.
+    fn frame(&mut self, to: WorkerId, clock: Option<Time>, events: &[u8], tiles: Vec<&[u8]>) -> WorkerOutput {
+        let (epoch, colour) = (self.epoch, self.round());
+        let channel = self.channels.entry(to).or_default();
+        channel.clock_told = clock.unwrap_or(channel.clock_told);
+        let bytes = encode(&Frame {
+            epoch,
+            sequence: channel.frames_sent,
+            colour,
+            clock: channel.clock_told,
+            events,
+            tiles,
+        });
+        channel.frames_sent += 1;
+        self.ledger.sent += 1;
+        self.ledger.counters.frames += 1;
+        self.ledger.counters.frame_bytes += bytes.len() as u64;
+        WorkerOutput::Frame { to, bytes }
+    }
+}

@@ -1,0 +1,85 @@
+//! What passes between a worker, its agent, and the process around it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewarp_balance::{HostSample, WorkerId};
+use tidewarp_checkpoint::{Address, Settings};
+use tidewarp_kernel::CutSums;
+use tidewarp_model::{Scenario, TileId, Time};
+use tidewarp_rows::Block;
+
+use crate::{Poll, Report};
+
+/// All that a fresh worker needs to begin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub epoch: u64,
+    pub worker: WorkerId,
+    /// Its position among its machine's workers.
+    pub slot: u32,
+    pub scenario: Scenario,
+    pub settings: Settings,
+    pub gvt: Time,
+    /// Each machine and its number of workers.
+    pub machines: Vec<(Address, u32)>,
+    pub owners: Vec<WorkerId>,
+    /// `None` at the start of a run.
+    pub saved_tiles: Option<Vec<Bytes>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Go { ports: Arc<[u16]> },
+    Poll(Arc<Poll>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Ready {
+        port: u16,
+    },
+    Report(Report),
+    Cut(WorkerCut),
+    /// The worker cannot go on in this epoch.
+    Trouble(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerCut {
+    pub tiles: Vec<(TileId, Bytes)>,
+    /// By table.
+    pub rows: Vec<Vec<Block>>,
+    pub sums: CutSums,
+}
+
+#[expect(clippy::large_enum_variant, reason = "outputs are taken as soon as they are made")]
+pub enum WorkerOutput {
+    /// Frames for one worker must arrive in order, and are never sent twice.
+    Frame {
+        to: WorkerId,
+        bytes: Vec<u8>,
+    },
+    Notice(Notice),
+}
+
+/// How long the process may sleep if no input comes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rest {
+    None,
+    Until(Duration),
+    UntilInput,
+}
+
+/// What a worker needs to know of its process and machine.
+pub trait Host {
+    fn now(&mut self) -> Duration;
+    /// Amounts since the previous call.
+    fn sample(&mut self) -> HostSample;
+    /// At present, and at the peak.
+    fn resident_bytes(&mut self) -> (u64, u64);
+    /// Unsent or unparsed.
+    fn buffered_bytes(&mut self) -> u64;
+}

@@ -1,0 +1,275 @@
+//! A worker: one kernel, paced by its neighbours, and answering its agent's polls. It lives for one epoch.
+
+mod budget;
+mod channels;
+mod interface;
+mod pacer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use budget::Budget;
+use channels::Channels;
+pub use channels::Frame;
+pub use interface::{Assignment, Host, Notice, Order, Rest, WorkerCut, WorkerOutput};
+use pacer::{Decision, Hold, Pacer};
+use tidewarp_balance::{WorkerId, WorkerLoad};
+use tidewarp_checkpoint::{Address, Counters};
+use tidewarp_kernel::{Catalog, Kernel, Sweep};
+use tidewarp_model::{Outline, Time};
+
+use crate::{Measurement, Poll};
+
+/// How long the kernel runs before sockets are looked at again.
+const SLICE: Duration = Duration::from_millis(1);
+/// The same for a worker that watches for old stragglers.
+const WATCHFUL_SLICE: Duration = Duration::from_micros(200);
+
+pub struct Worker {
+    id: WorkerId,
+    outline: Outline,
+    kernel: Box<dyn Kernel>,
+    channels: Channels,
+    pacer: Pacer,
+    budget: Budget,
+    machine_of_worker: Vec<Address>,
+    ports: Arc<[u16]>,
+    /// The sweep under way.
+    sweep: Option<Sweep>,
+    /// Whether it breaks into sweeps for old stragglers. That costs frames, so it must have a core to itself.
+    is_watchful: bool,
+    /// What it is waiting for, and since when.
+    waiting: Option<(Hold, Duration)>,
+    counters: Counters,
+    /// The GVT at the last measurement, and the events undone since.
+    measured_at: Time,
+    undone: u64,
+    failed: bool,
+    outputs: VecDeque<WorkerOutput>,
+}
+
+impl Worker {
+    /// Loads the worker's tiles. `port` is where it listens for other workers.
+    pub fn new(assignment: Assignment, catalog: &Catalog, port: u16) -> Result<Self, String> {
+        let Assignment { epoch, worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
+        let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
+        let outline = simulation.outline();
+        let own: Vec<_> =
+            (0..).zip(&owners).filter(|(_, owner)| **owner == id).map(|(tile, _)| tile).collect();
+        let mut kernel = simulation.kernel(id, owners);
+        match saved_tiles {
+            None => own.iter().for_each(|&tile| kernel.create(tile)),
+            Some(tiles) => {
+                tiles
+                    .into_iter()
+                    .try_for_each(|tile| kernel.adopt(&tile))
+                    .map_err(|error| error.to_string())?;
+            }
+        }
+        if kernel.tiles() != own.len() {
+            return Err(format!("worker {id} was given {} of its {} tiles", kernel.tiles(), own.len()));
+        }
+        kernel.commit(gvt);
+        let machines = assignment.machines.into_iter();
+        Ok(Self {
+            id,
+            kernel,
+            channels: Channels::new(epoch, settings.pacing),
+            pacer: Pacer::new(&settings, gvt, outline.end),
+            budget: Budget::new(&settings, &scenario),
+            outline,
+            machine_of_worker: machines
+                .flat_map(|(machine, workers)| vec![machine; workers as usize])
+                .collect(),
+            ports: Arc::default(),
+            sweep: None,
+            is_watchful: false,
+            waiting: None,
+            counters: Counters::default(),
+            measured_at: gvt,
+            undone: 0,
+            failed: false,
+            outputs: [WorkerOutput::Notice(Notice::Ready { port })].into(),
+        })
+    }
+
+    /// Another worker's agent, and the worker's own port on that host.
+    pub fn endpoint(&self, peer: WorkerId) -> Option<(&Address, u16)> {
+        Some((self.machine_of_worker.get(peer as usize)?, *self.ports.get(peer as usize)?))
+    }
+
+    pub fn poll_output(&mut self) -> Option<WorkerOutput> {
+        self.outputs.pop_front()
+    }
+
+    pub fn handle_order(&mut self, order: Order, host: &mut impl Host) {
+        match order {
+            Order::Go { ports } => self.ports = ports,
+            // Without a report GVT stalls, so nothing that a failed worker did can be saved.
+            Order::Poll(_) if self.failed => {}
+            Order::Poll(poll) => self.answer(&poll, host),
+        }
+    }
+
+    pub fn handle_frame(&mut self, from: WorkerId, bytes: &[u8]) {
+        if let Err(reason) = self.take_in(from, bytes) {
+            self.fail(format!("a frame from worker {from} {reason}"));
+        }
+    }
+
+    pub fn handle_broken_channel(&mut self, peer: WorkerId) {
+        self.fail(format!("the channel to worker {peer} broke"));
+    }
+
+    /// Simulates for about a millisecond, and says when to call again.
+    pub fn work(&mut self, host: &mut impl Host) -> Rest {
+        if self.failed || self.channels.round() == 0 {
+            return Rest::UntilInput;
+        }
+        let began = host.now();
+        self.stop_waiting(began);
+        let buffered = host.buffered_bytes();
+        let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
+        let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= memory_limit) {
+            Some(sweep) => sweep,
+            None => match self.pacer.decide(&*self.kernel, &self.channels, memory_limit, began) {
+                Decision::Run(sweep) => sweep,
+                Decision::Wait { hold, until } => {
+                    self.waiting = Some((hold, began));
+                    return until.map_or(Rest::UntilInput, Rest::Until);
+                }
+            },
+        };
+        let is_repair = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
+        let finished = if is_repair {
+            self.kernel.repair(sweep, began + SLICE, &mut || host.now());
+            false
+        } else {
+            let slice = if self.is_watchful { WATCHFUL_SLICE } else { SLICE };
+            self.kernel.sweep(sweep, began + slice, &mut || host.now())
+        };
+        let took = host.now() - began;
+        self.counters.executing_ns += nanoseconds(took);
+        self.pacer.note_work(took, finished);
+        if finished || (is_repair && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
+            let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
+            self.channels.flush(batches, clock, sweep.step, &mut self.outputs);
+        }
+        self.sweep = (!finished).then_some(sweep);
+        Rest::None
+    }
+
+    fn take_in(&mut self, from: WorkerId, bytes: &[u8]) -> Result<(), &'static str> {
+        let Some(frame) = self.channels.accept(from, bytes)? else { return Ok(()) };
+        frame.tiles.iter().try_for_each(|tile| self.kernel.adopt(tile)).map_err(|_| "has a garbled tile")?;
+        self.kernel.receive(frame.events).map_err(|_| "has garbled events")?;
+        // A sender that is a round ahead knows the owners better, and the next poll will settle the matter.
+        if !frame.tiles.is_empty() && frame.colour <= self.channels.round() {
+            self.ship_tiles();
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, poll: &Poll, host: &mut impl Host) {
+        let began = host.now();
+        let busy = self.waiting.is_none();
+        self.stop_waiting(began);
+        if poll.cut.is_some() {
+            self.cut(poll.gvt);
+        }
+        let cut_at = host.now();
+        self.kernel.commit(poll.gvt);
+        self.pacer.follow(poll);
+        self.budget.review(&mut *self.kernel, host.buffered_bytes(), &self.pacer, &mut self.counters);
+
+        // Tiles leave under the new colour, so the report counts them first.
+        let earliest =
+            self.kernel.next_time().min(self.kernel.earliest_unsent()).min(self.kernel.earliest_held());
+        let mut report = self.channels.begin_round(poll.round);
+        let measurement = poll.measure.then(|| self.measure(poll.gvt, host));
+        let measured_at = host.now();
+        poll.moves.iter().for_each(|shift| self.kernel.assign(shift.tile, shift.to));
+        if !poll.moves.is_empty() || self.channels.take_early_tiles() {
+            self.ship_tiles();
+        }
+        self.counters.cutting_ns += nanoseconds(cut_at - began);
+        self.counters.migrating_ns += nanoseconds(host.now() - measured_at);
+        self.count_activity();
+
+        report.earliest = earliest;
+        report.tiles_at_home = self.kernel.tiles() as u32;
+        report.busy = busy;
+        report.wants_cut = self.budget.wants_cut(self.kernel.footprint());
+        report.counters += std::mem::take(&mut self.counters);
+        report.measurements.extend(measurement);
+        self.outputs.push_back(WorkerOutput::Notice(Notice::Report(report)));
+    }
+
+    fn cut(&mut self, time: Time) {
+        let cut = self.kernel.cut(time);
+        let tables = cut.rows.into_iter().zip(&self.outline.tables);
+        self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
+            tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
+            rows: tables.map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows)).collect(),
+            sums: cut.sums,
+        })));
+    }
+
+    fn ship_tiles(&mut self) {
+        let tiles = self.kernel.release();
+        self.counters.lps_migrated += tiles.iter().map(|tile| u64::from(tile.lps)).sum::<u64>();
+        self.channels.ship(tiles, &mut self.outputs);
+    }
+
+    fn measure(&mut self, gvt: Time, host: &mut impl Host) -> Measurement {
+        self.count_activity();
+        let (sample, (rss_bytes, peak_rss_bytes)) = (host.sample(), host.resident_bytes());
+        let machine = self.machine_of_worker.get(self.id as usize);
+        let workers_here = self.machine_of_worker.iter().filter(|&other| Some(other) == machine).count();
+        self.is_watchful = workers_here <= sample.cores as usize;
+        self.counters.worker_cpu_ns += sample.cpu_ns;
+        self.counters.peak_worker_rss_bytes = peak_rss_bytes;
+        let virtual_span = gvt - std::mem::replace(&mut self.measured_at, gvt);
+        Measurement {
+            load: WorkerLoad { worker: self.id, virtual_span, host: sample, tiles: self.kernel.take_loads() },
+            events_undone: std::mem::take(&mut self.undone),
+            clock: self.kernel.next_time().min(self.outline.end),
+            memory_bytes: self.kernel.footprint().total as u64 + host.buffered_bytes(),
+            rss_bytes,
+        }
+    }
+
+    fn count_activity(&mut self) {
+        let activity = self.kernel.take_activity();
+        self.undone += activity.undone;
+        self.counters += Counters {
+            events_executed: activity.executed,
+            events_undone: activity.undone,
+            rollbacks: activity.rollbacks,
+            anti_messages: activity.anti_messages,
+            remote_messages: activity.remote_messages,
+            forwarded_messages: activity.forwarded_messages,
+            ..Counters::default()
+        };
+    }
+
+    fn stop_waiting(&mut self, now: Duration) {
+        let Some((hold, since)) = self.waiting.take() else { return };
+        *match hold {
+            Hold::Neighbours => &mut self.counters.waiting_for_neighbours_ns,
+            Hold::Gvt => &mut self.counters.waiting_for_gvt_ns,
+            Hold::Memory => &mut self.counters.waiting_for_memory_ns,
+        } += nanoseconds(now - since);
+    }
+
+    fn fail(&mut self, reason: String) {
+        if !std::mem::replace(&mut self.failed, true) {
+            self.outputs.push_back(WorkerOutput::Notice(Notice::Trouble(reason)));
+        }
+    }
+}
+
+pub(crate) fn nanoseconds(duration: Duration) -> u64 {
+    duration.as_nanos() as u64
+}

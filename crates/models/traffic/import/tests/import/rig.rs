@@ -1,0 +1,157 @@
+//! A folder of input files, and what comes of importing and running it, under the user's ids.
+
+use std::fs;
+use std::io::Write;
+
+use clap::Parser;
+use flate2::write::GzEncoder;
+use tempfile::TempDir;
+use tidewarp_import::{ImportedTraffic, InputError, Labels, Options, Summary, import};
+use tidewarp_model::{Model, Scenario, ScenarioError, Time, parse_clock};
+
+pub struct Files {
+    format: &'static str,
+    files: Vec<(String, Vec<u8>)>,
+}
+
+impl Files {
+    pub fn new(format: &'static str) -> Self {
+        Self { format, files: Vec::new() }
+    }
+
+    /// Adds or replaces a file.
+    pub fn with(self, name: &str, contents: impl AsRef<[u8]>) -> Self {
+        let mut files = self.without(name);
+        files.files.push((name.into(), contents.as_ref().into()));
+        files
+    }
+
+    pub fn without(mut self, name: &str) -> Self {
+        self.files.retain(|(other, _)| other != name);
+        self
+    }
+
+    pub fn contents(&self, name: &str) -> &[u8] {
+        &self.files.iter().find(|(other, _)| other == name).expect("no such file").1
+    }
+
+    /// Replaces the first occurrence of some text in a file.
+    pub fn edit(self, name: &str, old: &str, new: &str) -> Self {
+        let text = String::from_utf8_lossy(self.contents(name)).into_owned();
+        assert!(text.contains(old), "{name} does not hold {old}");
+        self.with(name, text.replacen(old, new, 1))
+    }
+
+    pub fn gzipped(mut self) -> Self {
+        for (name, contents) in &mut self.files {
+            let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            encoder.write_all(contents).unwrap();
+            *contents = encoder.finish().unwrap();
+            *name += ".gz";
+        }
+        self
+    }
+
+    pub fn try_import(&self, arguments: &[&str]) -> Result<Import, InputError> {
+        let folder = TempDir::new().unwrap();
+        self.files.iter().for_each(|(name, contents)| fs::write(folder.path().join(name), contents).unwrap());
+        let (path, out) = (folder.path().to_str().unwrap(), folder.path().join("out"));
+        let fixed = ["import", self.format, path, "--out", out.to_str().unwrap()];
+        let summary = import(&Options::parse_from(fixed.iter().chain(arguments)));
+        assert_eq!(summary.is_ok(), out.exists(), "only an import that succeeds may leave files");
+        Ok(Import { summary: summary?, folder })
+    }
+
+    pub fn import(&self, arguments: &[&str]) -> Import {
+        self.try_import(arguments).unwrap_or_else(|error| panic!("{error}"))
+    }
+}
+
+pub struct Import {
+    pub summary: Summary,
+    folder: TempDir,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Trip {
+    pub person: String,
+    pub origin: String,
+    pub destination: String,
+    pub depart: Time,
+    pub arrive: Time,
+    pub distance_m: u64,
+    pub finished: bool,
+    /// The ids of its links, with spaces between.
+    pub route: String,
+}
+
+impl Import {
+    pub fn text(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join("out").join(name)).unwrap()
+    }
+
+    /// The rows of `skipped_trips.csv`.
+    pub fn skipped(&self) -> Vec<String> {
+        self.text("skipped_trips.csv").lines().skip(1).map(String::from).collect()
+    }
+
+    pub fn has_note(&self, text: &str) -> bool {
+        self.summary.notes.iter().any(|note| note.contains(text))
+    }
+
+    /// The scenario, with more text at its end.
+    pub fn scenario(&self, more: &str) -> Scenario {
+        let mut scenario = Scenario::load(&self.summary.scenario, &["output.tables=[trips,events]"]).unwrap();
+        scenario.text += more;
+        scenario
+    }
+
+    pub fn labels(&self) -> Labels {
+        Labels::of(&self.scenario("")).unwrap().unwrap()
+    }
+
+    pub fn model(&self, more: &str) -> Result<ImportedTraffic, ScenarioError> {
+        ImportedTraffic::from_scenario(&self.scenario(more))
+    }
+
+    /// Every trip of a run, in order of departure.
+    pub fn run(&self, more: &str) -> Vec<Trip> {
+        let (labels, (_, tables)) =
+            (self.labels(), tidewarp_sequential::run(&self.model(more).unwrap()).unwrap());
+        let mut routes = vec![Vec::new(); self.summary.trips];
+        for &[_, _, link, trip] in tables[1].as_chunks().0 {
+            routes[trip as usize].push(labels.links[link as usize].id.as_str());
+        }
+        let node = |lp: u64| labels.intersections[lp as usize].id.clone();
+        let trip = |&[arrive, _, trip, origin, destination, depart, _, distance_m, _, finished]: &[u64;
+                         10]| Trip {
+            person: labels
+                .legs
+                .get(trip as usize)
+                .map(|leg| format!("{}/{}", leg.person, leg.number))
+                .unwrap_or_default(),
+            origin: node(origin),
+            destination: node(destination),
+            depart,
+            arrive,
+            distance_m,
+            finished: finished == 1,
+            route: routes[trip as usize].join(" "),
+        };
+        let mut trips: Vec<Trip> = tables[0].as_chunks().0.iter().map(trip).collect();
+        assert_eq!(trips.len(), self.summary.trips);
+        trips.sort_by_key(|trip| (trip.depart, trip.arrive));
+        trips
+    }
+
+    /// The routes of a run that has no incidents, sorted.
+    pub fn routes(&self) -> Vec<String> {
+        let mut routes: Vec<String> = self.run("").into_iter().map(|trip| trip.route).collect();
+        routes.sort();
+        routes
+    }
+}
+
+pub fn at(clock: &str) -> Time {
+    parse_clock(clock).unwrap()
+}

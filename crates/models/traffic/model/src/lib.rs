@@ -1,0 +1,19 @@
+//! Road traffic as queues on a directed graph, and a synthetic city to run it in.
+//!
+//! [`Traffic`] is the model. It sees roads and trips through a [`Network`], so the same rules move vehicles
+//! in a generated city and in an imported one. `docs/traffic.md` describes the rules.
+
+mod incident;
+mod network;
+mod queues;
+mod settings;
+mod synthetic_city;
+
+pub use incident::{Circle, Incident};
+pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Route, Signal};
+pub use queues::Traffic;
+pub use settings::Settings;
+pub use synthetic_city::City;
+
+/// Traffic in a city that is computed from the scenario's seed.
+pub type SyntheticTraffic = Traffic<City>;

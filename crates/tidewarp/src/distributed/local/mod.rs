@@ -1,0 +1,153 @@
+//! A cluster within this machine: agents as child processes on loopback, each with a data folder.
+
+mod keeper;
+
+use std::convert::Infallible;
+use std::fs::{self, DirBuilder, File};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tidewarp_credentials::Credentials;
+use tidewarp_results::{Folder, Writer};
+use tokio::net::TcpSocket;
+use tokio::time::{sleep, timeout};
+
+use self::keeper::Keeper;
+use super::cluster_file::{ClusterFile, Machine};
+use crate::options::Access;
+use crate::progress::note;
+use crate::request::Job;
+
+const CREDENTIALS: &str = "local/credentials";
+const FILE_INTERVAL: Duration = Duration::from_millis(50);
+const AGENT_LIMIT: Duration = Duration::from_millis(500);
+/// How long agents get, at the end, to finish the streams that other clients are reading.
+const PARTING_LIMIT: Duration = Duration::from_secs(5);
+
+/// Dropping it ends every process, and waits until they are gone.
+pub struct LocalCluster {
+    folder: Arc<Writer>,
+    file: ClusterFile,
+    keepers: Vec<Keeper>,
+    _ports: Vec<TcpSocket>,
+}
+
+impl LocalCluster {
+    pub fn start(folder: &Arc<Writer>, machines: u32, job: &Job) -> anyhow::Result<Self> {
+        note(format_args!(
+            "A local run: its {} copies of each checkpoint share this host, and would be lost with it.",
+            job.settings.copies
+        ));
+        let root = std::path::absolute(folder.path())?;
+        let ports = (0..machines).map(|_| reserve_port()).collect::<Result<Vec<_>, _>>()?;
+        let hosts = ports
+            .iter()
+            .map(|port| Ok(port.local_addr()?.to_string()))
+            .collect::<anyhow::Result<Vec<_>>>()?;
+
+        // Each command has new credentials, so a token that got out is soon worth nothing.
+        let (credentials_folder, register) = (root.join(CREDENTIALS), root.join("local/register"));
+        fs::remove_dir_all(&credentials_folder).ok();
+        DirBuilder::new().recursive(true).mode(0o700).create(root.join("local"))?;
+        fs::create_dir_all(Self::logs(folder))?;
+        let token = Credentials::create(&credentials_folder, &[Ipv4Addr::LOCALHOST.to_string()])?
+            .token()
+            .reveal()
+            .into();
+
+        let file = ClusterFile { token, machines: Vec::new() };
+        let mut cluster = Self { folder: folder.clone(), file, keepers: Vec::new(), _ports: ports };
+        for (index, name) in hosts.iter().enumerate() {
+            let data = root.join(format!("machines/{index}"));
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(Self::logs(folder).join(format!("{index}.log")))?;
+            let mut agent = Command::new(std::env::current_exe()?);
+            agent.args(["agent", "--hosts", &hosts.join(","), "--address", name]);
+            agent
+                .arg("--data")
+                .arg(&data)
+                .arg("--credentials")
+                .arg(&credentials_folder)
+                .arg("--local")
+                .arg(&register);
+            agent.args(["--parent", &std::process::id().to_string()]);
+            agent.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            let keeper = Keeper::start(agent)?;
+            let (agent_pid, run_url) = (keeper.pid(), format!("http://{name}/runs/{}", job.run));
+            cluster.file.machines.push(Machine {
+                name: name.clone(),
+                data,
+                agent_pid,
+                worker_pids: Vec::new(),
+                run_url,
+            });
+            cluster.keepers.push(keeper);
+        }
+        Ok(cluster)
+    }
+
+    pub fn logs(folder: &Folder) -> PathBuf {
+        folder.path().join("local/logs")
+    }
+
+    pub fn run_urls(&self) -> Vec<String> {
+        self.file.run_urls()
+    }
+
+    pub fn token(&self) -> &str {
+        &self.file.token
+    }
+
+    pub async fn keep_file_current(&self, access: &Access) -> anyhow::Result<Infallible> {
+        let alone = |url| access.local_agents(&[url], self.token());
+        let agents = self.run_urls().into_iter().map(alone).collect::<anyhow::Result<Vec<_>>>()?;
+        let (mut file, mut written) = (self.file.clone(), None);
+        loop {
+            let answers = join_all(agents.iter().map(|agent| timeout(AGENT_LIMIT, agent.agent()))).await;
+            for ((machine, keeper), answer) in file.machines.iter_mut().zip(&self.keepers).zip(answers) {
+                let pid = keeper.pid();
+                match answer {
+                    Ok(Ok(agent)) if agent.pid == pid => machine.worker_pids = agent.worker_pids,
+                    // An agent that is only paused still has its workers.
+                    _ if machine.agent_pid == pid => {}
+                    _ => machine.worker_pids.clear(),
+                }
+                machine.agent_pid = pid;
+            }
+            // On a full disk the run itself says what is wrong, and this is tried again.
+            if written.as_ref() != Some(&file)
+                && self.folder.write_private_json(ClusterFile::NAME, &file).is_ok()
+            {
+                written = Some(file.clone());
+            }
+            sleep(FILE_INTERVAL).await;
+        }
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.keepers.iter().for_each(Keeper::ask_to_end);
+        let deadline = Instant::now() + PARTING_LIMIT;
+        self.keepers.drain(..).for_each(|keeper| keeper.end_by(deadline));
+        // Its process ids may soon be somebody else's.
+        self.folder.remove(ClusterFile::NAME).ok();
+        fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();
+    }
+}
+
+/// A socket that is bound but never listens keeps its port from everyone but the agent, which may bind it as
+/// often as it is restarted.
+fn reserve_port() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    Ok(socket)
+}

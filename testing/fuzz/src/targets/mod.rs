@@ -1,0 +1,46 @@
+//! The list of decoders.
+
+mod messages;
+mod networks;
+mod rows;
+mod saved;
+mod scenarios;
+mod tiles;
+
+use messages::blanks;
+use tidewarp_checkpoint::Manifest;
+use tidewarp_protocol::{Assignment, Message, Notice, Order, Record};
+use tidewarp_register::supervisor::Report;
+
+use crate::Target;
+
+const MIB: u64 = 1 << 20;
+
+const fn target(
+    name: &'static str,
+    samples: fn() -> Vec<Vec<u8>>,
+    decode: fn(&[u8]) -> bool,
+    memory_mib: u64,
+    rounds: usize,
+) -> Target {
+    Target { name, samples, decode, memory: memory_mib * MIB, rounds }
+}
+
+pub static TARGETS: &[Target] = &[
+    target("agent_message", blanks::<Message>, messages::round_trip::<Message>, 16, 100_000),
+    target("assignment", blanks::<Assignment>, messages::round_trip::<Assignment>, 16, 30_000),
+    target("order", blanks::<Order>, messages::round_trip::<Order>, 16, 30_000),
+    target("notice", blanks::<Notice>, messages::round_trip::<Notice>, 16, 30_000),
+    target("supervisor_report", blanks::<Report>, messages::supervisor_report, 16, 30_000),
+    target("record", blanks::<Record>, messages::record, 16, 30_000),
+    target("submission", messages::submissions, messages::submission, 16, 30_000),
+    target("frame", tiles::frames, tiles::frame, 32, 20_000),
+    target("tile", tiles::tiles, tiles::tile, 32, 20_000),
+    target("state_piece", tiles::state_pieces, tiles::state_piece, 32, 10_000),
+    target("manifest", blanks::<Manifest>, saved::manifest, 16, 50_000),
+    target("file_name", saved::file_names, saved::file_name, 1, 30_000),
+    target("row_blocks", rows::blocks, rows::assemble, 64, 5_000),
+    target("parquet_part", rows::parts, rows::read, 64, 10_000),
+    target("scenario", scenarios::samples, scenarios::run, 256, 3_000),
+    target("network_files", networks::samples, networks::import, 256, 500),
+];

@@ -1,0 +1,175 @@
+//! A disk in memory, which knows what a power cut would leave of it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use tidewarp_checkpoint::Disk;
+
+use crate::dice::Dice;
+
+#[derive(Clone)]
+struct File {
+    bytes: Bytes,
+    is_synced: bool,
+    is_damaged: bool,
+}
+
+type Files = BTreeMap<String, File>;
+
+#[derive(Default)]
+pub struct FakeDisk(RefCell<State>);
+
+#[derive(Default)]
+struct State {
+    files: Files,
+    /// A removal is durable only once a rename has synced the folder.
+    half_removed: Files,
+    backup: Files,
+    is_full: bool,
+    /// How many more changes go through before the process dies.
+    fuse: Option<usize>,
+    /// Removed since [`FakeDisk::take_removed`].
+    removed: Vec<String>,
+    /// Durable files that a fault took away, and the cluster's epoch at the time.
+    robbed: BTreeMap<String, u64>,
+}
+
+impl FakeDisk {
+    /// Whether the file is intact, and would outlive a power cut.
+    pub fn holds(&self, name: &str) -> bool {
+        self.0.borrow().files.get(name).is_some_and(File::is_durable)
+    }
+
+    /// Whether it held the file until a fault struck, in this epoch or a later one.
+    pub fn was_robbed_of(&self, name: &str, epoch: u64) -> bool {
+        self.0.borrow().robbed.get(name).is_some_and(|&then| then >= epoch)
+    }
+
+    pub fn take_removed(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.0.get_mut().removed)
+    }
+
+    pub fn set_full(&mut self, is_full: bool) {
+        self.0.get_mut().is_full = is_full;
+    }
+
+    pub fn set_fuse(&mut self, changes: Option<usize>) {
+        self.0.get_mut().fuse = changes;
+    }
+
+    /// Says whether anything unsynced was lost.
+    pub fn lose_power(&mut self, dice: &mut Dice) -> bool {
+        let State { files, half_removed, .. } = self.0.get_mut();
+        let (quarters_left, removals_hold) = (dice.below(4), dice.one_in(2));
+        for (name, file) in std::mem::take(half_removed).into_iter().filter(|_| !removals_hold) {
+            files.entry(name).or_insert(file);
+        }
+        let mut has_lost = false;
+        for file in files.values_mut().filter(|file| !file.is_synced) {
+            file.bytes.truncate(file.bytes.len() * quarters_left / 4);
+            (file.is_synced, file.is_damaged, has_lost) = (true, true, true);
+        }
+        has_lost
+    }
+
+    pub fn back_up(&mut self) {
+        let state = self.0.get_mut();
+        state.backup = state.files.clone();
+    }
+
+    pub fn restore_backup(&mut self, epoch: u64) {
+        let backup = self.0.get_mut().backup.clone();
+        self.replace(backup, epoch);
+    }
+
+    pub fn erase(&mut self, epoch: u64) {
+        self.replace(Files::new(), epoch);
+    }
+
+    /// Flips a bit in a file, cuts it short or deletes it.
+    pub fn damage(&mut self, name: &str, epoch: u64, dice: &mut Dice) {
+        let mut files = self.0.get_mut().files.clone();
+        let Some(file) = files.remove(name).filter(|file| !file.bytes.is_empty() && !file.is_damaged) else {
+            return;
+        };
+        let (mut bytes, position) = (file.bytes.to_vec(), dice.below(file.bytes.len()));
+        match dice.below(3) {
+            0 => bytes[position] ^= 1 << dice.below(8),
+            1 => bytes.truncate(position),
+            _ => return self.replace(files, epoch),
+        }
+        files.insert(name.into(), File { bytes: bytes.into(), is_damaged: true, ..file });
+        self.replace(files, epoch);
+    }
+
+    fn replace(&mut self, files: Files, epoch: u64) {
+        let state = self.0.get_mut();
+        for (name, old) in std::mem::replace(&mut state.files, files) {
+            if old.is_durable() && !state.files.get(&name).is_some_and(File::is_durable) {
+                state.robbed.insert(name, epoch);
+            }
+        }
+        state.half_removed.clear();
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State) -> io::Result<()>) -> io::Result<()> {
+        let mut state = self.0.borrow_mut();
+        if let Some(fuse) = &mut state.fuse {
+            *fuse = fuse.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        }
+        change(&mut state)
+    }
+}
+
+impl File {
+    fn is_durable(&self) -> bool {
+        self.is_synced && !self.is_damaged
+    }
+}
+
+impl Disk for FakeDisk {
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.change(|state| {
+            let written = &bytes[..if state.is_full { bytes.len() / 2 } else { bytes.len() }];
+            let is_damaged = written.len() < bytes.len();
+            let file = File { bytes: Bytes::copy_from_slice(written), is_synced: false, is_damaged };
+            state.files.insert(name.into(), file);
+            if is_damaged { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        })
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.change(|state| {
+            state.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?.is_synced = true;
+            Ok(())
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change(|state| {
+            let file = state.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+            state.files.insert(to.into(), file);
+            state.half_removed.clear();
+            Ok(())
+        })
+    }
+
+    fn read(&self, name: &str) -> io::Result<Bytes> {
+        Ok(self.0.borrow().files.get(name).ok_or(io::ErrorKind::NotFound)?.bytes.clone())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change(|state| {
+            let file = state.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
+            state.half_removed.insert(name.into(), file);
+            state.removed.push(name.into());
+            Ok(())
+        })
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.borrow().files.keys().cloned().collect())
+    }
+}

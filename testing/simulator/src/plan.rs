@@ -1,0 +1,182 @@
+//! All that a seed decides before anything runs: the scenario, the cluster, the settings and the faults.
+
+use std::fmt;
+use std::time::Duration;
+
+use tidewarp_balance::{Metric, Placement, Planner};
+use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_model::Outline;
+
+use crate::Mark;
+use crate::dice::Dice;
+use crate::models::{Subject, TIGHT_MEMORY};
+
+/// Every seed that is a multiple of this has 600 workers on 100 machines.
+pub const FULL_SIZE_EVERY: u64 = 5000;
+
+/// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
+const MOST_LOCK_STEPS: u64 = 100;
+
+/// With pacing off, wrong work can multiply with every delay up to the end, so the end must be this near.
+const MOST_UNPACED_DELAYS: u64 = 12;
+
+pub struct Plan {
+    /// For the chances that are left: every delay, and each fault's victim and length.
+    pub seed: u64,
+    pub subject: Subject,
+    pub settings: Settings,
+    pub cluster: Cluster,
+    pub blows: Vec<Blow>,
+}
+
+/// The durations are usual ones. Machines differ, and each use varies.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub machines: usize,
+    pub cores: u32,
+    pub latency: Duration,
+    pub chore_time: Duration,
+    /// How much later a worker's clock is each time that it looks.
+    pub work_time: Duration,
+}
+
+/// A fault, and when it strikes, counting from the one before it.
+#[derive(Clone, Copy, Debug)]
+pub struct Blow {
+    /// Aims it at a delicate moment. It strikes all the same if that does not come.
+    pub after: Option<Mark>,
+    pub delay: Duration,
+    pub fault: Fault,
+    /// If not, it strikes at the closing cut at the latest.
+    pub may_follow_finish: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    SlowNetwork,
+    SlowDisk,
+    BrokenLink,
+    BrokenChannel,
+    /// One machine from all others and from the register.
+    Isolation,
+    /// One machine from all others, but not from the register.
+    CutFromPeers,
+    Split,
+    OneWaySplit,
+    /// Between two machines that both still reach the rest.
+    PartialPartition,
+    CutFromRegister,
+    RegisterDown,
+    /// Requests time out, and swaps may land later.
+    FlakyRegister,
+    FreshRegister,
+    PausedWorker,
+    PausedAgent,
+    PausedMachine,
+    /// If the fault is a long one, every worker that the machine starts dies too.
+    KilledWorker,
+    KilledAgent,
+    PowerCut,
+    PowerCutOnAll,
+    OldDisk,
+    EmptyDisk,
+    CorruptFiles,
+    FullDisk,
+    DestroyedMachine,
+    /// Every holder of one piece loses its disk.
+    LostPiece,
+    NewMachine,
+    Cancel,
+    Resume,
+    /// Somebody else submits a run, which is taken if the cluster is idle.
+    OtherRun,
+}
+
+impl Fault {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 30] = {
+        use Fault::*;
+        [
+            SlowNetwork, SlowDisk, BrokenLink, BrokenChannel, Isolation, CutFromPeers, Split, OneWaySplit, PartialPartition,
+            CutFromRegister, RegisterDown, FlakyRegister, FreshRegister, PausedWorker, PausedAgent, PausedMachine,
+            KilledWorker, KilledAgent, PowerCut, PowerCutOnAll, OldDisk, EmptyDisk, CorruptFiles, FullDisk,
+            DestroyedMachine, LostPiece, NewMachine, Cancel, Resume, OtherRun,
+        ]
+    };
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(!seed);
+        let (machines, cores) = match seed {
+            _ if seed.is_multiple_of(FULL_SIZE_EVERY) => (100, 6),
+            // Enough for the tree of agents to have two levels.
+            _ if dice.one_in(100) => (dice.within(17..=22), 1),
+            _ => (dice.pick(&[2, 3, 3, 3, 4, 4, 5, 6]), dice.pick(&[1, 1, 2, 2, 3])),
+        };
+        let cluster = Cluster {
+            machines: machines as usize,
+            cores,
+            latency: Duration::from_micros(dice.pick(&[200, 2000, 5000, 15_000])),
+            chore_time: Duration::from_micros(dice.pick(&[300, 5000, 30_000])),
+            work_time: Duration::from_micros(dice.pick(&[30, 200, 600])),
+        };
+        let mut settings = draw_settings(dice, &cluster);
+        let subject = Subject::draw(dice, settings.workers.unwrap_or(machines as u32 * cores).into());
+        let Outline { typical_delay, lookahead, start, end, .. } = subject.truth.outline;
+        let is_affordable = match settings.pacing {
+            Pacing::Adaptive => true,
+            Pacing::LockStep => typical_delay / lookahead <= MOST_LOCK_STEPS,
+            Pacing::Off => (end - start) / typical_delay <= MOST_UNPACED_DELAYS && subject.tile_bytes == 0,
+        };
+        if !is_affordable {
+            settings.pacing = Pacing::Adaptive;
+        }
+        settings.step = dice.one_in(3).then(|| (typical_delay * dice.pick(&[2, 4, 1])).div_ceil(2));
+        // A few kinds of fault at a time meet each other more often than all kinds would.
+        let kinds: Vec<_> = (0..dice.pick(&[2, 3, 5, 30])).map(|_| dice.pick(&Fault::ALL)).collect();
+        let blows =
+            (0..dice.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_blow(dice, &kinds)).collect();
+        Self { seed, subject, settings, cluster, blows }
+    }
+}
+
+fn draw_settings(dice: &mut Dice, cluster: &Cluster) -> Settings {
+    let is_small = cluster.machines < 100;
+    Settings {
+        workers: (is_small && dice.one_in(3)).then(|| dice.within(1..=9) as u32),
+        balancer: dice.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
+        planner: dice.pick(&[Planner::Shift, Planner::Recut]),
+        placement: dice.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
+        memory: TIGHT_MEMORY,
+        copies: if cluster.machines > 2 && dice.one_in(4) { 3 } else { 2 },
+        pacing: match dice.below(10) {
+            0 => Pacing::LockStep,
+            1 => Pacing::Off,
+            _ => Pacing::Adaptive,
+        },
+        lead: dice.pick(&[1, 2, 2, 4, 50]),
+        checkpoint_interval: Duration::from_millis(dice.pick(&[0, 30, 100, 100, 300, 3000])),
+        worker_timeout: Duration::from_secs(dice.pick(&[2, 10])),
+        patience: Duration::from_secs(dice.pick(&[3, 10, 30])),
+        churn: dice.pick(&[0.0, 0.0, 0.05, 0.3, 1.0]),
+        churn_interval: Duration::from_millis(dice.pick(&[0, 20, 60, 200])),
+        ..Settings::default()
+    }
+}
+
+fn draw_blow(dice: &mut Dice, kinds: &[Fault]) -> Blow {
+    use Mark::*;
+    let moments =
+        [Gathering, Loading, Repair, Cut, Cut, Assembly, ManifestSent, Published, Published, Migration];
+    let after = (!dice.one_in(4)).then(|| dice.pick(&moments));
+    let longest = dice.pick(if after.is_some() { &[0, 3, 20, 100] } else { &[0, 100, 1000, 4000] });
+    Blow { after, delay: dice.millis(0..longest), fault: dice.pick(kinds), may_follow_finish: dice.one_in(6) }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(formatter, "{}\n{:?}\n{:?}", self.subject.scenario.text, self.cluster, self.settings)?;
+        self.blows.iter().try_for_each(|blow| writeln!(formatter, "{blow:?}"))
+    }
+}

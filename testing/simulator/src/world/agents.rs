@@ -1,0 +1,152 @@
+//! Feeds the agents, and carries out what they say, as the real process does.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::Outcome;
+use tidewarp_protocol::{AgentInput, AgentOutput, Broadcast, Chore, ChoreResult, Message, ToAgent};
+
+use super::machine::{Life, MachineId, machine_at};
+use super::register::Operation;
+use super::{Event, RUN, World};
+use crate::{Mark, logs};
+
+const SLOW_CHORE: Duration = Duration::from_millis(400);
+
+impl World<'_> {
+    pub(super) fn tell(&mut self, delay: Duration, life: Life, input: AgentInput) {
+        self.after(delay, Event::Input(life, Box::new(input)));
+    }
+
+    pub(super) fn input(&mut self, life: Life, input: AgentInput) {
+        let now = self.now;
+        let Some(agent) = self.agent(life) else { return };
+        agent.state.handle(now - agent.born, input);
+        self.carry_out(life);
+    }
+
+    pub(super) fn tick(&mut self, life: Life) {
+        let now = self.now;
+        let Some(agent) = self.agent(life).filter(|agent| agent.tick_at <= now) else { return };
+        agent.tick_at = Duration::MAX;
+        agent.state.tick(now - agent.born);
+        self.carry_out(life);
+    }
+
+    /// Does any one of the agent's chores, since a pool of threads keeps no order.
+    pub(super) fn do_chore(&mut self, life: Life) {
+        let choice = self.dice.word() as usize;
+        let Some(agent) = self.agent(life) else { return };
+        let chore = agent.chores.swap_remove(choice % agent.chores.len());
+        let result = self.run_chore(life.machine, chore);
+        let delay = self.dice.up_to(self.plan.cluster.chore_time / 2);
+        self.tell(delay, life, AgentInput::ChoreDone(result));
+    }
+
+    pub(super) fn run_chore(&mut self, id: MachineId, chore: Chore) -> ChoreResult {
+        let machine = &mut self.machines[id];
+        machine.disk.set_full(self.now < machine.full_until);
+        let result = chore.run(&machine.disk, &self.catalog);
+        let removed = machine.disk.take_removed();
+        self.check_removals(id, &removed);
+        self.read_logs(id);
+        result
+    }
+
+    fn carry_out(&mut self, life: Life) {
+        self.read_logs(life.machine);
+        while let Some(output) = self.agent(life).and_then(|agent| agent.state.poll_output()) {
+            match output {
+                AgentOutput::Send { to, message } => {
+                    self.overhear(&message);
+                    self.send_message(life, machine_at(&to), message);
+                }
+                AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
+                AgentOutput::Order(order) => self.order_workers(life.machine, order),
+                AgentOutput::StopWorkers => self.stop_workers(life.machine, true),
+                AgentOutput::Chore(chore) => self.queue_chore(life, chore),
+                AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
+                AgentOutput::SwapRegister { expected, new } => {
+                    self.ask_register(life, Operation::Swap { expected, new });
+                }
+                AgentOutput::Answer { request, result } => self.hear_answer(request, result),
+                AgentOutput::Published(_) => {}
+            }
+        }
+        let soonest = self.now + Duration::from_micros(20);
+        let Some(agent) = self.agent(life) else { return };
+        let due = (agent.born + agent.state.next_tick()).max(soonest);
+        if due < agent.tick_at {
+            agent.tick_at = due;
+            self.calendar.add(due, Event::Tick(life));
+        }
+    }
+
+    fn queue_chore(&mut self, life: Life, chore: Chore) {
+        let is_slow = self.now < self.machines[life.machine].slow_disk_until;
+        let delay = self.dice.around(if is_slow { SLOW_CHORE } else { self.plan.cluster.chore_time });
+        self.agent(life).expect("it has just spoken").chores.push(chore);
+        self.after(delay, Event::Chore(life));
+    }
+
+    fn read_logs(&mut self, machine: MachineId) {
+        for line in logs::take() {
+            self.narrate(format_args!("m{machine} logs: {line}"));
+            let mark = Mark::of_log_line(&line);
+            assert!(mark != Some(Mark::FailedAudit) || self.script.has_tampered(), "{line}");
+            mark.into_iter().for_each(|mark| self.mark(mark));
+            if let Some((_, reason)) =
+                line.split_once("giving up: ").filter(|_| line.ends_with(&RUN.to_string()))
+            {
+                self.judge_stop(machine, reason);
+            }
+        }
+    }
+
+    fn overhear(&mut self, message: &Message) {
+        match message {
+            Message::Gather { epoch, .. } => self.enter_phase(Mark::Gathering, *epoch, 0),
+            Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {
+                self.enter_phase(Mark::Repair, *epoch, 0)
+            }
+            Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
+                Broadcast::Begin { members, work: Some(work), .. } => {
+                    self.referee.workers = work.workers_per_machine.iter().sum();
+                    self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
+                    self.mark_times(Mark::SixHundredWorkers, (self.referee.workers >= 600).into());
+                    if !work.sources.is_empty() {
+                        self.enter_phase(Mark::Loading, *epoch, 0);
+                    }
+                }
+                Broadcast::Poll(poll) if poll.cut.is_some() => {
+                    self.enter_phase(Mark::Cut, *epoch, poll.gvt);
+                    if poll.gvt > self.plan.subject.truth.outline.end {
+                        self.hurry();
+                    }
+                }
+                Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.referee.gvt()),
+                Broadcast::Manifest(manifest) => {
+                    if manifest.run == RUN {
+                        self.referee.manifests.insert(manifest.stamp, manifest.clone());
+                    } else {
+                        self.mark_times(
+                            Mark::OtherRunFinished,
+                            (manifest.outcome == Outcome::Finished).into(),
+                        );
+                        self.check_prefix(manifest);
+                    }
+                    self.enter_phase(Mark::ManifestSent, *epoch, manifest.snapshot.time);
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Marks a broadcast once, however many agents it goes to.
+    fn enter_phase(&mut self, phase: Mark, epoch: u64, time: u64) {
+        if self.nemesis.phase.replace((phase, epoch, time)) != Some((phase, epoch, time)) {
+            self.narrate(format_args!("{phase:?} in epoch {epoch}, at {time}"));
+            self.mark(phase);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Deals the plan's blows. Each fault ends by itself, at a time drawn when it strikes.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Disk, Outcome};
+
+use super::machine::{MachineId, machine_at};
+use super::{Event, World};
+use crate::{Fault, Mark};
+
+/// A blow waits no longer than this for its moment.
+const LONGEST_AIM: Duration = Duration::from_secs(3);
+/// An agent may take this long to try a disk again after it was full.
+const DISK_DISTRUST: Duration = Duration::from_secs(25);
+const LONG_FAULT: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub struct Nemesis {
+    /// The number of the next blow, and the moment that it is still waiting for.
+    pub next: usize,
+    awaited: Option<Mark>,
+    pub struck_at: Duration,
+    /// When the last of the faults so far ends.
+    pub calm_at: Duration,
+    /// What the coordinator was last heard to be doing, in which epoch and at what virtual time.
+    pub phase: Option<(Mark, u64, u64)>,
+}
+
+impl World<'_> {
+    pub(super) fn is_calm(&self) -> bool {
+        self.nemesis.next == self.plan.blows.len() && self.now >= self.nemesis.calm_at
+    }
+
+    pub(super) fn arm_next_blow(&mut self) {
+        let Some(&blow) = self.plan.blows.get(self.nemesis.next) else { return };
+        self.nemesis.awaited = blow.after;
+        let delay = if blow.after.is_some() { LONGEST_AIM } else { blow.delay };
+        self.after(delay, Event::Strike(self.nemesis.next));
+    }
+
+    pub(super) fn aim_at(&mut self, moment: Mark) {
+        if self.nemesis.awaited.take_if(|awaited| *awaited == moment).is_some() {
+            self.after(self.plan.blows[self.nemesis.next].delay, Event::Strike(self.nemesis.next));
+        }
+    }
+
+    /// Called at the closing cut, which is a blow's last chance to find the run at work.
+    pub(super) fn hurry(&mut self) {
+        if self.plan.blows.get(self.nemesis.next).is_some_and(|blow| !blow.may_follow_finish) {
+            let delay = self.dice.up_to(4 * self.plan.cluster.latency);
+            self.after(delay, Event::Strike(self.nemesis.next));
+        }
+    }
+
+    pub(super) fn strike(&mut self, blow: usize) {
+        if blow != self.nemesis.next {
+            return;
+        }
+        let fault = self.plan.blows[blow].fault;
+        let lengths =
+            self.dice.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)]);
+        let (length, victim) = (self.dice.millis(lengths.0..lengths.1), self.choose_victim());
+        (self.nemesis.next, self.nemesis.awaited) = (blow + 1, None);
+        self.nemesis.struck_at = self.now;
+        self.mark_circumstances();
+        let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
+        self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
+        self.mark(Mark::Struck(fault));
+
+        let until = self.now + length + if fault == Fault::FullDisk { DISK_DISTRUST } else { Duration::ZERO };
+        self.nemesis.calm_at = self.nemesis.calm_at.max(until);
+        touched.into_iter().for_each(|machine| extend(&mut self.machines[machine].disturbed_until, until));
+        self.arm_next_blow();
+    }
+
+    /// The coordinator more often than chance would have it.
+    fn choose_victim(&mut self) -> Option<MachineId> {
+        let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
+        let coordinator = coordinator.filter(|&machine| !self.machines[machine].is_destroyed);
+        coordinator.filter(|_| self.dice.one_in(4)).or(self.dice.pick_any(self.survivors()))
+    }
+
+    fn mark_circumstances(&mut self) {
+        let published = self.referee.published.as_ref().map(|manifest| manifest.stamp);
+        let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
+        let is_recovering = is_running && published.is_some_and(|stamp| stamp.epoch < self.referee.epoch);
+        let is_saving = matches!(self.nemesis.phase, Some((Mark::Cut | Mark::Assembly, ..)))
+            || self.referee.manifests.keys().next_back().copied() > published;
+        self.mark_times(Mark::FaultDuringRecovery, is_recovering.into());
+        self.mark_times(Mark::FaultDuringSaving, (is_running && !is_recovering && is_saving).into());
+        self.mark_times(Mark::FaultDuringMigration, self.has_tiles_in_transit().into());
+    }
+
+    /// Gives the machines that it touched.
+    fn inflict(&mut self, fault: Fault, victim: MachineId, until: Duration) -> Vec<MachineId> {
+        let (everyone, epoch) = (self.survivors(), self.referee.epoch);
+        let machine = &mut self.machines[victim];
+        let worker = self.dice.pick_any(machine.workers.iter().copied());
+        match fault {
+            Fault::SlowNetwork => extend(self.network.slow_until.entry(victim).or_default(), until),
+            Fault::SlowDisk => extend(&mut machine.slow_disk_until, until),
+            Fault::FullDisk => extend(&mut machine.full_until, until),
+            Fault::CutFromRegister => extend(&mut machine.cut_from_register_until, until),
+            Fault::BrokenLink => return self.break_any_link().into_iter().flatten().collect(),
+            Fault::BrokenChannel => return self.break_any_channel().into_iter().flatten().collect(),
+            Fault::Isolation | Fault::CutFromPeers => {
+                if fault == Fault::Isolation {
+                    extend(&mut machine.cut_from_register_until, until);
+                }
+                self.partition(&[victim], &everyone, until);
+                self.partition(&everyone, &[victim], until);
+            }
+            Fault::Split | Fault::OneWaySplit => {
+                self.split(victim, fault == Fault::OneWaySplit, until);
+                return everyone;
+            }
+            Fault::PartialPartition => {
+                let other =
+                    self.dice.pick_any(everyone.into_iter().filter(|&it| it != victim)).unwrap_or(victim);
+                self.network.cut(victim, other, until);
+                if self.dice.one_in(2) {
+                    self.network.cut(other, victim, until);
+                }
+                return vec![victim, other];
+            }
+            Fault::RegisterDown | Fault::FlakyRegister | Fault::FreshRegister => {
+                let register = &mut self.register;
+                let is_flaky = fault == Fault::FlakyRegister;
+                extend(if is_flaky { &mut register.flaky_until } else { &mut register.down_until }, until);
+                if fault == Fault::FreshRegister {
+                    register.forget();
+                }
+                return Vec::new();
+            }
+            Fault::PausedWorker => {
+                worker.into_iter().for_each(|pid| extend(&mut self.workers[pid].paused_until, until))
+            }
+            Fault::PausedAgent | Fault::PausedMachine => {
+                machine.agent.iter_mut().for_each(|agent| extend(&mut agent.paused_until, until));
+                for &pid in machine.workers.iter().filter(|_| fault == Fault::PausedMachine) {
+                    extend(&mut self.workers[pid].paused_until, until);
+                }
+            }
+            Fault::KilledWorker => {
+                if until > self.now + LONG_FAULT {
+                    extend(&mut machine.workers_crash_until, until);
+                }
+                worker.into_iter().for_each(|pid| self.kill_worker(pid));
+            }
+            Fault::KilledAgent => self.bring_down(victim, until, true),
+            Fault::PowerCut => self.bring_down(victim, until, false),
+            Fault::PowerCutOnAll => {
+                for &machine in &everyone {
+                    let outage = self.dice.up_to(until - self.now);
+                    self.bring_down(machine, self.now + outage, false);
+                }
+                // Members that agents supervise never start again, but an operator's etcd does.
+                if !self.dice.one_in(3) {
+                    self.register.forget();
+                }
+                return everyone;
+            }
+            Fault::OldDisk => {
+                self.bring_down(victim, until, false);
+                self.machines[victim].disk.restore_backup(epoch);
+            }
+            Fault::EmptyDisk => self.lose_disk(victim, until, false),
+            Fault::DestroyedMachine => self.lose_disk(victim, until, true),
+            Fault::LostPiece => {
+                let manifest = self.referee.published.clone();
+                let piece =
+                    self.dice.pick_any(manifest.iter().flat_map(|manifest| manifest.pieces().skip(1)));
+                let holders =
+                    Vec::from_iter(piece.iter().flat_map(|it| &it.holders).map(|it| machine_at(it)));
+                let is_for_good = self.dice.one_in(3);
+                holders.iter().for_each(|&holder| self.lose_disk(holder, until, is_for_good));
+                return holders;
+            }
+            Fault::CorruptFiles => {
+                let share = self.dice.pick(&[1, 3, 8]);
+                for name in machine.disk.list().unwrap_or_default() {
+                    if !name.ends_with(".draft") && self.dice.one_in(share) {
+                        machine.disk.damage(&name, epoch, &mut self.dice);
+                    }
+                }
+            }
+            Fault::NewMachine | Fault::Cancel | Fault::Resume | Fault::OtherRun => {
+                match fault {
+                    Fault::NewMachine => self.add_machine(),
+                    Fault::Cancel => self.cancel(),
+                    Fault::OtherRun => self.submit_other_run(),
+                    _ => self.resume_differently(),
+                }
+                return Vec::new();
+            }
+        }
+        vec![victim]
+    }
+
+    /// Divides the machines in two. The register may be on either side, or on both.
+    fn split(&mut self, victim: MachineId, is_one_way: bool, until: Duration) {
+        let (near, far): (Vec<_>, Vec<_>) =
+            self.survivors().into_iter().partition(|&machine| machine == victim || self.dice.one_in(3));
+        let (near, far) = if self.dice.one_in(2) { (near, far) } else { (far, near) };
+        self.partition(&near, &far, until);
+        if !is_one_way {
+            self.partition(&far, &near, until);
+        }
+        if self.dice.one_in(2) {
+            near.iter()
+                .for_each(|&machine| extend(&mut self.machines[machine].cut_from_register_until, until));
+        }
+    }
+
+    fn partition(&mut self, senders: &[MachineId], receivers: &[MachineId], until: Duration) {
+        for &from in senders {
+            receivers.iter().for_each(|&to| self.network.cut(from, to, until));
+        }
+    }
+
+    fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {
+        self.bring_down(id, until, false);
+        self.machines[id].disk.erase(self.referee.epoch);
+        self.machines[id].is_destroyed |= is_for_good;
+    }
+}
+
+fn extend(until: &mut Duration, at_least: Duration) {
+    *until = at_least.max(*until);
+}

@@ -1,0 +1,140 @@
+//! A machine: a disk, and an agent process that comes and goes.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, Shelf};
+use tidewarp_protocol::{Agent, AgentConfig, AgentInput, Chore};
+
+use super::workers::Pid;
+use super::{Event, World};
+use crate::Mark;
+use crate::disk::FakeDisk;
+
+pub type MachineId = usize;
+
+/// One agent process. What was meant for it never reaches the next on its machine.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Life {
+    pub machine: MachineId,
+    number: u32,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub address: Address,
+    pub disk: FakeDisk,
+    pub agent: Option<AgentProcess>,
+    /// By slot, which is also the worker's port, so that workers of successive epochs share ports.
+    pub workers: Vec<Pid>,
+    pub work_time: Duration,
+    pub is_destroyed: bool,
+    pub down_until: Duration,
+    pub workers_crash_until: Duration,
+    pub full_until: Duration,
+    pub slow_disk_until: Duration,
+    pub cut_from_register_until: Duration,
+    /// When the last fault that touched it ends.
+    pub disturbed_until: Duration,
+    lives: u32,
+}
+
+pub struct AgentProcess {
+    pub state: Agent,
+    pub life: Life,
+    /// Its clock starts here.
+    pub born: Duration,
+    pub paused_until: Duration,
+    pub tick_at: Duration,
+    pub chores: Vec<Chore>,
+}
+
+impl Machine {
+    pub fn life(&self) -> Option<Life> {
+        self.agent.as_ref().map(|agent| agent.life)
+    }
+}
+
+pub fn address_of(machine: MachineId) -> Address {
+    format!("m{machine}").into()
+}
+
+pub fn machine_at(address: &str) -> MachineId {
+    address[1..].parse().expect("agents name only machines that exist")
+}
+
+impl World<'_> {
+    pub(super) fn add_machine(&mut self) {
+        let machine = self.machines.len();
+        let work_time = self.plan.cluster.work_time * self.dice.pick(&[1, 1, 1, 4]);
+        let (address, disturbed_until) = (address_of(machine), self.now);
+        self.machines.push(Machine { address, work_time, disturbed_until, ..Machine::default() });
+        let delay = self.dice.millis(0..50);
+        self.after(delay, Event::Boot(machine));
+    }
+
+    pub(super) fn boot(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id];
+        if machine.is_destroyed || machine.agent.is_some() || self.now < machine.down_until {
+            return;
+        }
+        let shelf = Shelf(&machine.disk);
+        let contents = shelf.remove_drafts().and_then(|()| shelf.contents()).expect("the disk can be listed");
+        let config = AgentConfig {
+            address: machine.address.clone(),
+            hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
+            incarnation: self.dice.word(),
+            build: 1,
+            cores: self.plan.cluster.cores,
+        };
+        machine.lives += 1;
+        let life = Life { machine: id, number: machine.lives };
+        machine.agent = Some(AgentProcess {
+            state: Agent::new(config, contents, Duration::ZERO),
+            life,
+            born: self.now,
+            paused_until: Duration::ZERO,
+            tick_at: self.now,
+            chores: Vec::new(),
+        });
+        self.narrate(format_args!("m{id} starts"));
+        self.after(Duration::ZERO, Event::Tick(life));
+    }
+
+    /// Kills the agent and its workers, some chores half done. Without power, nobody is told.
+    pub(super) fn bring_down(&mut self, id: MachineId, until: Duration, has_power: bool) {
+        self.stop_workers(id, has_power);
+        let machine = &mut self.machines[id];
+        machine.down_until = machine.down_until.max(until);
+        self.calendar.add(until, Event::Boot(id));
+        for chore in machine.agent.take().into_iter().flat_map(|agent| agent.chores) {
+            let changes = self.dice.below(4);
+            self.machines[id].disk.set_fuse(Some(changes));
+            self.run_chore(id, chore);
+            self.machines[id].disk.set_fuse(None);
+            self.mark_times(Mark::ChoreCutShort, (changes > 0).into());
+        }
+        if has_power {
+            for peer in self.living_agents() {
+                let delay = self.latency(id, peer.machine);
+                self.tell(delay, peer, AgentInput::LinkBroken { peer: address_of(id) });
+            }
+        } else {
+            self.lose_packets_from(id);
+            let has_lost = self.machines[id].disk.lose_power(&mut self.dice);
+            self.mark_times(Mark::UnsyncedWriteLost, has_lost.into());
+        }
+    }
+
+    pub(super) fn agent(&mut self, life: Life) -> Option<&mut AgentProcess> {
+        self.machines[life.machine].agent.as_mut().filter(|agent| agent.life == life)
+    }
+
+    pub(super) fn living_agents(&self) -> Vec<Life> {
+        self.machines.iter().filter_map(Machine::life).collect()
+    }
+
+    /// The machines that exist, whether or not they are up.
+    pub(super) fn survivors(&self) -> Vec<MachineId> {
+        (0..self.machines.len()).filter(|&machine| !self.machines[machine].is_destroyed).collect()
+    }
+}

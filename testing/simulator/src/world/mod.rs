@@ -1,0 +1,218 @@
+//! The simulated cluster and its calendar. Each file beside this one plays one part in it.
+
+mod agents;
+mod clients;
+mod faults;
+mod machine;
+mod network;
+mod operator;
+mod referee;
+mod register;
+mod stops;
+mod workers;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clients::{Client, Question};
+use faults::Nemesis;
+use machine::{Life, Machine, MachineId};
+use network::{Channel, Link, Network};
+use operator::Operator;
+use referee::Referee;
+use register::{Register, Request};
+use tidewarp_checkpoint::RunId;
+use tidewarp_kernel::Catalog;
+use tidewarp_model::hash::mix;
+use tidewarp_protocol::AgentInput;
+use workers::{Pid, Workers};
+
+use crate::calendar::Calendar;
+use crate::dice::Dice;
+use crate::{Ending, Mark, Plan, Script, logs};
+
+const RUN: RunId = RunId(0x7e57);
+/// No healthy seed comes near this many steps for each machine.
+const MOST_STEPS: u64 = 5_000_000;
+
+/// What came of a plan that broke no promise.
+#[derive(Debug, Default, PartialEq)]
+pub struct Story {
+    pub marks: BTreeMap<Mark, u64>,
+    pub steps: u64,
+    pub lasted: Duration,
+    /// A hash of the time of every step.
+    pub fingerprint: u64,
+}
+
+/// Panics if a promise is broken. With `narrates`, it prints the plan and all that happens.
+pub fn simulate(plan: Plan, script: &mut dyn Script, narrates: bool) -> Story {
+    logs::listen();
+    let mut world = World::new(plan, script, narrates);
+    world.narrate(format_args!("{}", world.plan));
+    world.begin();
+    while world.ending.is_none() {
+        world.step();
+    }
+    Story { lasted: world.now, ..world.story }
+}
+
+enum Event {
+    Boot(MachineId),
+    Tick(Life),
+    Input(Life, Box<AgentInput>),
+    Chore(Life),
+    Link(Link),
+    Channel(Channel),
+    Orders(Pid),
+    Notices(Pid),
+    Work(Pid),
+    Register(Request),
+    Ask(usize),
+    Read(Question),
+    Answer(Question),
+    /// The plan's blow of this number.
+    Strike(usize),
+    Review,
+}
+
+struct World<'a> {
+    plan: Plan,
+    script: &'a mut dyn Script,
+    catalog: Catalog,
+    now: Duration,
+    calendar: Calendar<Event>,
+    dice: Dice,
+    machines: Vec<Machine>,
+    workers: Workers,
+    network: Network,
+    register: Register,
+    clients: [Client; 2],
+    operator: Operator,
+    nemesis: Nemesis,
+    referee: Referee,
+    story: Story,
+    ending: Option<Ending>,
+    narrates: bool,
+}
+
+impl<'a> World<'a> {
+    fn new(plan: Plan, script: &'a mut dyn Script, narrates: bool) -> Self {
+        let (scenario, simulation) = (plan.subject.scenario.clone(), plan.subject.simulation.clone());
+        let catalog: Catalog = Arc::new(move |asked| {
+            assert_eq!(*asked, scenario, "the scenario has changed");
+            Ok(simulation.clone())
+        });
+        let mut dice = Dice::new(plan.seed);
+        Self {
+            script,
+            catalog,
+            now: Duration::ZERO,
+            calendar: Calendar::new(),
+            machines: Vec::new(),
+            workers: Workers::new(),
+            network: Network::new(&mut dice),
+            dice,
+            register: Register::default(),
+            clients: [(); 2].map(|()| Client::new(plan.subject.truth.outline.tables.len())),
+            operator: Operator::new(&plan),
+            nemesis: Nemesis::default(),
+            referee: Referee::default(),
+            story: Story::default(),
+            ending: None,
+            narrates,
+            plan,
+        }
+    }
+
+    fn begin(&mut self) {
+        (0..self.plan.cluster.machines).for_each(|_| self.add_machine());
+        (0..self.clients.len()).for_each(|client| self.after(Duration::ZERO, Event::Ask(client)));
+        self.after(Duration::ZERO, Event::Review);
+        self.arm_next_blow();
+    }
+
+    fn step(&mut self) {
+        let (now, event) = self.calendar.take_next().expect("the operator is always due to look again");
+        self.now = now;
+        self.story.steps += 1;
+        self.story.fingerprint = mix(self.story.fingerprint ^ now.as_nanos() as u64);
+        assert!(self.story.steps < MOST_STEPS * self.machines.len() as u64, "the cluster is spinning");
+
+        let paused_until = self.paused_until(&event);
+        if now < paused_until {
+            // It looks again every so often, in case the process has been killed and another has taken its place.
+            let delay = (paused_until - now).min(Duration::from_millis(500)) + self.dice.millis(0..2);
+            return self.after(delay, event);
+        }
+        match event {
+            Event::Boot(machine) => self.boot(machine),
+            Event::Tick(life) => self.tick(life),
+            Event::Input(life, input) => self.input(life, *input),
+            Event::Chore(life) => self.do_chore(life),
+            Event::Link(link) => self.deliver_message(link),
+            Event::Channel(channel) => self.deliver_frame(channel),
+            Event::Orders(pid) => self.deliver_order(pid),
+            Event::Notices(pid) => self.deliver_notice(pid),
+            Event::Work(pid) => self.work(pid),
+            Event::Register(request) => self.serve(request),
+            Event::Ask(client) => self.ask(client),
+            Event::Read(question) => self.read_for(question),
+            Event::Answer(question) => self.answer(question),
+            Event::Strike(blow) => self.strike(blow),
+            Event::Review => self.review(),
+        }
+    }
+
+    /// Whatever is due for a paused process waits until it wakes.
+    fn paused_until(&self, event: &Event) -> Duration {
+        let machine = match event {
+            Event::Tick(life) | Event::Input(life, _) | Event::Chore(life) => life.machine,
+            Event::Link(link) => link.to,
+            Event::Notices(pid) => self.workers[*pid].machine,
+            Event::Read(question) | Event::Answer(question) => question.agent.machine,
+            Event::Orders(pid) | Event::Work(pid) => return self.workers[*pid].paused_until,
+            Event::Channel(channel) => {
+                return self.listener(*channel).map_or(Duration::ZERO, |pid| self.workers[pid].paused_until);
+            }
+            _ => return Duration::ZERO,
+        };
+        self.machines[machine].agent.as_ref().map_or(Duration::ZERO, |agent| agent.paused_until)
+    }
+
+    fn after(&mut self, delay: Duration, event: Event) {
+        self.calendar.add(self.now + delay, event);
+    }
+
+    /// Keeps a stream's place in the calendar, if it has more to deliver.
+    fn follow_on(&mut self, due: Option<Duration>, event: Event) {
+        if let Some(due) = due {
+            self.calendar.add(due.max(self.now), event);
+        }
+    }
+
+    fn mark(&mut self, mark: Mark) {
+        self.mark_times(mark, 1);
+    }
+
+    fn mark_times(&mut self, mark: Mark, times: u64) {
+        if times > 0 {
+            *self.story.marks.entry(mark).or_default() += times;
+            self.aim_at(mark);
+        }
+    }
+
+    fn end(&mut self, ending: Ending) {
+        self.narrate(format_args!("the end: {ending:?}"));
+        self.mark(Mark::Ended(ending));
+        self.ending = Some(ending);
+    }
+
+    fn narrate(&self, what: fmt::Arguments) {
+        if self.narrates {
+            println!("{:10.6} {what}", self.now.as_secs_f64());
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! The person who submits the run, and who sees it to its end once the faults are over.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings, manifest_name};
+use tidewarp_protocol::{AgentInput, Command, Doubt, Refusal};
+
+use super::machine::{Life, Machine, machine_at};
+use super::stops::{CANCELLED, SETTLING};
+use super::{Event, RUN, World};
+use crate::{Ending, Mark, Plan};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// A command that has no answer by then is sent again, perhaps to another agent.
+const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
+/// Once all is calm, the published GVT must rise, or the seed end, within this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(240);
+/// While a fault lasts, a run that can do without its victims must save something this often.
+const LONGEST_STALL: Duration = Duration::from_secs(40);
+
+pub struct Operator {
+    pub has_cancelled: bool,
+    has_resumed: bool,
+    /// It is sent until it is carried out or refused.
+    command: Option<Command>,
+    /// The numbers of the requests that carried it.
+    requests: std::ops::Range<u64>,
+    next_send: Duration,
+    /// Resumptions that were refused in a calm cluster, in a row.
+    refusals: u32,
+    /// The snapshot's time, and when it last changed.
+    progress: (u64, Duration),
+    /// When the run last had a good reason to stand still.
+    excused_at: Duration,
+}
+
+impl Operator {
+    pub fn new(plan: &Plan) -> Self {
+        Self {
+            has_cancelled: false,
+            has_resumed: false,
+            command: Some(submission(plan, RUN)),
+            requests: 0..0,
+            next_send: Duration::ZERO,
+            refusals: 0,
+            progress: (0, Duration::ZERO),
+            excused_at: Duration::ZERO,
+        }
+    }
+
+    /// Whether it has told the cluster to go on from whatever can be found.
+    pub fn has_overruled(&self) -> bool {
+        self.has_resumed || matches!(self.command, Some(Command::Submit { .. }))
+    }
+}
+
+fn submission(plan: &Plan, run: RunId) -> Command {
+    Command::Submit { run, scenario: plan.subject.scenario.clone(), settings: plan.settings.clone() }
+}
+
+impl World<'_> {
+    pub(super) fn cancel(&mut self) {
+        self.give(Command::Cancel { run: RUN, reason: CANCELLED.into() });
+    }
+
+    /// Nobody waits for the answer.
+    pub(super) fn submit_other_run(&mut self) {
+        let command = submission(&self.plan, RunId(self.dice.word()));
+        if let Some(life) = self.find_coordinator() {
+            self.tell(Duration::ZERO, life, AgentInput::Command { request: u64::MAX, command });
+        }
+    }
+
+    /// As some agent sees it.
+    fn find_coordinator(&mut self) -> Option<Life> {
+        let asked = self.dice.pick_any(self.living_agents())?;
+        let coordinator = machine_at(self.agent(asked)?.state.coordinator()?);
+        self.machines[coordinator].life()
+    }
+
+    pub(super) fn resume_differently(&mut self) {
+        let workers = self.dice.pick(&[None, Some(1), Some(2), Some(5), Some(11)]);
+        let settings = (!self.dice.one_in(3)).then(|| Settings { workers, ..self.plan.settings.clone() });
+        let recompute = self.dice.one_in(2);
+        self.give(Command::Resume { run: RUN, settings, recompute });
+    }
+
+    fn give(&mut self, command: Command) {
+        let operator = &mut self.operator;
+        operator.has_cancelled |= matches!(command, Command::Cancel { .. });
+        operator.has_resumed |= matches!(command, Command::Resume { .. });
+        (operator.command, operator.next_send) = (Some(command), self.now);
+        operator.requests.start = operator.requests.end;
+        self.send_command();
+    }
+
+    fn send_command(&mut self) {
+        let Some(command) = self.operator.command.clone().filter(|_| self.now >= self.operator.next_send)
+        else {
+            return;
+        };
+        let Some(life) = self.find_coordinator() else { return };
+        let request = self.operator.requests.end;
+        self.operator.requests.end += 1;
+        self.operator.next_send = self.now + RESEND_INTERVAL;
+        let what = match &command {
+            Command::Submit { .. } => "submit",
+            Command::Resume { recompute: false, .. } => "resume",
+            Command::Resume { recompute: true, .. } => "recompute",
+            Command::Cancel { .. } => "cancel",
+        };
+        self.narrate(format_args!("request {request} to m{}: {what}", life.machine));
+        self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });
+    }
+
+    pub(super) fn hear_answer(&mut self, request: u64, result: Result<(), Refusal>) {
+        self.narrate(format_args!("request {request} is answered: {result:?}"));
+        if !self.operator.requests.contains(&request) {
+            return;
+        }
+        match result {
+            Err(Refusal::NotCoordinator) => self.operator.next_send = self.now,
+            Err(Refusal::Busy(other)) => assert_ne!(other, RUN, "the run was refused for its own sake"),
+            Err(Refusal::BadInput(reason)) => panic!("a good command was refused: {reason}"),
+            result => {
+                let Some(command) = self.operator.command.take() else { return };
+                let is_recorded = result.is_err() || self.referee.published.is_some();
+                assert!(is_recorded || matches!(command, Command::Cancel { .. }), "confirmed, but not saved");
+                if result.is_err() && self.is_settled() {
+                    self.operator.refusals += 1;
+                }
+            }
+        }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.is_calm() && self.now >= self.nemesis.calm_at + SETTLING
+    }
+
+    pub(super) fn review(&mut self) {
+        self.after(REVIEW_INTERVAL, Event::Review);
+        self.send_command();
+        let published = self.referee.published.clone();
+        let snapshot_time = published.as_ref().map_or(0, |manifest| manifest.snapshot.time);
+        if snapshot_time != self.operator.progress.0 {
+            self.operator.progress = (snapshot_time, self.now);
+        }
+        self.check_liveness();
+        if !self.is_calm()
+            || (self.is_settled() && self.replace_machines())
+            || self.operator.command.is_some()
+        {
+            return;
+        }
+        let outcome = self.register.entry().map(|entry| entry.outcome.clone());
+        match (outcome, published) {
+            (Some(Outcome::Running), _) => {}
+            (Some(Outcome::Finished), Some(manifest)) => self.await_repair(&manifest),
+            (Some(Outcome::Stopped { reason }), _) if reason.starts_with("the model failed") => {
+                self.end(Ending::ModelFault);
+            }
+            _ if !self.is_settled() => {}
+            (None, _) if self.must_restore_by_itself() => {}
+            (_, None) if !self.machines.iter().any(|machine| self.has_manifest(machine)) => {
+                self.give(submission(&self.plan, RUN));
+            }
+            (_, published) => self.resume_by_steps(published.as_deref()),
+        }
+    }
+
+    fn check_liveness(&mut self) {
+        let since = self.operator.progress.1.max(self.nemesis.struck_at);
+        assert!(self.now < since.max(self.nemesis.calm_at) + LONGEST_WAIT, "the cluster is stuck");
+        let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
+        if !is_running || (self.now > since + SETTLING && !self.can_go_on()) {
+            self.operator.excused_at = self.now;
+        }
+        let stall = self.now - since.max(self.operator.excused_at);
+        assert!(stall < LONGEST_STALL, "the run waits for a fault to end, though it could go on without");
+    }
+
+    /// A run that some disk remembers must come back into the record unaided, unless the record says why not.
+    fn must_restore_by_itself(&self) -> bool {
+        let doubt = self.register.record.as_ref().and_then(|record| record.doubt.as_ref());
+        !matches!(doubt, Some(Doubt::LaterCheckpoint { .. }))
+            && self.machines.iter().any(|it| self.has_manifest(it))
+    }
+
+    pub(super) fn has_manifest(&self, machine: &Machine) -> bool {
+        self.referee.manifests.keys().any(|&stamp| machine.disk.holds(&manifest_name(RUN, stamp)))
+    }
+
+    /// Says whether there were too few.
+    fn replace_machines(&mut self) -> bool {
+        let wanted = (self.plan.settings.copies as usize).saturating_sub(self.survivors().len());
+        (0..wanted).for_each(|_| self.add_machine());
+        if wanted > 0 {
+            self.nemesis.calm_at = self.now;
+        }
+        wanted > 0
+    }
+
+    /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
+    fn resume_by_steps(&mut self, published: Option<&Manifest>) {
+        if self.operator.refusals < 2 {
+            let Plan { settings, subject, .. } = &self.plan;
+            let all_tiles = subject.tile_bytes * u64::from(subject.truth.outline.tiles());
+            let settings = Some(Settings { memory: settings.memory + 2 * all_tiles, ..settings.clone() });
+            return self.give(Command::Resume { run: RUN, settings, recompute: self.operator.refusals > 0 });
+        }
+        let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
+        let can_recompute = published
+            .is_some_and(|it| exists(manifest_name(RUN, it.stamp)) && exists(it.scenario.id.to_string()));
+        assert!(!can_recompute || self.referee.is_history_lost, "a run that could be recomputed was refused");
+        self.end(Ending::NothingLeft);
+    }
+
+    /// Reads every copy, as a scrub would, and waits until none is missing and the clients have all the rows.
+    fn await_repair(&mut self, manifest: &Manifest) {
+        let mut is_repaired = true;
+        for piece in manifest.pieces() {
+            for holder in &piece.holders {
+                self.read_piece(0, machine_at(holder), piece);
+            }
+            let name = piece.id.to_string();
+            let holders = self.machines.iter().filter(|machine: &&Machine| machine.disk.holds(&name));
+            is_repaired &= holders.count() >= manifest.settings.copies as usize;
+        }
+        if is_repaired && self.clients.iter().all(|client| client.gvt == manifest.gvt) {
+            let was_undisturbed = self.plan.blows.is_empty() && !self.script.has_tampered();
+            let gatherings = self.story.marks[&Mark::Gathering];
+            let was_stopped = self.story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)));
+            assert!(!was_undisturbed || was_stopped || gatherings == 1, "{gatherings} epochs with no fault");
+            self.end(Ending::Finished);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Bugs that the first thousand seeds would not find again. `journal/bugs-found.md` tells of each.
+
+use std::time::Duration;
+
+use tidewarp_simulator::{Blow, Fault, Mark, Plan, Unscripted, simulate};
+
+use crate::seeds::pass;
+use crate::wire::{finish, quiet_plan};
+
+/// A seed keeps its plan for good, but its timing shifts with any change to the protocols.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let seeds = [
+        2024, 2841, 3709, 5426, 8644, 11_677, 17_221, 26_447, 43_575, 84_046, 145_815, 157_017, 171_773,
+        410_372, 571_465, 597_328,
+    ];
+    pass(seeds.into_iter());
+}
+
+/// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. Gives the number
+/// of plans that reached all the marks.
+fn sweep(plans: impl Iterator<Item = Plan>, blow: Blow, marks: &[Mark]) -> usize {
+    let stories = plans.map(|plan| simulate(Plan { blows: vec![blow], ..plan }, &mut Unscripted, false));
+    stories.filter(|story| marks.iter().all(|mark| story.marks.contains_key(mark))).count()
+}
+
+#[test]
+fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
+    let blow = Blow {
+        after: Some(Mark::Cut),
+        delay: Duration::ZERO,
+        fault: Fault::CutFromPeers,
+        may_follow_finish: false,
+    };
+    let plans = (1..).map(Plan::draw).filter(|plan| (3..=6).contains(&plan.cluster.machines));
+    assert!(sweep(plans.take(120), blow, &[Mark::CoordinatorDeposed]) >= 5);
+}
+
+#[test]
+fn workers_may_retreat_while_recomputing() {
+    let blow = Blow {
+        after: None,
+        delay: Duration::from_secs(30),
+        fault: Fault::LostPiece,
+        may_follow_finish: true,
+    };
+    let plans = (1..).map(Plan::draw).filter(|plan| {
+        let has_many_cuts = plan.settings.checkpoint_interval <= Duration::from_millis(30);
+        plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
+    });
+    assert!(sweep(plans.take(120), blow, &[Mark::Recomputing, Mark::Retreat]) >= 5);
+}
+
+/// The first run finishes, a second takes minutes, and the fault strikes early in that. The simulation ends once the
+/// first is in the record again with all its copies, and that must not have to wait for the second.
+#[test]
+fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
+    for (seed, fault) in (0..).zip([Fault::DestroyedMachine, Fault::FreshRegister]) {
+        let mut plan = quiet_plan(seed);
+        (plan.cluster.latency, plan.cluster.work_time) =
+            (Duration::from_millis(15), Duration::from_millis(20));
+        plan.settings.checkpoint_interval = Duration::from_secs(10);
+        let blow = |fault, seconds| Blow {
+            after: None,
+            delay: Duration::from_secs(seconds),
+            fault,
+            may_follow_finish: true,
+        };
+        plan.blows = vec![blow(Fault::OtherRun, 480), blow(fault, 5)];
+        let marks = finish(plan, &mut Unscripted).marks;
+        assert!(
+            marks.contains_key(&Mark::LiveRunSteppedAside) && !marks.contains_key(&Mark::OtherRunFinished),
+            "{marks:?}"
+        );
+    }
+}
+
+/// `journal/failure-detection.md` tells of these.
+#[test]
+fn false_alarms_on_a_slow_network_do_not_keep_a_run_from_saving() {
+    pass([131_425, 173_824, 198_143, 236_435, 282_741, 293_978, 331_522].into_iter());
+}
+
+#[test]
+fn a_fresh_register_does_not_trust_the_holders_in_a_restatement() {
+    pass([1_033_530].into_iter());
+}

@@ -1,0 +1,42 @@
+//! Seeds drawn at large.
+
+use std::num::NonZero;
+
+use tidewarp_simulator::{Campaign, Ending, FULL_SIZE_EVERY, Fault, Mark, Stop, try_seed};
+
+pub fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    let campaign = Campaign::run(seeds, threads, 5);
+    assert!(
+        campaign.failures.is_empty(),
+        "{campaign}\nreplay with: cargo run -p tidewarp-simulator -- --replay SEED"
+    );
+    campaign
+}
+
+#[test]
+fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
+    use Mark::*;
+    let campaign = pass(1..=1000);
+    let endings = [Ending::Finished, Ending::ModelFault, Ending::NothingLeft].map(Ended);
+    let stops = [Stop::Cancelled, Stop::TooFewMachines, Stop::MissingPieces].map(Stopped);
+    let kernel = [Rollback, AntiMessage, Retreat, Forwarding, EarlyTile, TilePassedOn, FrameFromOldEpoch];
+    let faults =
+        [FaultDuringRecovery, FaultDuringMigration, FaultDuringSaving, UnsyncedWriteLost, SwapLandedLate];
+    let recoveries = [Loading, Repair, CoordinatorDeposed, MachineJoined, RecordRestored, Recomputing];
+    for mark in [&endings[..], &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat() {
+        assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
+    }
+}
+
+#[test]
+fn six_hundred_workers_keep_the_promises() {
+    assert!(pass([FULL_SIZE_EVERY].into_iter()).reached.contains_key(&Mark::SixHundredWorkers));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 1..=30 {
+        assert_eq!(try_seed(seed, false).unwrap(), try_seed(seed, false).unwrap(), "seed {seed}");
+    }
+}

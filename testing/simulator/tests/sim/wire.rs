@@ -1,0 +1,73 @@
+//! A small quiet cluster for scripts, and the events on its wires.
+
+use std::time::Duration;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_balance::{Metric, Placement, WorkerId};
+use tidewarp_checkpoint::Settings;
+use tidewarp_phold::Phold;
+use tidewarp_protocol::Frame;
+use tidewarp_simulator::{Cluster, Ending, Mark, Plan, Script, Story, Subject, simulate};
+
+pub const WORKERS: u32 = 3;
+
+/// A PHOLD event as the kernel lays it out in a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Event {
+    pub time: u64,
+    pub sent: u64,
+    /// Each LP is a tile of its own.
+    pub lp: u32,
+    sign: u32,
+    token: u64,
+}
+
+impl Event {
+    pub fn all_in(frame: &Frame) -> Vec<Self> {
+        bytemuck::pod_collect_to_vec(frame.events)
+    }
+
+    pub fn is_anti(&self) -> bool {
+        self.sign == 0
+    }
+
+    pub fn anti(self) -> Self {
+        Self { sign: 0, ..self }
+    }
+}
+
+/// No faults and no balancer. Delays are long, so that no two events have the same time.
+pub fn quiet_plan(seed: u64) -> Plan {
+    let subject = Subject::of::<Phold>(&format!(
+        "seed = {seed}\noutput.tables = ['events']\nphold = {{ lps = 9, start_events = 2, remote_ppm = 700_000, \
+         lookahead = 1, mean_delay = 1_000_000_000, end = 80_000_000_000 }}"
+    ));
+    let settings = Settings {
+        balancer: Metric::None,
+        placement: Placement::Compact,
+        step: Some(500_000_000),
+        checkpoint_interval: Duration::from_millis(100),
+        memory: 16 << 20,
+        ..Settings::default()
+    };
+    let cluster = Cluster {
+        machines: WORKERS as usize,
+        cores: 1,
+        latency: Duration::from_millis(2),
+        chore_time: Duration::from_millis(2),
+        work_time: Duration::from_micros(100),
+    };
+    Plan { seed, subject, settings, cluster, blows: Vec::new() }
+}
+
+pub fn first_owners(plan: &Plan) -> Vec<WorkerId> {
+    tidewarp_balance::place(&plan.subject.simulation.map(), &[1; WORKERS as usize], plan.settings.placement)
+}
+
+/// Demands the oracle's result.
+pub fn finish(plan: Plan, script: &mut dyn Script) -> Story {
+    let story = simulate(plan, script, false);
+    assert!(story.marks.contains_key(&Mark::Ended(Ending::Finished)));
+    story
+}
