@@ -13,19 +13,19 @@
 mod commands;
 mod distributed;
 mod exit;
+mod finish;
 mod interrupt;
 mod models;
 mod options;
 mod progress;
 mod request;
 mod sequential;
-mod wrap_up;
 
 use std::process::ExitCode;
 
 pub use models::Models;
 pub use tidewarp_model::{
-    ColumnKind, Context, LpId, Model, Outline, Pod, Scenario, ScenarioError, Setting, Table, Time, Total,
+    ColumnKind, Context, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table, Time, Total,
     TotalFormat, Zeroable, hash,
 };
 

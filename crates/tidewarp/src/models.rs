@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use clap::Parser;
 use tidewarp_kernel::{Catalog, Simulation};
-use tidewarp_model::{Model, Outline, Scenario, ScenarioError};
+use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
 
 use crate::commands::CommandLine;
@@ -64,14 +64,14 @@ impl Models {
 }
 
 pub(crate) trait AnyModel {
-    fn outline(&self) -> Outline;
+    fn spec(&self) -> ModelSpec;
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
     fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation>;
 }
 
 impl<M: Model> AnyModel for M {
-    fn outline(&self) -> Outline {
-        Model::outline(self)
+    fn spec(&self) -> ModelSpec {
+        Model::spec(self)
     }
 
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault> {

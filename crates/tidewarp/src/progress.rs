@@ -6,7 +6,7 @@ use std::io::{IsTerminal, Write, stderr};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use tidewarp_model::{Outline, Time, format_clock};
+use tidewarp_model::{ModelSpec, Time, format_clock};
 use tidewarp_protocol::Overview;
 
 const BAR_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,20 +32,20 @@ impl Sample {
 }
 
 pub struct Progress {
-    outline: Outline,
+    spec: ModelSpec,
     bar: Option<ProgressBar>,
     recent: VecDeque<(Instant, Sample)>,
     shown_at: Instant,
 }
 
 impl Progress {
-    pub fn new(outline: &Outline) -> Self {
+    pub fn new(spec: &ModelSpec) -> Self {
         let bar = stderr().is_terminal().then(|| {
             let style =
                 ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
             ProgressBar::new(BAR_STEPS).with_style(style)
         });
-        Self { outline: outline.clone(), bar, recent: VecDeque::new(), shown_at: Instant::now() }
+        Self { spec: spec.clone(), bar, recent: VecDeque::new(), shown_at: Instant::now() }
     }
 
     /// Cheap enough to call thousands of times a second.
@@ -58,7 +58,7 @@ impl Progress {
         while self.recent.get(1).is_some_and(|(at, _)| now - *at > RATE_SPAN) {
             self.recent.pop_front();
         }
-        let (share, line) = (share_done(&self.outline, sample.gvt), self.line(now, sample));
+        let (share, line) = (share_done(&self.spec, sample.gvt), self.line(now, sample));
         if let Some(bar) = &self.bar {
             bar.set_message(line);
             bar.set_position((share * BAR_STEPS as f64) as u64);
@@ -71,12 +71,12 @@ impl Progress {
     fn line(&self, now: Instant, sample: Sample) -> String {
         let (then, earlier) = self.recent[0];
         let seconds = (now - then).as_secs_f64().max(1e-3);
-        let share = share_done(&self.outline, sample.gvt);
-        let share_a_second = (share - share_done(&self.outline, earlier.gvt)) / seconds;
+        let share = share_done(&self.spec, sample.gvt);
+        let share_a_second = (share - share_done(&self.spec, earlier.gvt)) / seconds;
         let left = Some((1.0 - share) / share_a_second).filter(|left| (0.0..1e7).contains(left));
         format!(
             "{} {:3.0}%  {:>6} events/s  efficiency {:3.0}%  {} left",
-            self.outline.format_time(sample.gvt),
+            self.spec.format_time(sample.gvt),
             100.0 * share,
             short(sample.committed.saturating_sub(earlier.committed) as f64 / seconds),
             100.0 * sample.efficiency,
@@ -97,9 +97,8 @@ pub fn note(text: impl Display) {
     writeln!(stderr(), "{erase_line}{text}").ok();
 }
 
-pub fn share_done(outline: &Outline, gvt: Time) -> f64 {
-    (gvt.saturating_sub(outline.start) as f64 / outline.end.saturating_sub(outline.start).max(1) as f64)
-        .min(1.0)
+pub fn share_done(spec: &ModelSpec, gvt: Time) -> f64 {
+    (gvt.saturating_sub(spec.start) as f64 / spec.end.saturating_sub(spec.start).max(1) as f64).min(1.0)
 }
 
 /// A number to three digits, such as `12.3M`.

@@ -5,28 +5,28 @@
 
 use std::time::Duration;
 
-use tidewarp_model::Outline;
+use tidewarp_model::ModelSpec;
 use tidewarp_results::{State, Summary, TimelineRow, Writer, hex, named_totals};
 use tidewarp_rows::{RowDigest, encode_part, run_digest};
 use tidewarp_sequential::{Outcome, Sequential};
 
+use crate::finish::{Stopwatch, finish, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
 use crate::progress::{Progress, Sample};
-use crate::wrap_up::{Stopwatch, own_cpu_s, wrap_up};
 
 const EVENTS_IN_A_STEP: u64 = 10_000;
 const ROWS_IN_A_PART: usize = 500_000;
 const TIMELINE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn run(model: &dyn AnyModel, folder: &Writer, stopwatch: &Stopwatch) -> anyhow::Result<()> {
-    let (outline, interrupt) = (model.outline(), Interrupt::watch()?);
+    let (spec, interrupt) = (model.spec(), Interrupt::watch()?);
     let mut run = Run {
-        outline: &outline,
+        spec: &spec,
         folder,
         stopwatch,
-        saved: Outcome { gvt: outline.start, ..Outcome::default() },
-        tables: vec![(0, RowDigest::default()); outline.tables.len()],
+        saved: Outcome { gvt: spec.start, ..Outcome::default() },
+        tables: vec![(0, RowDigest::default()); spec.tables.len()],
         timeline: Vec::new(),
         events_in_timeline: 0,
     };
@@ -35,11 +35,11 @@ pub fn run(model: &dyn AnyModel, folder: &Writer, stopwatch: &Stopwatch) -> anyh
         Err(fault) => Some(fault.to_string()),
     };
     folder.write_timeline(&run.timeline)?;
-    wrap_up(folder, &outline, &run.summary(reason))
+    finish(folder, &spec, &run.summary(reason))
 }
 
 struct Run<'a> {
-    outline: &'a Outline,
+    spec: &'a ModelSpec,
     folder: &'a Writer,
     stopwatch: &'a Stopwatch,
     saved: Outcome,
@@ -56,7 +56,7 @@ impl Run<'_> {
         oracle: &mut dyn Sequential,
         interrupt: &Interrupt,
     ) -> anyhow::Result<Option<String>> {
-        let mut progress = Progress::new(self.outline);
+        let mut progress = Progress::new(self.spec);
         while !interrupt.is_raised() {
             let goes_on = match oracle.advance(EVENTS_IN_A_STEP) {
                 Ok(goes_on) => goes_on,
@@ -65,7 +65,7 @@ impl Run<'_> {
             let Outcome { gvt, events, .. } = *oracle.outcome();
             progress.show(Sample { gvt, committed: events, efficiency: 1.0 });
             self.extend_timeline(oracle.outcome(), !goes_on);
-            let mut waiting = oracle.rows().iter().zip(&self.outline.tables);
+            let mut waiting = oracle.rows().iter().zip(&self.spec.tables);
             if !goes_on || waiting.any(|(words, table)| words.len() >= ROWS_IN_A_PART * table.width()) {
                 self.save(oracle)?;
             }
@@ -78,7 +78,7 @@ impl Run<'_> {
 
     fn save(&mut self, oracle: &mut dyn Sequential) -> anyhow::Result<()> {
         for ((table, words), (parts, digest)) in
-            self.outline.tables.iter().zip(oracle.rows()).zip(&mut self.tables)
+            self.spec.tables.iter().zip(oracle.rows()).zip(&mut self.tables)
         {
             let rows = words.len() / table.width();
             let rows_in_each = rows.div_ceil((rows / ROWS_IN_A_PART).max(1)).max(1);
@@ -103,7 +103,7 @@ impl Run<'_> {
             self.timeline.push(TimelineRow {
                 wall_ms,
                 gvt: outcome.gvt,
-                lps: self.outline.lps.into(),
+                lps: self.spec.lps.into(),
                 events_committed: outcome.events - self.events_in_timeline,
                 committed_ns: since_ms * 1_000_000,
                 clock: outcome.gvt,
@@ -117,7 +117,7 @@ impl Run<'_> {
 
     fn summary(&self, reason: Option<String>) -> Summary {
         let digests = || self.tables.iter().map(|(_, digest)| *digest);
-        let names = self.outline.tables.iter().map(|table| table.name.clone());
+        let names = self.spec.tables.iter().map(|table| table.name.clone());
         Summary {
             state: if reason.is_none() { State::Finished } else { State::Stopped },
             reason,
@@ -132,7 +132,7 @@ impl Run<'_> {
             saved_s: self.stopwatch.seconds(),
             cpu_s: own_cpu_s(),
             peak_worker_rss_bytes: tidewarp_node::resident_bytes().1,
-            model: named_totals(self.outline, &self.saved.totals),
+            model: named_totals(self.spec, &self.saved.totals),
             ..Summary::default()
         }
     }

@@ -77,9 +77,9 @@ const format = {
     const fields = [ms / 3_600_000, (ms / 60_000) % 60, (ms / 1000) % 60].slice(0, withSeconds ? 3 : 2);
     return fields.map((field) => String(Math.floor(field)).padStart(2, "0")).join(":");
   },
-  virtualTime(outline, time) {
-    const within = Math.min(time, outline.end);
-    return outline.time_of_day ? format.clock(within, true) : format.count(within);
+  virtualTime(spec, time) {
+    const within = Math.min(time, spec.end);
+    return spec.time_of_day ? format.clock(within, true) : format.count(within);
   },
   signed: (number, write) => (number < 0 ? "−" : "+") + write(Math.abs(number)),
 };

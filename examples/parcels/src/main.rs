@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp::hash::mix;
-use tidewarp::{ColumnKind, Context, Model, Outline, Scenario, ScenarioError, Table, Time};
+use tidewarp::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table, Time};
 
 struct Parcels {
     seed: u64,
@@ -36,7 +36,7 @@ impl Model for Parcels {
     type Event = Event;
     type Item = Event;
     type Cell = ();
-    type Terrain = ();
+    type TileConstants = ();
 
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
@@ -53,9 +53,9 @@ impl Model for Parcels {
         })
     }
 
-    fn outline(&self) -> Outline {
+    fn spec(&self) -> ModelSpec {
         let tables = vec![Table::new("deliveries", &[("took_ms", ColumnKind::U64)])];
-        Outline { time_of_day: true, tables, ..Outline::new(self.depots, self.day.clone(), self.driving) }
+        ModelSpec { time_of_day: true, tables, ..ModelSpec::new(self.depots, self.day.clone(), self.driving) }
     }
 
     fn start(&self, depot: &mut Context<Self>) {

@@ -7,7 +7,7 @@ use std::io;
 use bytes::Bytes;
 use tidewarp_checkpoint::Disk;
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(Clone)]
 struct File {
@@ -60,9 +60,9 @@ impl FakeDisk {
     }
 
     /// Says whether anything unsynced was lost.
-    pub fn lose_power(&mut self, dice: &mut Dice) -> bool {
+    pub fn lose_power(&mut self, rng: &mut Rng) -> bool {
         let State { files, half_removed, .. } = self.0.get_mut();
-        let (quarters_left, removals_hold) = (dice.below(4), dice.one_in(2));
+        let (quarters_left, removals_hold) = (rng.below(4), rng.one_in(2));
         for (name, file) in std::mem::take(half_removed).into_iter().filter(|_| !removals_hold) {
             files.entry(name).or_insert(file);
         }
@@ -89,14 +89,14 @@ impl FakeDisk {
     }
 
     /// Flips a bit in a file, cuts it short or deletes it.
-    pub fn damage(&mut self, name: &str, epoch: u64, dice: &mut Dice) {
+    pub fn damage(&mut self, name: &str, epoch: u64, rng: &mut Rng) {
         let mut files = self.0.get_mut().files.clone();
         let Some(file) = files.remove(name).filter(|file| !file.bytes.is_empty() && !file.is_damaged) else {
             return;
         };
-        let (mut bytes, position) = (file.bytes.to_vec(), dice.below(file.bytes.len()));
-        match dice.below(3) {
-            0 => bytes[position] ^= 1 << dice.below(8),
+        let (mut bytes, position) = (file.bytes.to_vec(), rng.below(file.bytes.len()));
+        match rng.below(3) {
+            0 => bytes[position] ^= 1 << rng.below(8),
             1 => bytes.truncate(position),
             _ => return self.replace(files, epoch),
         }

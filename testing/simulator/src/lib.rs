@@ -1,17 +1,17 @@
 //! A deterministic simulator: real agents, workers and kernels over a fake network, clock, register and disks.
 //!
-//! A seed draws a [`Plan`]. The world carries it out while a referee checks the four promises, and once the faults
+//! A seed draws a [`Plan`]. The world carries it out while a checker checks the four promises, and once the faults
 //! have healed it demands the oracle's result or a justified stop. Nothing here reads a clock or starts a thread
 //! within a seed, so a failure replays exactly. `journal/simulator.md` says what is modelled and what is not.
 
 mod calendar;
 mod campaign;
-mod dice;
 mod disk;
 mod logs;
 mod marks;
 mod models;
 mod plan;
+mod rng;
 mod script;
 mod streams;
 mod world;
@@ -19,6 +19,6 @@ mod world;
 pub use campaign::{Campaign, Failure, try_seed};
 pub use marks::{Ending, Mark, Stop};
 pub use models::Subject;
-pub use plan::{Blow, Cluster, FULL_SIZE_EVERY, Fault, Plan};
+pub use plan::{Cluster, FULL_SIZE_EVERY, Fault, Plan, PlannedFault};
 pub use script::{Hop, Script, Unscripted};
 pub use world::{Story, simulate};

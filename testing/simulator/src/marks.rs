@@ -6,7 +6,7 @@ use crate::Fault;
 pub enum Mark {
     /// How the seed ended.
     Ended(Ending),
-    /// A stop that the referee found justified, though the run may have been resumed since.
+    /// A stop that the checker found justified, though the run may have been resumed since.
     Stopped(Stop),
     Struck(Fault),
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tidewarp_balance::{Metric, Placement, Planner};
 use tidewarp_checkpoint::{Pacing, Settings};
-use tidewarp_model::Outline;
+use tidewarp_model::ModelSpec;
 
 use crate::Mark;
-use crate::dice::Dice;
 use crate::models::{Subject, TIGHT_MEMORY};
+use crate::rng::Rng;
 
 /// Every seed that is a multiple of this has 600 workers on 100 machines.
 pub const FULL_SIZE_EVERY: u64 = 5000;
@@ -26,7 +26,7 @@ pub struct Plan {
     pub subject: Subject,
     pub settings: Settings,
     pub cluster: Cluster,
-    pub blows: Vec<Blow>,
+    pub blows: Vec<PlannedFault>,
 }
 
 /// The durations are usual ones. Machines differ, and each use varies.
@@ -42,7 +42,7 @@ pub struct Cluster {
 
 /// A fault, and when it strikes, counting from the one before it.
 #[derive(Clone, Copy, Debug)]
-pub struct Blow {
+pub struct PlannedFault {
     /// Aims it at a delicate moment. It strikes all the same if that does not come.
     pub after: Option<Mark>,
     pub delay: Duration,
@@ -107,23 +107,23 @@ impl Fault {
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
-        let dice = &mut Dice::new(!seed);
+        let rng = &mut Rng::new(!seed);
         let (machines, cores) = match seed {
             _ if seed.is_multiple_of(FULL_SIZE_EVERY) => (100, 6),
             // Enough for the tree of agents to have two levels.
-            _ if dice.one_in(100) => (dice.within(17..=22), 1),
-            _ => (dice.pick(&[2, 3, 3, 3, 4, 4, 5, 6]), dice.pick(&[1, 1, 2, 2, 3])),
+            _ if rng.one_in(100) => (rng.within(17..=22), 1),
+            _ => (rng.pick(&[2, 3, 3, 3, 4, 4, 5, 6]), rng.pick(&[1, 1, 2, 2, 3])),
         };
         let cluster = Cluster {
             machines: machines as usize,
             cores,
-            latency: Duration::from_micros(dice.pick(&[200, 2000, 5000, 15_000])),
-            chore_time: Duration::from_micros(dice.pick(&[300, 5000, 30_000])),
-            work_time: Duration::from_micros(dice.pick(&[30, 200, 600])),
+            latency: Duration::from_micros(rng.pick(&[200, 2000, 5000, 15_000])),
+            chore_time: Duration::from_micros(rng.pick(&[300, 5000, 30_000])),
+            work_time: Duration::from_micros(rng.pick(&[30, 200, 600])),
         };
-        let mut settings = draw_settings(dice, &cluster);
-        let subject = Subject::draw(dice, settings.workers.unwrap_or(machines as u32 * cores).into());
-        let Outline { typical_delay, lookahead, start, end, .. } = subject.truth.outline;
+        let mut settings = draw_settings(rng, &cluster);
+        let subject = Subject::draw(rng, settings.workers.unwrap_or(machines as u32 * cores).into());
+        let ModelSpec { typical_delay, lookahead, start, end, .. } = subject.truth.spec;
         let is_affordable = match settings.pacing {
             Pacing::Adaptive => true,
             Pacing::LockStep => typical_delay / lookahead <= MOST_LOCK_STEPS,
@@ -132,46 +132,50 @@ impl Plan {
         if !is_affordable {
             settings.pacing = Pacing::Adaptive;
         }
-        settings.step = dice.one_in(3).then(|| (typical_delay * dice.pick(&[2, 4, 1])).div_ceil(2));
+        settings.step = rng.one_in(3).then(|| (typical_delay * rng.pick(&[2, 4, 1])).div_ceil(2));
         // A few kinds of fault at a time meet each other more often than all kinds would.
-        let kinds: Vec<_> = (0..dice.pick(&[2, 3, 5, 30])).map(|_| dice.pick(&Fault::ALL)).collect();
-        let blows =
-            (0..dice.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_blow(dice, &kinds)).collect();
+        let kinds: Vec<_> = (0..rng.pick(&[2, 3, 5, 30])).map(|_| rng.pick(&Fault::ALL)).collect();
+        let blows = (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_blow(rng, &kinds)).collect();
         Self { seed, subject, settings, cluster, blows }
     }
 }
 
-fn draw_settings(dice: &mut Dice, cluster: &Cluster) -> Settings {
+fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
     let is_small = cluster.machines < 100;
     Settings {
-        workers: (is_small && dice.one_in(3)).then(|| dice.within(1..=9) as u32),
-        balancer: dice.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
-        planner: dice.pick(&[Planner::Shift, Planner::Recut]),
-        placement: dice.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
+        workers: (is_small && rng.one_in(3)).then(|| rng.within(1..=9) as u32),
+        balancer: rng.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
+        planner: rng.pick(&[Planner::Shift, Planner::Recut]),
+        placement: rng.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
         memory: TIGHT_MEMORY,
-        copies: if cluster.machines > 2 && dice.one_in(4) { 3 } else { 2 },
-        pacing: match dice.below(10) {
+        copies: if cluster.machines > 2 && rng.one_in(4) { 3 } else { 2 },
+        pacing: match rng.below(10) {
             0 => Pacing::LockStep,
             1 => Pacing::Off,
             _ => Pacing::Adaptive,
         },
-        lead: dice.pick(&[1, 2, 2, 4, 50]),
-        checkpoint_interval: Duration::from_millis(dice.pick(&[0, 30, 100, 100, 300, 3000])),
-        worker_timeout: Duration::from_secs(dice.pick(&[2, 10])),
-        patience: Duration::from_secs(dice.pick(&[3, 10, 30])),
-        churn: dice.pick(&[0.0, 0.0, 0.05, 0.3, 1.0]),
-        churn_interval: Duration::from_millis(dice.pick(&[0, 20, 60, 200])),
+        lead: rng.pick(&[1, 2, 2, 4, 50]),
+        checkpoint_interval: Duration::from_millis(rng.pick(&[0, 30, 100, 100, 300, 3000])),
+        worker_timeout: Duration::from_secs(rng.pick(&[2, 10])),
+        patience: Duration::from_secs(rng.pick(&[3, 10, 30])),
+        churn: rng.pick(&[0.0, 0.0, 0.05, 0.3, 1.0]),
+        churn_interval: Duration::from_millis(rng.pick(&[0, 20, 60, 200])),
         ..Settings::default()
     }
 }
 
-fn draw_blow(dice: &mut Dice, kinds: &[Fault]) -> Blow {
+fn draw_blow(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
     use Mark::*;
     let moments =
         [Gathering, Loading, Repair, Cut, Cut, Assembly, ManifestSent, Published, Published, Migration];
-    let after = (!dice.one_in(4)).then(|| dice.pick(&moments));
-    let longest = dice.pick(if after.is_some() { &[0, 3, 20, 100] } else { &[0, 100, 1000, 4000] });
-    Blow { after, delay: dice.millis(0..longest), fault: dice.pick(kinds), may_follow_finish: dice.one_in(6) }
+    let after = (!rng.one_in(4)).then(|| rng.pick(&moments));
+    let longest = rng.pick(if after.is_some() { &[0, 3, 20, 100] } else { &[0, 100, 1000, 4000] });
+    PlannedFault {
+        after,
+        delay: rng.millis(0..longest),
+        fault: rng.pick(kinds),
+        may_follow_finish: rng.one_in(6),
+    }
 }
 
 impl fmt::Display for Plan {

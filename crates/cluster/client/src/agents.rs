@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, Response, StatusCode, Url};
-use tidewarp_checkpoint::{Address, Held};
+use tidewarp_checkpoint::{Address, PieceRef};
 use tidewarp_credentials::{ClientCredentials, Token};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,7 +65,7 @@ pub(crate) struct Question<'a> {
     /// How long a healthy agent may need.
     pub needs: Duration,
     /// If it asks for a piece. Another agent may have what one lacks or has damaged.
-    pub piece: Option<&'a Held>,
+    pub piece: Option<&'a PieceRef>,
 }
 
 impl Question<'_> {
@@ -168,7 +168,7 @@ impl Agents {
         Err(Error::Unanswered(describe(&failures)))
     }
 
-    fn candidates(&self, piece: Option<&Held>) -> VecDeque<Address> {
+    fn candidates(&self, piece: Option<&PieceRef>) -> VecDeque<Address> {
         // Many pieces have the same holders, so their hashes choose who is asked first.
         let mut holders = piece.map_or(Vec::new(), |piece| piece.holders.clone());
         let first = piece.and_then(|piece| (piece.id.hash as usize).checked_rem(holders.len()));

@@ -31,7 +31,7 @@ pub async fn collect(watch: &Watch, folder: &Arc<Writer>) -> Result<(), Error> {
 }
 
 async fn collect_table(watch: &Watch, folder: &Arc<Writer>, table: usize) -> Result<(), Error> {
-    let name: Arc<str> = watch.manifest().outline.tables[table].name.as_str().into();
+    let name: Arc<str> = watch.manifest().spec.tables[table].name.as_str().into();
     let start = |(index, part)| {
         let download =
             Download { watch: watch.clone(), folder: folder.clone(), name: name.clone(), table, index };

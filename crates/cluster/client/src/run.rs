@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tidewarp_checkpoint::{Address, Held, Manifest, RunId, Settings, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceRef, RunId, Settings};
 use tidewarp_model::{Scenario, Time};
 use tidewarp_protocol::{Overview, TimelineRow};
 
@@ -88,7 +88,10 @@ impl Run {
     }
 
     /// Waits until a later manifest is published, or the run no longer runs.
-    pub async fn manifest_after(&self, Stamp { epoch, sequence }: Stamp) -> Result<Manifest, Error> {
+    pub async fn manifest_after(
+        &self,
+        CheckpointId { epoch, sequence }: CheckpointId,
+    ) -> Result<Manifest, Error> {
         let path = format!("/manifest?after={epoch}-{sequence}&wait_ms={}", LONG_POLL.as_millis());
         let question = Question { needs: LONG_POLL, ..self.get(&path) };
         loop {
@@ -100,7 +103,7 @@ impl Run {
     }
 
     /// A piece's bytes, checked against its hash: from a holder if possible, and else through any agent.
-    pub async fn piece(&self, piece: &Held, patience: Duration) -> Result<Bytes, Error> {
+    pub async fn piece(&self, piece: &PieceRef, patience: Duration) -> Result<Bytes, Error> {
         let question = Question { piece: Some(piece), ..Question::get(format!("/pieces/{}", piece.id)) };
         self.agents.ask(&question, patience).await
     }
@@ -133,7 +136,7 @@ impl Run {
 
     fn read_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
         let manifest: Manifest = from_postcard(bytes)?;
-        if manifest.parts.len() != manifest.outline.tables.len() {
+        if manifest.parts.len() != manifest.spec.tables.len() {
             return Err(garbled("its tables and parts do not match"));
         }
         self.agents.learn(manifest.pieces().flat_map(|piece| &piece.holders));

@@ -90,7 +90,7 @@ impl Watch {
                 return Err(Error::Stopped(format!(
                     "{}/{} (piece {}, held by {}) is missing: {failure}. Bring back a holder and resume, or \
                      resume with --recompute",
-                    manifest.outline.tables[table].name,
+                    manifest.spec.tables[table].name,
                     part_name(index),
                     piece.id,
                     piece.holders.join(", "),
@@ -111,7 +111,7 @@ impl Watch {
 async fn keep_up(run: Run, sender: watch::Sender<View>) {
     while sender.borrow().end().is_none() {
         let seen = sender.borrow().manifest.clone();
-        match run.manifest_after(seen.stamp).await.and_then(|next| check_succession(&seen, next)) {
+        match run.manifest_after(seen.id).await.and_then(|next| check_succession(&seen, next)) {
             Ok(next) => sender.send_modify(|view| view.manifest = next.into()),
             Err(failure) => sender.send_modify(|view| view.failure = Some(failure)),
         }
@@ -123,8 +123,7 @@ fn check_succession(seen: &Manifest, next: Manifest) -> Result<Manifest, Error> 
     let extends = |(seen, next): (&Vec<Part>, &Vec<Part>)| {
         seen.len() <= next.len() && seen.iter().zip(next).all(|(seen, next)| seen.digest == next.digest)
     };
-    if next.gvt >= seen.gvt && next.outline == seen.outline && seen.parts.iter().zip(&next.parts).all(extends)
-    {
+    if next.gvt >= seen.gvt && next.spec == seen.spec && seen.parts.iter().zip(&next.parts).all(extends) {
         return Ok(next);
     }
     Err(Error::Stopped(format!("the cluster took back results that it had published at time {}", seen.gvt)))

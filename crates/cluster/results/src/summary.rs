@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidewarp_model::{Outline, Table, Time, TotalFormat};
+use tidewarp_model::{ModelSpec, Table, Time, TotalFormat};
 use tidewarp_rows::{RowDigest, read_words, run_digest};
 
 use crate::{Error, Folder, Writer};
@@ -56,9 +56,9 @@ pub fn hex(value: u64) -> String {
     format!("{value:016x}")
 }
 
-/// The summary's `model`, from totals in the outline's order.
-pub fn named_totals(outline: &Outline, totals: &[u64]) -> BTreeMap<String, Value> {
-    let named = outline.totals.iter().zip(totals).map(|(total, &value)| match total.format {
+/// The summary's `model`, from totals in the spec's order.
+pub fn named_totals(spec: &ModelSpec, totals: &[u64]) -> BTreeMap<String, Value> {
+    let named = spec.totals.iter().zip(totals).map(|(total, &value)| match total.format {
         TotalFormat::Count => (total.name.clone(), value.into()),
         TotalFormat::Hex => (total.name.clone(), hex(value).into()),
     });

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::path::PathBuf;
 
-use tidewarp_model::{ColumnKind, Outline, Table, Time};
+use tidewarp_model::{ColumnKind, ModelSpec, Table, Time};
 use tidewarp_rows::{RowDigest, read_words, run_digest};
 use tidewarp_sequential::{Outcome, Sequential};
 
@@ -21,7 +21,7 @@ pub struct Difference(String);
 /// A finished run must equal the sequential run in everything. Any other must be a prefix of it, which
 /// reaches the published GVT unless its summary says that parts are missing.
 pub struct Verifier<'a> {
-    outline: &'a Outline,
+    spec: &'a ModelSpec,
     summary: Option<Summary>,
     tables: Vec<SavedTable<'a>>,
     /// The folder claims to hold every row before this time.
@@ -29,7 +29,7 @@ pub struct Verifier<'a> {
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(folder: &Folder, outline: &'a Outline) -> Result<Self, Error> {
+    pub fn new(folder: &Folder, spec: &'a ModelSpec) -> Result<Self, Error> {
         // Read before the parts are listed, so that a run that ends meanwhile is not taken to have lost some.
         let summary = folder.summary()?;
         let complete_before = match &summary {
@@ -38,8 +38,8 @@ impl<'a> Verifier<'a> {
             _ => 0,
         };
         let saved = |table: &'a Table| Ok(SavedTable::new(table, folder.parts(&table.name)?));
-        let tables = outline.tables.iter().map(saved).collect::<Result<_, Error>>()?;
-        Ok(Self { outline, summary, tables, complete_before })
+        let tables = spec.tables.iter().map(saved).collect::<Result<_, Error>>()?;
+        Ok(Self { spec, summary, tables, complete_before })
     }
 
     /// Checks a little more, and says whether to call again.
@@ -81,7 +81,7 @@ impl<'a> Verifier<'a> {
         same("digest", &summary.digest, &hex(run_digest(self.tables.iter().map(|table| table.checked))))?;
         same("event_digest", &summary.event_digest, &hex(outcome.event_digest))?;
         same("events_committed", &summary.events_committed, &outcome.events)?;
-        same("model", &summary.model, &named_totals(self.outline, &outcome.totals))
+        same("model", &summary.model, &named_totals(self.spec, &outcome.totals))
     }
 }
 

@@ -4,12 +4,12 @@ use tidewarp_model::TileId;
 
 use crate::capacity::CapacityMeter;
 use crate::demand::DemandMeter;
+use crate::input::PlannerInput;
 use crate::layout::Layout;
 use crate::noise::Noise;
-use crate::problem::Problem;
 use crate::recut::Recut;
 use crate::shift::Shift;
-use crate::{Map, Metric, Move, NoRoom, Planner, WorkerId, WorkerLoad, memory};
+use crate::{Metric, Move, NoRoom, Planner, TileGeometry, WorkerId, WorkerLoad, memory};
 
 /// A period lasts until some worker has done this much work that counts. While GVT creeps, as it does during a
 /// checkpoint, single reports hold a few bursts and nothing else, and moves would only slow it further.
@@ -59,7 +59,7 @@ enum Method {
 
 impl Balancer {
     pub fn new(
-        map: Map,
+        map: TileGeometry,
         workers_per_machine: &[u32],
         metric: Metric,
         planner: Planner,
@@ -76,9 +76,9 @@ impl Balancer {
             memory_budget,
             method,
             demand: DemandMeter::new(tiles, metric),
-            capacity: CapacityMeter::new(&layout.crew),
+            capacity: CapacityMeter::new(&layout.topology),
             bytes: vec![0; tiles],
-            period: Period::new(layout.crew.workers()),
+            period: Period::new(layout.topology.workers()),
             noise: Noise::default(),
             layout,
         }
@@ -95,8 +95,8 @@ impl Balancer {
             // A worker that shares a core takes that much longer over the same work. Short periods suit only
             // the planner that then moves few single tiles, since they cannot repay a move.
             let is_brisk = matches!(&self.method, Method::Shift(shift) if shift.minds_crowding);
-            let enough =
-                PERIOD_NS as f64 * if is_brisk { self.capacity.cores_each(&self.layout.crew) } else { 1.0 };
+            let enough = PERIOD_NS as f64
+                * if is_brisk { self.capacity.cores_each(&self.layout.topology) } else { 1.0 };
             if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns as f64 >= enough) {
                 self.end_period();
             }
@@ -108,9 +108,9 @@ impl Balancer {
     }
 
     fn measure(&mut self, loads: &[WorkerLoad]) {
-        self.capacity.absorb(&self.layout.crew, loads);
+        self.capacity.absorb(&self.layout.topology, loads);
         for load in loads {
-            let speed = self.capacity.speed(self.layout.crew.machine_of[load.worker as usize]);
+            let speed = self.capacity.speed(self.layout.topology.machine_of[load.worker as usize]);
             self.period.work_ns[load.worker as usize] += self.demand.absorb(load, speed);
             self.period.virtual_span += load.virtual_span as f64 / loads.len() as f64;
             self.period.system_ns += load.host.system_ns as f64 * speed;
@@ -118,7 +118,7 @@ impl Balancer {
     }
 
     fn end_period(&mut self) {
-        let period = std::mem::replace(&mut self.period, Period::new(self.layout.crew.workers()));
+        let period = std::mem::replace(&mut self.period, Period::new(self.layout.topology.workers()));
         let demand = self.demand.end_period(period.virtual_span);
         let Some(noise) = self.noise.observe(&self.layout, &demand) else { return };
 
@@ -127,11 +127,11 @@ impl Balancer {
         let bytes =
             demand.iter().zip(&self.bytes).map(|(demand, &bytes)| demand * bytes as f64).sum::<f64>() / total;
         let move_cost = MOVE_NS + MOVE_NS_PER_BYTE * bytes;
-        let period_ns = (total / self.layout.crew.workers() as f64).max(PERIOD_NS as f64);
-        let problem = Problem {
+        let period_ns = (total / self.layout.topology.workers() as f64).max(PERIOD_NS as f64);
+        let input = PlannerInput {
             demand: &demand,
-            is_delicate: &self.demand.delicate_tiles(),
-            capacity: &self.capacity.estimate(&self.layout.crew),
+            rolls_back_often: &self.demand.delicate_tiles(),
+            capacity: &self.capacity.estimate(&self.layout.topology),
             frame_cost: self.frame_cost(period.system_ns),
             move_cost,
             tolerance: (LEAST_TOLERANCE + NOISE_TOLERANCE * noise).min(MOST_TOLERANCE),
@@ -140,8 +140,8 @@ impl Balancer {
             byte_limit: memory::comfortable(self.memory_budget),
         };
         match &mut self.method {
-            Method::Shift(shift) => shift.improve(&problem, &mut self.layout),
-            Method::Recut(recut) => recut.improve(&problem, &mut self.layout),
+            Method::Shift(shift) => shift.improve(&input, &mut self.layout),
+            Method::Recut(recut) => recut.improve(&input, &mut self.layout),
         }
     }
 
@@ -149,10 +149,10 @@ impl Balancer {
     /// network, so the price is taken from the time spent in the operating system.
     fn frame_cost(&self, system_ns: f64) -> f64 {
         // Without a map the real neighbours are unknown, and are often everyone.
-        let frames: f64 = if self.layout.lattice.is_a_row() {
-            self.layout.crew.workers().pow(2) as f64
+        let frames: f64 = if self.layout.grid.is_a_row() {
+            self.layout.topology.workers().pow(2) as f64
         } else {
-            (0..self.layout.crew.workers()).map(|worker| self.layout.frames(worker)).sum()
+            (0..self.layout.topology.workers()).map(|worker| self.layout.frames(worker)).sum()
         };
         // Never nothing, so that of two equal moves the one that adds no neighbour wins.
         (system_ns / frames.max(1.0)).max(1.0)

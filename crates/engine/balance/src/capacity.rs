@@ -2,8 +2,8 @@
 //!
 //! Nothing here looks at events, so neither waiting for others nor undone work lowers a capacity.
 
-use crate::crew::Crew;
 use crate::median::Recent;
+use crate::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
 /// How far above an equal part of a shared machine one worker can go, by running while the others wait.
@@ -23,19 +23,19 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    pub fn equal(crew: &Crew) -> Self {
-        let machines = crew.machines.iter().map(|workers| workers.len() as f64).collect();
-        Self { workers: vec![1.0; crew.workers()], machines, crowded: 0 }
+    pub fn equal(topology: &Topology) -> Self {
+        let machines = topology.machines.iter().map(|workers| workers.len() as f64).collect();
+        Self { workers: vec![1.0; topology.workers()], machines, crowded: 0 }
     }
 
     /// Each worker's part of its machine.
-    pub fn shares(&self, crew: &Crew) -> Vec<f64> {
+    pub fn shares(&self, topology: &Topology) -> Vec<f64> {
         let of_machine = |(workers, machine): (&std::ops::Range<usize>, &f64)| {
             let workers = &self.workers[workers.clone()];
             let scale = machine / workers.iter().sum::<f64>();
             workers.iter().map(move |worker| worker * scale)
         };
-        crew.machines.iter().zip(&self.machines).flat_map(of_machine).collect()
+        topology.machines.iter().zip(&self.machines).flat_map(of_machine).collect()
     }
 }
 
@@ -57,18 +57,18 @@ struct Machine {
 }
 
 impl CapacityMeter {
-    pub fn new(crew: &Crew) -> Self {
+    pub fn new(topology: &Topology) -> Self {
         Self {
-            shares: vec![Recent::default(); crew.workers()],
-            machines: vec![Machine::default(); crew.machines.len()],
+            shares: vec![Recent::default(); topology.workers()],
+            machines: vec![Machine::default(); topology.machines.len()],
         }
     }
 
-    pub fn absorb(&mut self, crew: &Crew, loads: &[WorkerLoad]) {
+    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad]) {
         let mut samples = vec![Vec::new(); self.machines.len()];
         for load in loads.iter().filter(|load| load.host.wall_ns > 0 && load.host.cores > 0) {
             self.shares[load.worker as usize].add(share(&load.host));
-            samples[crew.machine_of[load.worker as usize]].push(load.host);
+            samples[topology.machine_of[load.worker as usize]].push(load.host);
         }
         for (machine, samples) in self.machines.iter_mut().zip(samples) {
             let Some(cores) = samples.iter().map(|host| host.cores).max() else { continue };
@@ -88,18 +88,18 @@ impl CapacityMeter {
     }
 
     /// The part of a core that there is for each worker. It is 1 if there are enough, or nothing is known.
-    pub fn cores_each(&self, crew: &Crew) -> f64 {
+    pub fn cores_each(&self, topology: &Topology) -> f64 {
         let cores: f64 = self.machines.iter().map(|machine| machine.cores).sum();
-        if cores == 0.0 { 1.0 } else { (cores / crew.workers() as f64).min(1.0) }
+        if cores == 0.0 { 1.0 } else { (cores / topology.workers() as f64).min(1.0) }
     }
 
     pub fn speed(&self, machine: usize) -> f64 {
         self.machines[machine].speed
     }
 
-    pub fn estimate(&self, crew: &Crew) -> Capacity {
+    pub fn estimate(&self, topology: &Topology) -> Capacity {
         let mut capacity = Capacity { workers: Vec::new(), machines: Vec::new(), crowded: 0 };
-        for (workers, machine) in crew.machines.iter().zip(&self.machines) {
+        for (workers, machine) in topology.machines.iter().zip(&self.machines) {
             let count = workers.len() as f64;
             if machine.cores == 0.0 || count <= machine.cores {
                 let shares = self.shares[workers.clone()].iter().map(|share| share.median().unwrap_or(1.0));

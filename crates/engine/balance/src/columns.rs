@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::WorkerId;
-use crate::crew::Crew;
-use crate::lattice::Lattice;
+use crate::grid::TileGrid;
+use crate::topology::Topology;
 
 /// A map that has been wrapped onto itself, ready to be cut by any weights in linear time.
 pub struct Columns {
@@ -16,26 +16,31 @@ pub struct Columns {
 
 impl Columns {
     /// With one wrap each part is connected. With `n`, each has `n * n` pieces.
-    pub fn new(lattice: &Lattice, crew: &Crew, wraps: u32) -> Self {
-        let period = lattice.size.map(|size| size.div_ceil(wraps));
+    pub fn new(grid: &TileGrid, topology: &Topology, wraps: u32) -> Self {
+        let period = grid.size.map(|size| size.div_ceil(wraps));
         let sweeps = [0, 1].map(|axis| {
-            let mut sweep: Vec<u32> = (0..lattice.tiles() as u32).collect();
+            let mut sweep: Vec<u32> = (0..grid.tiles() as u32).collect();
             sweep.sort_by_cached_key(|&tile| {
-                [axis, 1 - axis].map(|axis| lattice.points[tile as usize][axis] % period[axis])
+                [axis, 1 - axis].map(|axis| grid.points[tile as usize][axis] % period[axis])
             });
             sweep
         });
 
         let aspect = f64::from(period[0]) / f64::from(period[1]);
-        let machine_columns = into_columns(0..crew.machines.len(), aspect);
-        let machine_aspect = aspect * crew.machines.len() as f64 / machine_columns.len().pow(2) as f64;
-        let workers_of =
-            |machines: Range<usize>| crew.machines[machines.start].start..crew.machines[machines.end - 1].end;
+        let machine_columns = into_columns(0..topology.machines.len(), aspect);
+        let machine_aspect = aspect * topology.machines.len() as f64 / machine_columns.len().pow(2) as f64;
+        let workers_of = |machines: Range<usize>| {
+            topology.machines[machines.start].start..topology.machines[machines.end - 1].end
+        };
         let divisions = [
             machine_columns.into_iter().map(workers_of).collect(),
-            crew.machines.clone(),
-            crew.machines.iter().flat_map(|workers| into_columns(workers.clone(), machine_aspect)).collect(),
-            (0..crew.workers()).map(|worker| worker..worker + 1).collect(),
+            topology.machines.clone(),
+            topology
+                .machines
+                .iter()
+                .flat_map(|workers| into_columns(workers.clone(), machine_aspect))
+                .collect(),
+            (0..topology.workers()).map(|worker| worker..worker + 1).collect(),
         ];
         Self { sweeps, divisions }
     }

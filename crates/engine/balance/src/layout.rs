@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use crate::crew::Crew;
-use crate::lattice::Lattice;
-use crate::{Map, WorkerId};
+use crate::grid::TileGrid;
+use crate::topology::Topology;
+use crate::{TileGeometry, WorkerId};
 
 /// A frame to a worker on the same machine, as a part of the cost of one to another machine.
 const LOCAL_FRAME: f64 = 0.25;
 
 #[derive(Clone)]
 pub struct Layout {
-    pub lattice: Arc<Lattice>,
-    pub crew: Arc<Crew>,
+    pub grid: Arc<TileGrid>,
+    pub topology: Arc<Topology>,
     pub owners: Vec<WorkerId>,
     /// Each worker's neighbours, with the number of tile sides that the two share.
     borders: Vec<Vec<(usize, u32)>>,
@@ -20,13 +20,13 @@ pub struct Layout {
 
 impl Layout {
     /// A layout in which the first worker holds everything.
-    pub fn new(map: &Map, workers_per_machine: &[u32]) -> Self {
-        Self::on(Arc::new(Lattice::new(map)), workers_per_machine)
+    pub fn new(map: &TileGeometry, workers_per_machine: &[u32]) -> Self {
+        Self::on(Arc::new(TileGrid::new(map)), workers_per_machine)
     }
 
-    pub fn on(lattice: Arc<Lattice>, workers_per_machine: &[u32]) -> Self {
-        let crew = Arc::new(Crew::new(workers_per_machine));
-        Self { owners: vec![0; lattice.tiles()], borders: vec![Vec::new(); crew.workers()], lattice, crew }
+    pub fn on(grid: Arc<TileGrid>, workers_per_machine: &[u32]) -> Self {
+        let topology = Arc::new(Topology::new(workers_per_machine));
+        Self { owners: vec![0; grid.tiles()], borders: vec![Vec::new(); topology.workers()], grid, topology }
     }
 
     pub fn owner(&self, tile: usize) -> usize {
@@ -39,7 +39,7 @@ impl Layout {
 
     /// What it costs each of two workers to be neighbours, where 1 is the cost between machines.
     pub fn frame_weight(&self, one: usize, other: usize) -> f64 {
-        if self.crew.share_a_machine(one, other) { LOCAL_FRAME } else { 1.0 }
+        if self.topology.share_a_machine(one, other) { LOCAL_FRAME } else { 1.0 }
     }
 
     /// The summed weight of a worker's neighbours.
@@ -49,7 +49,7 @@ impl Layout {
 
     pub fn give(&mut self, tile: usize, to: usize) {
         let from = self.owner(tile);
-        for other in self.lattice.beside(tile) {
+        for other in self.grid.beside(tile) {
             let other = self.owner(other);
             count_side(&mut self.borders, [from, other], -1);
             count_side(&mut self.borders, [to, other], 1);
@@ -68,8 +68,8 @@ impl Layout {
 
     /// Each worker's tiles.
     pub fn holdings(&self) -> Vec<Vec<usize>> {
-        let room = 2 * self.owners.len() / self.crew.workers();
-        let mut holdings: Vec<_> = (0..self.crew.workers()).map(|_| Vec::with_capacity(room)).collect();
+        let room = 2 * self.owners.len() / self.topology.workers();
+        let mut holdings: Vec<_> = (0..self.topology.workers()).map(|_| Vec::with_capacity(room)).collect();
         for (tile, &owner) in self.owners.iter().enumerate() {
             holdings[owner as usize].push(tile);
         }
@@ -78,7 +78,7 @@ impl Layout {
 
     /// Adds up an amount for each tile, by owner.
     pub fn totals<T: Copy + Default + std::ops::AddAssign>(&self, amounts: &[T]) -> Vec<T> {
-        let mut totals = vec![T::default(); self.crew.workers()];
+        let mut totals = vec![T::default(); self.topology.workers()];
         for (&owner, &amount) in self.owners.iter().zip(amounts) {
             totals[owner as usize] += amount;
         }

@@ -8,23 +8,23 @@
 mod balancer;
 mod capacity;
 mod columns;
-mod crew;
 mod demand;
-mod lattice;
+mod grid;
+mod input;
 mod layout;
 mod load;
 mod median;
 mod memory;
 mod noise;
 mod placement;
-mod problem;
 mod recut;
+mod repartition_gate;
 mod settings;
 mod shift;
-mod sidelines;
+mod slow_machines;
+mod topology;
 mod torus;
 mod transfer;
-mod upheaval;
 
 pub use balancer::Balancer;
 pub use load::{HostSample, TileLoad, WorkerLoad};
@@ -38,7 +38,7 @@ pub type WorkerId = u32;
 
 /// The tiles of a run, and where each lies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Map {
+pub struct TileGeometry {
     pub tiles: u32,
     /// Without positions, tiles with close numbers are taken to be neighbours.
     pub positions: Option<Vec<[f32; 2]>>,

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 
 use crate::capacity::Capacity;
 use crate::columns::Columns;
-use crate::lattice::Lattice;
+use crate::grid::TileGrid;
+use crate::input::PlannerInput;
 use crate::layout::Layout;
-use crate::problem::Problem;
-use crate::{Map, Placement, WorkerId, torus, transfer};
+use crate::{Placement, TileGeometry, WorkerId, torus, transfer};
 
 /// The owner of each tile at the start of a run.
-pub fn place(map: &Map, workers_per_machine: &[u32], placement: Placement) -> Vec<WorkerId> {
+pub fn place(map: &TileGeometry, workers_per_machine: &[u32], placement: Placement) -> Vec<WorkerId> {
     let mut layout = Layout::new(map, workers_per_machine);
     let scatter = match placement {
         Placement::Auto => map.positions.is_some(),
@@ -22,19 +22,19 @@ pub fn place(map: &Map, workers_per_machine: &[u32], placement: Placement) -> Ve
 }
 
 pub(crate) fn deal(layout: &mut Layout, scatter: bool) {
-    let (equal, workers) = (vec![1.0; layout.lattice.tiles()], layout.crew.workers());
+    let (equal, workers) = (vec![1.0; layout.grid.tiles()], layout.topology.workers());
     // With hardly more tiles than workers every placement is scattered, and a cut is the more even.
     if scatter && equal.len() >= 4 * workers {
-        layout.adopt(&torus::deal(&layout.lattice, &layout.crew));
+        layout.adopt(&torus::deal(&layout.grid, &layout.topology));
         even_out(layout, &equal);
     } else {
-        layout.adopt(&Columns::new(&layout.lattice, &layout.crew, 1).cut(&equal, &vec![1.0; workers]));
+        layout.adopt(&Columns::new(&layout.grid, &layout.topology, 1).cut(&equal, &vec![1.0; workers]));
     }
 }
 
 /// The owner of each tile after workers have left or joined. `previous` has `None` for orphans.
 pub fn inherit(
-    map: &Map,
+    map: &TileGeometry,
     workers_per_machine: &[u32],
     placement: Placement,
     previous: &[Option<WorkerId>],
@@ -44,7 +44,7 @@ pub fn inherit(
         return place(map, workers_per_machine, placement);
     }
     let mut layout = Layout::new(map, workers_per_machine);
-    layout.adopt(&flood(&layout.lattice, previous));
+    layout.adopt(&flood(&layout.grid, previous));
     // The heaviest tiles are passed on first, and those should be the orphans.
     let weights: Vec<f64> = previous.iter().map(|owner| if owner.is_some() { 1.0 } else { 1.001 }).collect();
     even_out(&mut layout, &weights);
@@ -53,11 +53,11 @@ pub fn inherit(
 }
 
 /// Gives each orphan to the owner of the nearest tile that has one.
-fn flood(lattice: &Lattice, previous: &[Option<WorkerId>]) -> Vec<WorkerId> {
+fn flood(grid: &TileGrid, previous: &[Option<WorkerId>]) -> Vec<WorkerId> {
     let mut owners = previous.to_vec();
     let mut front: VecDeque<usize> = (0..owners.len()).filter(|&tile| owners[tile].is_some()).collect();
     while let Some(tile) = front.pop_front() {
-        for other in lattice.beside(tile) {
+        for other in grid.beside(tile) {
             if owners[other].is_none() {
                 owners[other] = owners[tile];
                 front.push_back(other);
@@ -83,11 +83,11 @@ fn employ_newcomers(layout: &mut Layout) {
 
 /// Evens out the number of tiles, as far as that is worth the neighbours that it adds.
 fn even_out(layout: &mut Layout, weights: &[f64]) {
-    let tiles_each = weights.len() as f64 / layout.crew.workers() as f64;
-    let problem = Problem {
+    let tiles_each = weights.len() as f64 / layout.topology.workers() as f64;
+    let input = PlannerInput {
         demand: weights,
-        is_delicate: &vec![false; weights.len()],
-        capacity: &Capacity::equal(&layout.crew),
+        rolls_back_often: &vec![false; weights.len()],
+        capacity: &Capacity::equal(&layout.topology),
         frame_cost: 0.005 * tiles_each,
         move_cost: 0.01,
         tolerance: 0.1 + 1.0 / tiles_each,
@@ -96,5 +96,5 @@ fn even_out(layout: &mut Layout, weights: &[f64]) {
         byte_limit: u64::MAX,
     };
     let homes = layout.owners.clone();
-    transfer::improve(&problem, layout, &homes);
+    transfer::improve(&input, layout, &homes);
 }

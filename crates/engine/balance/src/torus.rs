@@ -5,33 +5,33 @@
 //! for any number of workers, primes included, and a share of every hot spot wider than the pattern.
 
 use crate::WorkerId;
-use crate::crew::Crew;
-use crate::lattice::Lattice;
+use crate::grid::TileGrid;
+use crate::topology::Topology;
 
 /// How many times the pattern repeats across the map, if the tiles are small enough.
 const REPEATS: f64 = 10.0;
 
-pub fn deal(lattice: &Lattice, crew: &Crew) -> Vec<WorkerId> {
-    let tiles_each = lattice.tiles() as f64 / crew.workers() as f64;
+pub fn deal(grid: &TileGrid, topology: &Topology) -> Vec<WorkerId> {
+    let tiles_each = grid.tiles() as f64 / topology.workers() as f64;
     let (side, depth) =
-        if lattice.is_a_row() { (tiles_each, 1) } else { (tiles_each.sqrt(), ring_depth(crew)) };
+        if grid.is_a_row() { (tiles_each, 1) } else { (tiles_each.sqrt(), ring_depth(topology)) };
     let block = (side / REPEATS).round().max(1.0) as usize;
-    let length = crew.workers() / depth;
+    let length = topology.workers() / depth;
     let twist = (0..length).max_by_key(|&twist| nearest_repeat(length, depth, twist)).unwrap_or(0);
 
     let owner = |point: &[u32; 2]| {
         let [column, row] = point.map(|coordinate| coordinate as usize / block);
         ((column + row / depth * twist) % length * depth + row % depth) as WorkerId
     };
-    lattice.points.iter().map(owner).collect()
+    grid.points.iter().map(owner).collect()
 }
 
 /// The depth that makes each machine's stretch of the ring squarest, so that fewest neighbours are remote.
-fn ring_depth(crew: &Crew) -> usize {
+fn ring_depth(topology: &Topology) -> usize {
     let suits = |depth: &usize| {
-        crew.machines.iter().all(|workers| workers.len() % depth == 0 && depth * depth <= workers.len())
+        topology.machines.iter().all(|workers| workers.len() % depth == 0 && depth * depth <= workers.len())
     };
-    (1..=crew.workers().isqrt()).rfind(suits).unwrap_or(1)
+    (1..=topology.workers().isqrt()).rfind(suits).unwrap_or(1)
 }
 
 /// The squared distance between the two closest blocks of one worker. Where this is largest, the

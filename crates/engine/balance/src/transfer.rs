@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use crate::WorkerId;
+use crate::input::{PlannerInput, PredictedLoad};
 use crate::layout::Layout;
-use crate::problem::{Burden, Problem};
 
 /// How many of a worker's tiles are considered for one transfer.
 const OFFERED_TILES: usize = 48;
@@ -21,19 +21,19 @@ const OPENINGS: usize = 3;
 const PAYBACK_PERIODS: f64 = 8.0;
 
 /// Improves the layout. `homes` are the owners that tiles return to.
-pub fn improve(problem: &Problem, layout: &mut Layout, homes: &[WorkerId]) {
-    let burden = Burden::new(problem, layout);
-    let workers = layout.crew.workers();
+pub fn improve(input: &PlannerInput, layout: &mut Layout, homes: &[WorkerId]) {
+    let predicted = PredictedLoad::new(input, layout);
+    let workers = layout.topology.workers();
     let mut round = Round {
-        ideal: burden.ideal_time(problem.capacity),
-        burden,
+        ideal: predicted.ideal_time(input.capacity),
+        predicted,
         holdings: layout.holdings(),
-        bytes: layout.totals(problem.bytes),
+        bytes: layout.totals(input.bytes),
         moves: vec![0; workers],
         idlest: Vec::new(),
         known: vec![0; workers],
         trial: 0,
-        problem,
+        input,
         layout,
         homes,
     };
@@ -42,11 +42,11 @@ pub fn improve(problem: &Problem, layout: &mut Layout, homes: &[WorkerId]) {
 }
 
 struct Round<'a> {
-    problem: &'a Problem<'a>,
+    input: &'a PlannerInput<'a>,
     layout: &'a mut Layout,
     homes: &'a [WorkerId],
     ideal: f64,
-    burden: Burden,
+    predicted: PredictedLoad,
     holdings: Vec<Vec<usize>>,
     bytes: Vec<u64>,
     /// The tiles that each worker has sent and received in this round.
@@ -66,12 +66,12 @@ struct Transfer {
 
 impl Round<'_> {
     fn worker_time(&self, worker: usize) -> f64 {
-        self.burden.workers[worker] / self.problem.capacity.workers[worker]
+        self.predicted.workers[worker] / self.input.capacity.workers[worker]
     }
 
     fn machine_time(&self, worker: usize) -> f64 {
-        let machine = self.layout.crew.machine_of[worker];
-        self.burden.machines[machine] / self.problem.capacity.machines[machine]
+        let machine = self.layout.topology.machine_of[worker];
+        self.predicted.machines[machine] / self.input.capacity.machines[machine]
     }
 
     fn time(&self, worker: usize) -> f64 {
@@ -85,20 +85,20 @@ impl Round<'_> {
     }
 
     fn may_take(&self, worker: usize, tiles: usize, bytes: u64) -> bool {
-        self.moves[worker] + tiles <= self.problem.move_limit
-            && self.bytes[worker] + bytes <= self.problem.byte_limit
+        self.moves[worker] + tiles <= self.input.move_limit
+            && self.bytes[worker] + bytes <= self.input.byte_limit
     }
 
     /// Returns strays that their first owner has time for, which in the end removes their neighbours.
     fn send_home(&mut self) {
         // Leaving a margin, or the next swing in the estimates would send them out again.
-        let level = self.ideal * (1.0 - self.problem.tolerance);
+        let level = self.ideal * (1.0 - self.input.tolerance);
         for tile in 0..self.homes.len() {
             let (from, home) = (self.layout.owner(tile), self.homes[tile] as usize);
             if from != home
-                && self.moves[from].max(self.moves[home]) < self.problem.move_limit.div_ceil(8)
-                && self.may_take(home, 1, self.problem.bytes[tile])
-                && self.problem.demand[tile] <= self.room(home, from, level)
+                && self.moves[from].max(self.moves[home]) < self.input.move_limit.div_ceil(8)
+                && self.may_take(home, 1, self.input.bytes[tile])
+                && self.input.demand[tile] <= self.room(home, from, level)
             {
                 self.give(tile, home);
             }
@@ -106,10 +106,10 @@ impl Round<'_> {
     }
 
     fn relieve_overloaded(&mut self) {
-        let workers = 0..self.layout.crew.workers();
-        let overloaded = self.ideal * (1.0 + self.problem.tolerance);
+        let workers = 0..self.layout.topology.workers();
+        let overloaded = self.ideal * (1.0 + self.input.tolerance);
         // Once under way, go well below the threshold, or the next report would cross it again.
-        let settled = self.ideal * (1.0 + self.problem.tolerance / 2.0);
+        let settled = self.ideal * (1.0 + self.input.tolerance / 2.0);
         let mut queue: BinaryHeap<_> = workers
             .clone()
             .filter(|&worker| self.time(worker) > overloaded)
@@ -144,15 +144,15 @@ impl Round<'_> {
     }
 
     fn best_transfer(&mut self, from: usize) -> Option<Transfer> {
-        let demand = self.problem.demand;
+        let demand = self.input.demand;
         self.holdings[from].sort_by_key(|&tile| Reverse(demand[tile].to_bits()));
-        let free = |worker: &usize| self.moves[*worker] < self.problem.move_limit;
+        let free = |worker: &usize| self.moves[*worker] < self.input.move_limit;
         if !free(&from) {
             return None;
         }
 
         let mut receivers: Vec<usize> = self.layout.neighbours(from).collect();
-        receivers.extend(self.layout.crew.machines[self.layout.crew.machine_of[from]].clone());
+        receivers.extend(self.layout.topology.machines[self.layout.topology.machine_of[from]].clone());
         receivers.extend(
             self.holdings[from].iter().map(|&tile| self.homes[tile] as usize).filter(|&home| home != from),
         );
@@ -168,13 +168,13 @@ impl Round<'_> {
 
     /// How much `worker` can take from `other` before it needs this much time. Negative if it is past it.
     fn room(&self, worker: usize, other: usize, time: f64) -> f64 {
-        let capacity = self.problem.capacity;
-        let room = time * capacity.workers[worker] - self.burden.workers[worker];
-        if self.layout.crew.share_a_machine(worker, other) {
+        let capacity = self.input.capacity;
+        let room = time * capacity.workers[worker] - self.predicted.workers[worker];
+        if self.layout.topology.share_a_machine(worker, other) {
             return room;
         }
-        let machine = self.layout.crew.machine_of[worker];
-        room.min(time * capacity.machines[machine] - self.burden.machines[machine])
+        let machine = self.layout.topology.machine_of[worker];
+        room.min(time * capacity.machines[machine] - self.predicted.machines[machine])
     }
 
     /// The demand that would bring `from` down to the ideal time, or level with `to` if that comes first.
@@ -193,7 +193,7 @@ impl Round<'_> {
 
     /// Chooses tiles for one receiver: those that add no neighbours, and others if they open the way to enough.
     fn try_transfer(&mut self, from: usize, to: usize) -> Option<Transfer> {
-        let (demand, move_cost) = (self.problem.demand, self.problem.move_cost / PAYBACK_PERIODS);
+        let (demand, move_cost) = (self.input.demand, self.input.move_cost / PAYBACK_PERIODS);
         let mut amount = self.amount(from, to);
         if amount <= move_cost {
             return None;
@@ -206,7 +206,7 @@ impl Round<'_> {
             .iter()
             .copied()
             .take_while(|&tile| demand[tile] > move_cost)
-            .filter(|&tile| !self.problem.is_delicate[tile])
+            .filter(|&tile| !self.input.rolls_back_often[tile])
             .take(OFFERED_TILES)
             .collect();
 
@@ -219,12 +219,12 @@ impl Round<'_> {
         let (mut tiles, mut bytes, mut gain) = (Vec::new(), 0, 0.0);
         let (mut best_count, mut best_gain) = (0, 0.0);
         let mut openings = 0;
-        while amount > 0.0 && self.moves[from] + tiles.len() < self.problem.move_limit {
+        while amount > 0.0 && self.moves[from] + tiles.len() < self.input.move_limit {
             let relief = |tile: usize| demand[tile].min(2.0 * amount - demand[tile]) - move_cost;
             offered.retain(|&tile| {
                 demand[tile] < room
                     && relief(tile) > 0.0
-                    && self.may_take(to, tiles.len() + 1, bytes + self.problem.bytes[tile])
+                    && self.may_take(to, tiles.len() + 1, bytes + self.input.bytes[tile])
             });
             let mut choice = offered.iter().position(|&tile| self.added_frames(tile, to) == 0.0);
             if choice.is_none() && openings < OPENINGS {
@@ -239,9 +239,9 @@ impl Round<'_> {
             gain += relief(tile) - price * added;
             amount -= demand[tile];
             room -= demand[tile] + added;
-            bytes += self.problem.bytes[tile];
+            bytes += self.input.bytes[tile];
             tiles.push(tile);
-            for other in self.layout.lattice.beside(tile) {
+            for other in self.layout.grid.beside(tile) {
                 self.known[self.layout.owner(other)] = self.trial;
             }
             if gain > best_gain && room > 0.0 {
@@ -254,10 +254,9 @@ impl Round<'_> {
 
     /// What the new neighbours that this tile brings would cost the receiver now being tried.
     fn added_frames(&self, tile: usize, to: usize) -> f64 {
-        let owners = self.layout.lattice.beside(tile).map(|other| self.layout.owner(other));
+        let owners = self.layout.grid.beside(tile).map(|other| self.layout.owner(other));
         let strangers = owners.filter(|&owner| self.known[owner] != self.trial);
-        strangers.map(|stranger| self.layout.frame_weight(to, stranger)).sum::<f64>()
-            * self.problem.frame_cost
+        strangers.map(|stranger| self.layout.frame_weight(to, stranger)).sum::<f64>() * self.input.frame_cost
     }
 
     fn give(&mut self, tile: usize, to: usize) {
@@ -265,14 +264,14 @@ impl Round<'_> {
         let frames = [from, to].map(|worker| self.layout.frames(worker));
         self.layout.give(tile, to);
         for ((worker, sign), frames) in [(from, -1.0), (to, 1.0)].into_iter().zip(frames) {
-            let change = sign * self.problem.demand[tile]
-                + (self.layout.frames(worker) - frames) * self.problem.frame_cost;
-            self.burden.workers[worker] += change;
-            self.burden.machines[self.layout.crew.machine_of[worker]] += change;
+            let change = sign * self.input.demand[tile]
+                + (self.layout.frames(worker) - frames) * self.input.frame_cost;
+            self.predicted.workers[worker] += change;
+            self.predicted.machines[self.layout.topology.machine_of[worker]] += change;
             self.moves[worker] += 1;
         }
-        self.bytes[from] -= self.problem.bytes[tile];
-        self.bytes[to] += self.problem.bytes[tile];
+        self.bytes[from] -= self.input.bytes[tile];
+        self.bytes[to] += self.input.bytes[tile];
         self.holdings[from].retain(|&held| held != tile);
         self.holdings[to].push(tile);
     }

@@ -4,30 +4,30 @@ mod paper;
 
 use paper::{Paper, Weather, neighbours, square_map};
 use tidewarp_balance::{
-    Balancer, Map, Metric, Placement, Planner, TileLoad, WorkerId, WorkerLoad, inherit, place,
+    Balancer, Metric, Placement, Planner, TileGeometry, TileLoad, WorkerId, WorkerLoad, inherit, place,
 };
 use tidewarp_model::hash::mix;
 
 const PLACEMENTS: [Placement; 3] = [Placement::Auto, Placement::Compact, Placement::Scatter];
 const PLANNERS: [Planner; 2] = [Planner::Shift, Planner::Recut];
 
-fn counts(owners: &[WorkerId], crew: &[u32]) -> Vec<usize> {
-    let mut counts = vec![0; crew.iter().sum::<u32>() as usize];
+fn counts(owners: &[WorkerId], topology: &[u32]) -> Vec<usize> {
+    let mut counts = vec![0; topology.iter().sum::<u32>() as usize];
     owners.iter().for_each(|&owner| counts[owner as usize] += 1);
     counts
 }
 
-fn fullest_over_mean(owners: &[WorkerId], crew: &[u32]) -> f64 {
-    let counts = counts(owners, crew);
+fn fullest_over_mean(owners: &[WorkerId], topology: &[u32]) -> f64 {
+    let counts = counts(owners, topology);
     (counts.iter().max().unwrap() * counts.len()) as f64 / owners.len() as f64
 }
 
 /// Nine tenths of the tiles in a hundredth of the area.
-fn uneven_map(tiles: u32) -> Map {
+fn uneven_map(tiles: u32) -> TileGeometry {
     let position = |tile: u64| {
         [tile, !tile].map(|name| (mix(name) % 1000) as f32 * if tile % 10 < 9 { 0.1 } else { 1.0 })
     };
-    Map { tiles, positions: Some((0..tiles.into()).map(position).collect()) }
+    TileGeometry { tiles, positions: Some((0..tiles.into()).map(position).collect()) }
 }
 
 #[test]
@@ -43,42 +43,42 @@ fn any_number_of_workers_gets_a_torus_that_shares_out_hot_spots() {
         vec![6; 99],
     ];
     let load = Weather::Morning.load(177, 0.5);
-    for crew in crews {
-        let owners = place(&square_map(177), &crew, Placement::Scatter);
-        let workers = crew.iter().sum::<u32>() as usize;
-        assert!(neighbours(177, &owners).len() * 10 <= 41 * workers, "{crew:?}");
-        assert!(fullest_over_mean(&owners, &crew) < 1.13, "{crew:?}");
+    for topology in crews {
+        let owners = place(&square_map(177), &topology, Placement::Scatter);
+        let workers = topology.iter().sum::<u32>() as usize;
+        assert!(neighbours(177, &owners).len() * 10 <= 41 * workers, "{topology:?}");
+        assert!(fullest_over_mean(&owners, &topology) < 1.13, "{topology:?}");
 
         let machine_of: Vec<usize> =
-            (0..crew.len()).flat_map(|machine| vec![machine; crew[machine] as usize]).collect();
-        let mut per_worker = vec![0.0; crew.len()];
+            (0..topology.len()).flat_map(|machine| vec![machine; topology[machine] as usize]).collect();
+        let mut per_worker = vec![0.0; topology.len()];
         for (&owner, load) in owners.iter().zip(&load) {
             let machine = machine_of[owner as usize];
-            per_worker[machine] += load / f64::from(crew[machine]);
+            per_worker[machine] += load / f64::from(topology[machine]);
         }
-        assert!(per_worker.iter().all(|load| load * (workers as f64) < 1.2), "{crew:?}");
+        assert!(per_worker.iter().all(|load| load * (workers as f64) < 1.2), "{topology:?}");
     }
 }
 
 #[test]
 fn every_map_and_crew_is_placed_evenly() {
-    let in_one_spot = Map { tiles: 500, positions: Some(vec![[f32::NAN, 0.0]; 500]) };
+    let in_one_spot = TileGeometry { tiles: 500, positions: Some(vec![[f32::NAN, 0.0]; 500]) };
     let maps = [
         square_map(1),
         square_map(3),
         square_map(20),
         uneven_map(3000),
         in_one_spot,
-        Map { tiles: 1000, positions: None },
+        TileGeometry { tiles: 1000, positions: None },
     ];
     for map in &maps {
-        for crew in [&[1][..], &[0, 2, 0], &[4, 3], &[32, 0, 32], &[300, 300]] {
+        for topology in [&[1][..], &[0, 2, 0], &[4, 3], &[32, 0, 32], &[300, 300]] {
             for placement in PLACEMENTS {
-                let counts = counts(&place(map, crew, placement), crew);
+                let counts = counts(&place(map, topology, placement), topology);
                 let limit = 1.25 * f64::from(map.tiles) / counts.len() as f64 + 2.0;
                 assert!(
                     counts.iter().all(|&count| count as f64 <= limit),
-                    "{} {crew:?} {placement}",
+                    "{} {topology:?} {placement}",
                     map.tiles
                 );
             }
@@ -88,7 +88,7 @@ fn every_map_and_crew_is_placed_evenly() {
 
 #[test]
 fn a_model_without_a_map_starts_in_ranges() {
-    assert!(place(&Map { tiles: 1000, positions: None }, &[4, 3], Placement::Auto).is_sorted());
+    assert!(place(&TileGeometry { tiles: 1000, positions: None }, &[4, 3], Placement::Auto).is_sorted());
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn newcomers_get_their_share() {
 
 /// Four workers with 100 tiles each, of this size on the first worker and that on the others.
 fn plan_for_memory(metric: Metric, first: u64, others: u64) -> Result<[u64; 4], tidewarp_balance::NoRoom> {
-    let map = Map { tiles: 400, positions: None };
+    let map = TileGeometry { tiles: 400, positions: None };
     let mut owners = place(&map, &[2, 2], Placement::Compact);
     let bytes = |tile: u32| if tile < 100 { first } else { others };
     let report = |worker: WorkerId| {

@@ -7,12 +7,12 @@ mod disk;
 mod manifest;
 mod piece;
 mod settings;
-mod shelf;
 mod statistics;
+mod store;
 
 pub use disk::{Disk, RealDisk};
-pub use manifest::{Held, Manifest, Outcome, Part, Snapshot, StatePiece};
-pub use piece::{Address, PieceId, PieceKind, RunId, Stamp};
+pub use manifest::{Manifest, Outcome, Part, PieceRef, Snapshot, StatePiece};
+pub use piece::{Address, CheckpointId, PieceId, PieceKind, RunId};
 pub use settings::{Pacing, Settings};
-pub use shelf::{Contents, Shelf, StoreError, manifest_name};
 pub use statistics::{Counters, Statistics};
+pub use store::{Contents, PieceStore, StoreError, manifest_name};

@@ -3,20 +3,20 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_model::{Outline, TileId, Time};
+use tidewarp_model::{ModelSpec, TileId, Time};
 use tidewarp_rows::{Key, RowDigest};
 
-use crate::{Address, PieceId, RunId, Settings, Stamp, Statistics};
+use crate::{Address, CheckpointId, PieceId, RunId, Settings, Statistics};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub run: RunId,
-    pub stamp: Stamp,
-    pub parent: Option<Stamp>,
+    pub id: CheckpointId,
+    pub parent: Option<CheckpointId>,
     /// A hash of the program, since only the same program can read the state.
     pub build: u64,
-    pub scenario: Held,
-    pub outline: Outline,
+    pub scenario: PieceRef,
+    pub spec: ModelSpec,
     pub settings: Settings,
     /// The machines among which `settings.workers` were shared out.
     pub machines_planned: u32,
@@ -26,22 +26,22 @@ pub struct Manifest {
     /// The times of all cuts so far. Recomputing cuts at the same times, to make the same parts.
     pub cuts: Vec<Time>,
     pub snapshot: Snapshot,
-    /// For each table of the outline, its parts in order.
+    /// For each table of the spec, its parts in order.
     pub parts: Vec<Vec<Part>>,
     pub events_committed: u64,
     pub event_digest: u64,
-    /// The model's totals, in the outline's order. Empty until the run has finished.
+    /// The model's totals, in the spec's order. Empty until the run has finished.
     pub totals: Vec<u64>,
     pub statistics: Statistics,
 }
 
 impl Manifest {
-    pub fn pieces(&self) -> impl Iterator<Item = &Held> {
+    pub fn pieces(&self) -> impl Iterator<Item = &PieceRef> {
         let state = self.snapshot.pieces.iter().map(|state| &state.piece);
         [&self.scenario].into_iter().chain(state).chain(self.parts.iter().flatten().map(|part| &part.piece))
     }
 
-    pub fn pieces_mut(&mut self) -> impl Iterator<Item = &mut Held> {
+    pub fn pieces_mut(&mut self) -> impl Iterator<Item = &mut PieceRef> {
         let state = self.snapshot.pieces.iter_mut().map(|state| &mut state.piece);
         let parts = self.parts.iter_mut().flatten().map(|part| &mut part.piece);
         [&mut self.scenario].into_iter().chain(state).chain(parts)
@@ -75,12 +75,12 @@ impl Outcome {
 
 /// A piece, and the machines that had it synced when the manifest was written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Held {
+pub struct PieceRef {
     pub id: PieceId,
     pub holders: Vec<Address>,
 }
 
-impl From<PieceId> for Held {
+impl From<PieceId> for PieceRef {
     fn from(id: PieceId) -> Self {
         Self { id, holders: Vec::new() }
     }
@@ -96,7 +96,7 @@ pub struct Snapshot {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatePiece {
-    pub piece: Held,
+    pub piece: PieceRef,
     /// Where the tiles were running, so that recovery can leave them there.
     pub machine: Address,
     pub tiles_by_worker: Vec<Vec<TileId>>,
@@ -105,7 +105,7 @@ pub struct StatePiece {
 /// A Parquet file with all of a table's rows in a range of keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
-    pub piece: Held,
+    pub piece: PieceRef,
     pub bytes: u64,
     pub keys: Range<Key>,
     pub digest: RowDigest,

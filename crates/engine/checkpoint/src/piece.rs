@@ -29,9 +29,9 @@ impl FromStr for RunId {
     }
 }
 
-/// A checkpoint's place in a cluster's history. A greater stamp supersedes a lesser one.
+/// A checkpoint's place in a cluster's history. A greater id supersedes a lesser one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct CheckpointId {
     pub epoch: u64,
     /// 0 is the epoch's restatement of the checkpoint that it started from.
     pub sequence: u32,
@@ -61,13 +61,13 @@ impl PieceKind {
 pub struct PieceId {
     pub run: RunId,
     /// The checkpoint that it was made for. Tidying spares pieces of checkpoints still to be published.
-    pub born: Stamp,
+    pub born: CheckpointId,
     pub kind: PieceKind,
     pub hash: u128,
 }
 
 impl PieceId {
-    pub fn of(run: RunId, born: Stamp, kind: PieceKind, bytes: &[u8]) -> Self {
+    pub fn of(run: RunId, born: CheckpointId, kind: PieceKind, bytes: &[u8]) -> Self {
         Self { run, born, kind, hash: xxh3_128(bytes) }
     }
 
@@ -92,12 +92,12 @@ impl fmt::Display for PieceId {
 }
 
 /// How the names of pieces and manifests begin.
-pub(crate) fn prefix(run: RunId, stamp: Stamp) -> String {
-    format!("{run}-{}-{}", stamp.epoch, stamp.sequence)
+pub(crate) fn prefix(run: RunId, id: CheckpointId) -> String {
+    format!("{run}-{}-{}", id.epoch, id.sequence)
 }
 
-pub(crate) fn parse_prefix(text: &str) -> Option<(RunId, Stamp)> {
-    let (run, stamp) = text.split_once('-')?;
-    let (epoch, sequence) = stamp.split_once('-')?;
-    Some((run.parse().ok()?, Stamp { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? }))
+pub(crate) fn parse_prefix(text: &str) -> Option<(RunId, CheckpointId)> {
+    let (run, id) = text.split_once('-')?;
+    let (epoch, sequence) = id.split_once('-')?;
+    Some((run.parse().ok()?, CheckpointId { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? }))
 }

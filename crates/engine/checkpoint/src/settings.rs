@@ -76,7 +76,7 @@ impl Settings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pacing {
-    /// Held by neighbours' clocks, a window past GVT, and the memory budget.
+    /// PieceRef by neighbours' clocks, a window past GVT, and the memory budget.
     Adaptive,
     /// Steps of one lookahead and no lead: what a conservative engine would do.
     LockStep,

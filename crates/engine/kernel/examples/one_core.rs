@@ -25,12 +25,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         true => Arc::new(Phold::from_scenario(&scenario)?),
         false => Arc::new(SyntheticTraffic::from_scenario(&scenario)?),
     };
-    let (outline, began) = (simulation.outline(), Instant::now());
-    let mut kernel = simulation.kernel(0, vec![0; outline.tiles() as usize]);
-    (0..outline.tiles()).for_each(|tile| kernel.create(tile));
+    let (spec, began) = (simulation.spec(), Instant::now());
+    let mut kernel = simulation.kernel(0, vec![0; spec.tiles() as usize]);
+    (0..spec.tiles()).for_each(|tile| kernel.create(tile));
     let (built, mut cutting) = (began.elapsed(), Duration::ZERO);
-    for (steps, from) in (1..).zip((outline.start..outline.end).step_by(step as usize)) {
-        kernel.sweep(Sweep { horizon: (from + step).min(outline.end), step }, Duration::MAX, &mut || {
+    for (steps, from) in (1..).zip((spec.start..spec.end).step_by(step as usize)) {
+        kernel.sweep(Sweep { horizon: (from + step).min(spec.end), step }, Duration::MAX, &mut || {
             began.elapsed()
         });
         let gvt = from.saturating_sub(LAG_STEPS * step);
@@ -42,7 +42,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         kernel.commit(gvt);
     }
     let (running, activity) = (began.elapsed() - built - cutting, kernel.take_activity());
-    let sums = kernel.cut(outline.end + 1).sums;
+    let sums = kernel.cut(spec.end + 1).sums;
     println!(
         "{} events, digest {:016x}, {:.1} ns each, efficiency {:.3}; building {built:.2?}, cutting {cutting:.2?}",
         sums.events,

@@ -101,7 +101,7 @@ impl<M: Model> History<M> {
     }
 
     #[inline]
-    pub fn foresee(&self, index: usize) {
+    pub fn prefetch(&self, index: usize) {
         prefetch(&self.newest[index]);
     }
 

@@ -4,14 +4,14 @@
 //! history. A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
 //! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
 
-mod agenda;
 mod codec;
 mod cut;
+mod due_events;
 mod envelope;
 mod history;
 mod lps;
+mod outboxes;
 mod pending;
-mod post;
 mod tile;
 mod time_warp;
 
@@ -20,9 +20,9 @@ use std::time::Duration;
 
 pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
-pub use post::Batch;
-use tidewarp_balance::{Map, TileLoad, WorkerId};
-use tidewarp_model::{Model, Outline, Scenario, ScenarioError, TileId, Time};
+pub use outboxes::Batch;
+use tidewarp_balance::{TileGeometry, TileLoad, WorkerId};
+use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
 
 /// Finds the model for a scenario, among those built into the program.
 pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;
@@ -31,21 +31,21 @@ pub type Clock<'a> = &'a mut dyn FnMut() -> Duration;
 
 /// A model with its types hidden.
 pub trait Simulation: Send + Sync {
-    fn outline(&self) -> Outline;
-    fn map(&self) -> Map;
+    fn spec(&self) -> ModelSpec;
+    fn map(&self) -> TileGeometry;
     /// A kernel with no tiles yet. `owners` gives the worker of every tile.
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel>;
 }
 
 impl<M: Model> Simulation for M {
-    fn outline(&self) -> Outline {
-        Model::outline(self)
+    fn spec(&self) -> ModelSpec {
+        Model::spec(self)
     }
 
-    fn map(&self) -> Map {
-        let outline = Model::outline(self);
-        let tiles = outline.tiles();
-        Map { tiles, positions: (0..tiles).map(|tile| self.position(outline.lps_of(tile))).collect() }
+    fn map(&self) -> TileGeometry {
+        let spec = Model::spec(self);
+        let tiles = spec.tiles();
+        TileGeometry { tiles, positions: (0..tiles).map(|tile| self.position(spec.lps_of(tile))).collect() }
     }
 
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel> {

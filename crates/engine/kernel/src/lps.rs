@@ -27,10 +27,10 @@ pub struct Changes {
 }
 
 impl<M: Model> Lps<M> {
-    pub fn zeroed(model: &M, terrain: &M::Terrain, ids: Range<LpId>) -> Self {
+    pub fn zeroed(model: &M, constants: &M::TileConstants, ids: Range<LpId>) -> Self {
         let mut cell_starts = vec![0];
         for lp in ids.clone() {
-            cell_starts.push(cell_starts[cell_starts.len() - 1] + model.cells(terrain, lp) as u32);
+            cell_starts.push(cell_starts[cell_starts.len() - 1] + model.cells(constants, lp) as u32);
         }
         Self {
             first: ids.start,
@@ -56,10 +56,10 @@ impl<M: Model> Lps<M> {
     }
 
     #[inline(always)]
-    pub fn memory<'a>(&'a mut self, id: LpId, terrain: &'a M::Terrain) -> Memory<'a, M> {
+    pub fn memory<'a>(&'a mut self, id: LpId, constants: &'a M::TileConstants) -> Memory<'a, M> {
         let index = self.index(id);
         let cells = &mut self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
-        Memory { id, terrain, state: &mut self.states[index], cells, queues: &mut self.queues[index] }
+        Memory { id, constants, state: &mut self.states[index], cells, queues: &mut self.queues[index] }
     }
 
     pub fn foresee_visit(&self) {
@@ -68,11 +68,11 @@ impl<M: Model> Lps<M> {
 
     /// Starts loading what an event will read.
     #[inline]
-    pub fn foresee(&self, model: &M, terrain: &M::Terrain, lp: LpId, event: &M::Event) {
+    pub fn prefetch(&self, model: &M, constants: &M::TileConstants, lp: LpId, event: &M::Event) {
         let index = self.index(lp);
         prefetch(&self.states[index]);
         let cells = &self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
-        model.foresee(terrain, lp, cells, event);
+        model.prefetch(constants, lp, cells, event);
     }
 
     /// Takes an LP back to where it was before its newest event.

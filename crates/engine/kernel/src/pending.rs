@@ -7,7 +7,7 @@ use bytemuck::Pod;
 use tidewarp_model::{Time, prefetch, prefetch_run};
 
 use crate::Sweep;
-use crate::agenda::Agenda;
+use crate::due_events::DueEvents;
 use crate::envelope::Envelope;
 
 /// Events within this many steps are scanned at every visit, and the rest about once in this many visits.
@@ -57,9 +57,9 @@ impl<E: Pod + Ord> Pending<E> {
         prefetch_run(self.soon.events.as_ptr(), self.soon.events.len().min(FORESEEN_EVENTS));
     }
 
-    /// Moves the events before the horizon to the agenda.
-    pub fn take_due(&mut self, Sweep { horizon, step }: Sweep, agenda: &mut Agenda<E>) {
-        let (due, positions) = agenda.start(self.earliest(), horizon);
+    /// Moves the events before the horizon to the due events.
+    pub fn take_due(&mut self, Sweep { horizon, step }: Sweep, due_events: &mut DueEvents<E>) {
+        let (due, positions) = due_events.start(self.earliest(), horizon);
         if horizon.saturating_add(step) > self.far_from {
             self.far_from = horizon.saturating_add(step.saturating_mul(SOON_STEPS));
             self.far.take_before(self.far_from, positions, |event| self.soon.push(event));

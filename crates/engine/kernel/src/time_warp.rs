@@ -7,8 +7,8 @@ use tidewarp_balance::{TileLoad, WorkerId};
 use tidewarp_model::{Model, TileId, Time};
 
 use crate::envelope::Envelope;
-use crate::post::Post;
-use crate::tile::{Tile, Workbench};
+use crate::outboxes::Outboxes;
+use crate::tile::{Scratch, Tile};
 use crate::{Activity, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const ABSENT: u32 = u32::MAX;
@@ -24,8 +24,8 @@ pub struct TimeWarp<M: Model> {
     footprint: Footprint,
     /// For every tile of the model, its position in `tiles`.
     slots: Vec<u32>,
-    post: Post<M::Event>,
-    bench: Workbench<M>,
+    outboxes: Outboxes<M::Event>,
+    scratch: Scratch<M>,
     gvt: Time,
     /// Where the sweep under way has got to.
     cursor: usize,
@@ -39,8 +39,8 @@ impl<M: Model> TimeWarp<M> {
             footprints: Vec::new(),
             footprint: Footprint::default(),
             slots: vec![ABSENT; owners.len()],
-            post: Post::new(worker, owners),
-            bench: Workbench::new(model),
+            outboxes: Outboxes::new(worker, owners),
+            scratch: Scratch::new(model),
             gvt: 0,
             cursor: 0,
         }
@@ -72,9 +72,9 @@ impl<M: Model> TimeWarp<M> {
     /// Says whether the event is for another worker.
     #[inline(always)]
     fn deliver(&mut self, event: Envelope<M::Event>) -> bool {
-        let tile = self.bench.outline.tile_of(event.lp);
+        let tile = self.scratch.spec.tile_of(event.lp);
         let slot = self.slots[tile as usize] as usize;
-        let Some(here) = self.tiles.get_mut(slot) else { return self.post.put(tile, event) };
+        let Some(here) = self.tiles.get_mut(slot) else { return self.outboxes.put(tile, event) };
         self.next_times[slot] = self.next_times[slot].min(event.time);
         if here.pending.push(event) {
             self.measure(slot);
@@ -83,7 +83,7 @@ impl<M: Model> TimeWarp<M> {
     }
 
     fn deliver_held(&mut self) {
-        for event in self.post.take_held() {
+        for event in self.outboxes.take_held() {
             self.deliver(event);
         }
     }
@@ -91,7 +91,7 @@ impl<M: Model> TimeWarp<M> {
     /// Runs one tile, and says when that ended.
     fn visit(&mut self, slot: usize, sweep: Sweep, began: Duration, clock: Clock) -> Duration {
         self.tiles[slot].collect_fossils(self.gvt);
-        let visited = self.tiles[slot].visit(sweep, &mut self.bench);
+        let visited = self.tiles[slot].visit(sweep, &mut self.scratch);
         self.settle(slot);
         let ended = clock();
         self.tiles[slot].leave(visited, ended - began);
@@ -100,10 +100,10 @@ impl<M: Model> TimeWarp<M> {
 
     /// Sends on what a tile has just produced, and notes what has become of it.
     fn settle(&mut self, slot: usize) {
-        let mut outgoing = std::mem::take(&mut self.bench.outgoing);
+        let mut outgoing = std::mem::take(&mut self.scratch.outgoing);
         let remote = outgoing.drain(..).map(|event| u64::from(self.deliver(event))).sum();
-        self.bench.outgoing = outgoing;
-        self.bench.activity.remote_messages += remote;
+        self.scratch.outgoing = outgoing;
+        self.scratch.activity.remote_messages += remote;
         self.tiles[slot].count_remote_messages(remote);
         self.next_times[slot] = self.tiles[slot].pending.earliest();
         self.measure(slot);
@@ -131,12 +131,12 @@ impl<M: Model> TimeWarp<M> {
 
 impl<M: Model> Kernel for TimeWarp<M> {
     fn create(&mut self, tile: TileId) {
-        let tile = Tile::create(tile, &mut self.bench);
+        let tile = Tile::create(tile, &mut self.scratch);
         self.insert(tile);
     }
 
     fn adopt(&mut self, bytes: &[u8]) -> Result<(), Garbled> {
-        let tile = Tile::decode(bytes, &self.bench)?;
+        let tile = Tile::decode(bytes, &self.scratch)?;
         if self.slots[tile.id as usize] != ABSENT {
             return Err(Garbled);
         }
@@ -145,17 +145,17 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn assign(&mut self, tile: TileId, owner: WorkerId) {
-        self.post.assign(tile, owner);
+        self.outboxes.assign(tile, owner);
     }
 
     fn release(&mut self) -> Vec<Released> {
         let mut released = Vec::new();
         for slot in (0..self.tiles.len()).rev() {
-            if let Some(to) = self.post.foreign_owner(self.tiles[slot].id) {
+            if let Some(to) = self.outboxes.foreign_owner(self.tiles[slot].id) {
                 let mut tile = self.remove(slot);
                 tile.collect_fossils(self.gvt);
-                let lps = self.bench.outline.lps_of(tile.id).len() as u32;
-                let bytes = tile.encode(&mut self.bench.writer);
+                let lps = self.scratch.spec.lps_of(tile.id).len() as u32;
+                let bytes = tile.encode(&mut self.scratch.writer);
                 released.push(Released { to, lps, next_time: tile.pending.earliest(), bytes });
             }
         }
@@ -170,16 +170,16 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
         for &event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(events).map_err(|_| Garbled)? {
-            if event.lp >= self.bench.outline.lps {
+            if event.lp >= self.scratch.spec.lps {
                 return Err(Garbled);
             }
-            self.bench.activity.forwarded_messages += u64::from(self.deliver(event));
+            self.scratch.activity.forwarded_messages += u64::from(self.deliver(event));
         }
         Ok(())
     }
 
     fn take_batches(&mut self) -> Vec<Batch> {
-        self.post.take_batches()
+        self.outboxes.take_batches()
     }
 
     fn next_time(&self) -> Time {
@@ -187,11 +187,11 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn earliest_unsent(&self) -> Time {
-        self.post.earliest_unsent()
+        self.outboxes.earliest_unsent()
     }
 
     fn earliest_held(&self) -> Time {
-        self.post.earliest_held()
+        self.outboxes.earliest_held()
     }
 
     fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) -> bool {
@@ -228,7 +228,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn retreat(&mut self, time: Time) {
         for slot in 0..self.tiles.len() {
-            self.tiles[slot].retreat(time.max(self.gvt).max(1), &mut self.bench);
+            self.tiles[slot].retreat(time.max(self.gvt).max(1), &mut self.scratch);
             self.settle(slot);
         }
         self.collect_with(TIGHT_SLACK);
@@ -236,11 +236,11 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn cut(&mut self, time: Time) -> Cut {
         assert!(time >= self.gvt, "the history for a cut at {time} is gone");
-        let rows = vec![Vec::new(); self.bench.outline.tables.len()];
+        let rows = vec![Vec::new(); self.scratch.spec.tables.len()];
         let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
         for slot in 0..self.tiles.len() {
             self.tiles[slot].collect_fossils(time);
-            self.tiles[slot].cut(time, &mut self.bench, &mut cut);
+            self.tiles[slot].cut(time, &mut self.scratch, &mut cut);
             self.measure(slot);
         }
         cut
@@ -255,7 +255,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn footprint(&self) -> Footprint {
-        Footprint { total: self.footprint.total + self.post.bytes(), ..self.footprint }
+        Footprint { total: self.footprint.total + self.outboxes.bytes(), ..self.footprint }
     }
 
     fn take_loads(&mut self) -> Vec<TileLoad> {
@@ -264,6 +264,6 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn take_activity(&mut self) -> Activity {
-        std::mem::take(&mut self.bench.activity)
+        std::mem::take(&mut self.scratch.activity)
     }
 }

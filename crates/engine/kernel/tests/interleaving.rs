@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewarp_kernel::{Activity, Batch, CutSums, Kernel, Released, Simulation, Sweep};
 use tidewarp_model::hash::mix;
-use tidewarp_model::{Model, Outline, Scenario, Time};
+use tidewarp_model::{Model, ModelSpec, Scenario, Time};
 use tidewarp_phold::Phold;
 use tidewarp_traffic::SyntheticTraffic;
 
@@ -14,7 +14,7 @@ const WORKERS: u32 = 4;
 
 struct Rig {
     simulation: Arc<dyn Simulation>,
-    outline: Outline,
+    spec: ModelSpec,
     kernels: Vec<Box<dyn Kernel>>,
     owners: Vec<u32>,
     batches: Vec<Batch>,
@@ -26,11 +26,11 @@ struct Rig {
 
 impl Rig {
     fn new(simulation: Arc<dyn Simulation>, seed: u64) -> Self {
-        let outline = simulation.outline();
-        let owners = (0..outline.tiles()).map(|tile| tile % WORKERS).collect();
-        let (rows, activity) = (vec![Vec::new(); outline.tables.len()], Activity::default());
+        let spec = simulation.spec();
+        let owners = (0..spec.tiles()).map(|tile| tile % WORKERS).collect();
+        let (rows, activity) = (vec![Vec::new(); spec.tables.len()], Activity::default());
         let (kernels, batches, moving) = Default::default();
-        let mut rig = Self { simulation, outline, kernels, owners, batches, moving, rows, activity, seed };
+        let mut rig = Self { simulation, spec, kernels, owners, batches, moving, rows, activity, seed };
         rig.start_afresh();
         (0..).zip(&rig.owners).for_each(|(tile, &owner)| rig.kernels[owner as usize].create(tile));
         rig
@@ -55,8 +55,8 @@ impl Rig {
     }
 
     fn act(&mut self) {
-        let (worker, step, gvt) = (self.draw(WORKERS as usize), self.outline.typical_delay, self.gvt());
-        let ahead = gvt.saturating_add(1 + self.draw(4 * step as usize) as Time).min(self.outline.end);
+        let (worker, step, gvt) = (self.draw(WORKERS as usize), self.spec.typical_delay, self.gvt());
+        let ahead = gvt.saturating_add(1 + self.draw(4 * step as usize) as Time).min(self.spec.end);
         match self.draw(100) {
             0..30 => {
                 _ = self.kernels[worker].sweep(
@@ -84,10 +84,10 @@ impl Rig {
                 }
             }
             93 => self.kernels[worker].retreat(ahead),
-            94 if self.moving.is_empty() && gvt > self.outline.start && gvt < self.outline.end => {
+            94 if self.moving.is_empty() && gvt > self.spec.start && gvt < self.spec.end => {
                 self.cut(gvt);
             }
-            _ => self.kernels[worker].commit(gvt.min(self.outline.end)),
+            _ => self.kernels[worker].commit(gvt.min(self.spec.end)),
         }
     }
 
@@ -104,7 +104,7 @@ impl Rig {
             self.activity.forwarded_messages += activity.forwarded_messages;
         }
         assert!(sums.pass_audit() && sums.fault.is_none(), "at {time}: {sums:?}");
-        if time < self.outline.end && self.draw(2) == 0 {
+        if time < self.spec.end && self.draw(2) == 0 {
             self.start_afresh();
             for (tile, bytes) in tiles {
                 self.kernels[self.owners[tile as usize] as usize].adopt(&bytes).unwrap();
@@ -119,13 +119,13 @@ fn agrees_with_the_oracle<M: Model>(text: &str, seeds: u64) {
     let (expected, expected_rows) = tidewarp_sequential::run(&*model).unwrap();
     for seed in 0..seeds {
         let mut rig = Rig::new(model.clone(), seed);
-        while rig.gvt() < rig.outline.end || !rig.moving.is_empty() {
+        while rig.gvt() < rig.spec.end || !rig.moving.is_empty() {
             rig.act();
         }
-        let sums = rig.cut(rig.outline.end + 1);
+        let sums = rig.cut(rig.spec.end + 1);
         assert_eq!((sums.events, sums.event_digest), (expected.events, expected.event_digest), "seed {seed}");
         assert_eq!(sums.totals, expected.totals, "seed {seed}");
-        for ((rows, expected), table) in rig.rows.iter().zip(&expected_rows).zip(&rig.outline.tables) {
+        for ((rows, expected), table) in rig.rows.iter().zip(&expected_rows).zip(&rig.spec.tables) {
             let mut rows: Vec<_> = rows.chunks(table.width()).collect();
             rows.sort_by_key(|row| (row[0], row[1]));
             assert!(rows.concat() == *expected, "seed {seed}: {} differs", table.name);

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::{LpId, Model, Outline, Time};
+use crate::{LpId, Model, ModelSpec, Time};
 
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
     pub state: &'a mut M::State,
-    pub terrain: &'a M::Terrain,
+    pub constants: &'a M::TileConstants,
     id: LpId,
     now: Time,
     phase: Phase,
@@ -42,7 +42,7 @@ impl<M: Model> Context<'_, M> {
         self.fail(refusal);
     }
 
-    /// Adds a row to a table of the outline. The engine supplies `time` and `lp`.
+    /// Adds a row to a table of the spec. The engine supplies `time` and `lp`.
     #[inline]
     pub fn emit(&mut self, table: usize, values: &[u64]) {
         let largest = &self.effects.largest_values[table];
@@ -56,7 +56,7 @@ impl<M: Model> Context<'_, M> {
         self.effects.emitted = true;
     }
 
-    /// Adds to a total of the outline. Only [`Model::close`] may.
+    /// Adds to a total of the spec. Only [`Model::close`] may.
     pub fn add_to_total(&mut self, total: usize, amount: u64) {
         if self.phase != Phase::Close {
             return self.fail("a total was added to before the end");
@@ -122,7 +122,7 @@ pub enum Phase {
 /// For engines: one LP's memory, lent for one call.
 pub struct Memory<'a, M: Model> {
     pub id: LpId,
-    pub terrain: &'a M::Terrain,
+    pub constants: &'a M::TileConstants,
     pub state: &'a mut M::State,
     pub cells: &'a mut [M::Cell],
     pub queues: &'a mut Vec<VecDeque<M::Item>>,
@@ -139,8 +139,8 @@ impl<M: Model> Memory<'_, M> {
         effects: &mut Effects<M>,
         call: impl FnOnce(&mut Context<M>),
     ) {
-        let Self { id, terrain, state, cells, queues } = self;
-        let mut context = Context { state, terrain, id, now, phase, cells, queues, journal, effects };
+        let Self { id, constants, state, cells, queues } = self;
+        let mut context = Context { state, constants, id, now, phase, cells, queues, journal, effects };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| call(&mut context))) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             context.fail(text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the model panicked"));
@@ -188,17 +188,17 @@ pub struct Effects<M: Model> {
 }
 
 impl<M: Model> Effects<M> {
-    pub fn new(outline: &Outline) -> Self {
+    pub fn new(spec: &ModelSpec) -> Self {
         let largest =
             |table: &crate::Table| table.columns.iter().map(|column| column.kind.largest()).collect();
         Self {
             sent: Vec::new(),
-            rows: vec![Vec::new(); outline.tables.len()],
+            rows: vec![Vec::new(); spec.tables.len()],
             emitted: false,
-            totals: vec![0; outline.totals.len()],
+            totals: vec![0; spec.totals.len()],
             fault: None,
-            lps: outline.lps,
-            largest_values: outline.tables.iter().map(largest).collect(),
+            lps: spec.lps,
+            largest_values: spec.tables.iter().map(largest).collect(),
         }
     }
 }

@@ -7,17 +7,17 @@
 
 mod context;
 pub mod hash;
-mod outline;
 mod prefetch;
 mod scenario;
+mod spec;
 
 use std::ops::Range;
 
 pub use bytemuck::{Pod, Zeroable};
 pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
-pub use outline::{Column, ColumnKind, Outline, Table, Total, TotalFormat};
 pub use prefetch::{prefetch, prefetch_run};
 pub use scenario::*;
+pub use spec::{Column, ColumnKind, ModelSpec, Table, Total, TotalFormat};
 
 /// Virtual time, in ticks of the model's choosing.
 pub type Time = u64;
@@ -40,31 +40,31 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// An element of an LP's queues, which are never copied.
     type Item: Pod + Send;
     /// What never changes about a tile. It is built again wherever the tile goes, and never saved.
-    type Terrain: Default + Send;
+    type TileConstants: Default + Send;
 
     /// Whether the scenario is for this model.
     fn accepts(scenario: &Scenario) -> bool {
         scenario.model == Self::NAME
     }
 
-    /// Checks the scenario. Every process calls this, so leave heavy work to [`Model::terrain`].
+    /// Checks the scenario. Every process calls this, so leave heavy work to [`Model::constants`].
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError>;
 
     /// The run's size, span and output.
-    fn outline(&self) -> Outline;
+    fn spec(&self) -> ModelSpec;
 
     /// Builds the constants of the tile that holds these LPs.
-    fn terrain(&self, _lps: Range<LpId>) -> Self::Terrain {
-        Self::Terrain::default()
+    fn constants(&self, _lps: Range<LpId>) -> Self::TileConstants {
+        Self::TileConstants::default()
     }
 
-    /// The heap memory behind a terrain, which counts against a worker's budget.
-    fn terrain_bytes(_terrain: &Self::Terrain) -> usize {
+    /// The heap memory behind a tile's constants, which counts against a worker's budget.
+    fn constants_bytes(_constants: &Self::TileConstants) -> usize {
         0
     }
 
     /// How many cells an LP has.
-    fn cells(&self, _terrain: &Self::Terrain, _lp: LpId) -> usize {
+    fn cells(&self, _constants: &Self::TileConstants, _lp: LpId) -> usize {
         0
     }
 
@@ -77,9 +77,16 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// Sets up an LP. It may send only to itself, though with no delay if it likes, and may emit no rows.
     fn start(&self, lp: &mut Context<Self>);
 
-    /// Warns of an event that will soon be handled, so that the model can [`prefetch()`] the cells and terrain
+    /// Warns of an event that will soon be handled, so that the model can [`prefetch()`] the cells and constants
     /// that it will read. It is worth having only if they are too many to stay in the cache.
-    fn foresee(&self, _terrain: &Self::Terrain, _lp: LpId, _cells: &[Self::Cell], _event: &Self::Event) {}
+    fn prefetch(
+        &self,
+        _constants: &Self::TileConstants,
+        _lp: LpId,
+        _cells: &[Self::Cell],
+        _event: &Self::Event,
+    ) {
+    }
 
     /// Takes one event.
     fn handle(&self, lp: &mut Context<Self>, event: &Self::Event);

@@ -15,10 +15,11 @@ mod round;
 mod tree;
 mod worker;
 
-pub use agent::{Agent, AgentConfig, AgentInput, Chore, ChoreResult, Swapped};
+pub use agent::{Agent, AgentConfig, AgentInput, BlockingTask, Swapped, TaskResult};
 pub use command::{Command, Refusal};
 pub use message::{
-    Broadcast, Hello, MachineCut, Message, PartOrder, Source, Stock, ToAgent, ToCoordinator, Work,
+    AgentHeartbeat, Broadcast, Inventory, MachineCut, Message, PartOrder, Source, ToAgent, ToCoordinator,
+    Work,
 };
 pub use outbox::AgentOutput;
 pub use overview::{Incident, MachineOverview, Overview, TileMap, TimelineRow};

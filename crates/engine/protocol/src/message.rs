@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::WorkerId;
-use tidewarp_checkpoint::{Address, Manifest, PieceId, RunId, Settings, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceId, RunId, Settings};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time};
 use tidewarp_rows::{Block, Key, RowDigest};
@@ -18,9 +18,9 @@ use crate::round::{Poll, Report};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// An agent's heartbeat, to the coordinator.
-    Hello(Hello),
+    AgentHeartbeat(AgentHeartbeat),
     /// The coordinator's heartbeat.
-    Pulse {
+    LeaderHeartbeat {
         term: u64,
     },
     Ping {
@@ -39,7 +39,7 @@ pub enum Message {
         probe: u64,
         unreachable: Vec<Address>,
     },
-    /// Begins an epoch: stop the workers, and take stock of the run's files.
+    /// Begins an epoch: stop the workers, and take inventory of the run's files.
     Gather {
         epoch: u64,
         run: RunId,
@@ -69,13 +69,13 @@ impl Message {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hello {
+pub struct AgentHeartbeat {
     pub incarnation: u64,
     pub build: u64,
     pub cores: u32,
     pub epoch: u64,
     /// The newest manifest of each recent run on its disk.
-    pub manifests: Vec<(RunId, Stamp)>,
+    pub manifests: Vec<(RunId, CheckpointId)>,
     /// Why its disk takes no writes.
     pub disk_fault: Option<String>,
     /// The last run found to have a damaged file here, with a count so that each find is news.
@@ -90,7 +90,7 @@ pub enum ToAgent {
     Broadcast(Broadcast),
     /// The sum of a subtree's answers to a poll.
     Report(Report),
-    SendManifest(Stamp),
+    SendManifest(CheckpointId),
     SendScenario(PieceId),
     /// Send a piece from the disk to another machine, to keep.
     Copy {
@@ -130,7 +130,7 @@ pub enum Broadcast {
         orders: Arc<[PartOrder]>,
     },
     Manifest(Arc<Manifest>),
-    Published(Stamp),
+    Published(CheckpointId),
     /// The run is over, so the workers can go.
     Dismiss,
 }
@@ -166,7 +166,7 @@ pub struct PartOrder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
     /// The run's files that were read and found intact.
-    Gathered(Stock),
+    Gathered(Inventory),
     Manifest(Arc<Manifest>),
     Scenario(Scenario),
     /// All the machine's workers have loaded their tiles, and listen on these ports.
@@ -185,12 +185,12 @@ pub enum ToCoordinator {
     },
     /// The piece is synced on the sender's disk.
     Kept(PieceId),
-    ManifestKept(Stamp),
+    ManifestKept(CheckpointId),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Stock {
-    pub manifests: Vec<Stamp>,
+pub struct Inventory {
+    pub manifests: Vec<CheckpointId>,
     pub pieces: Vec<PieceId>,
     pub disk_fault: Option<String>,
 }

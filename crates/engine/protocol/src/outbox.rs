@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_checkpoint::{Address, Manifest};
 
-use crate::{Assignment, Broadcast, Chore, Message, Order, Refusal, ToAgent};
+use crate::{Assignment, BlockingTask, Broadcast, Message, Order, Refusal, ToAgent};
 
 pub enum AgentOutput {
     /// Never to the agent itself. [`Message::is_bulk`] picks the lane.
@@ -21,7 +21,7 @@ pub enum AgentOutput {
     /// Kill every worker.
     StopWorkers,
     /// Run it on another thread, in any order with others, and bring back the result.
-    Chore(Chore),
+    BlockingTask(BlockingTask),
     /// Each request to the register needs exactly one answer, and no other is made until that comes.
     ReadRegister,
     SwapRegister {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, Outcome, RunId, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Outcome, RunId};
 use tidewarp_model::Time;
 
 /// Older runs drop out of the record. Their files stay on the disks, for `salvage`.
@@ -18,7 +18,7 @@ pub struct Record {
     pub beat: u64,
     pub epoch: u64,
     /// Runs whose newest manifest is no newer than this have been forgotten on purpose.
-    pub forgotten: Stamp,
+    pub forgotten: CheckpointId,
     /// Why a run that has no entry may exist all the same, as it may when etcd has been formed afresh.
     pub doubt: Option<Doubt>,
     /// Whether a coordinator has made way for a better connected one, since anything was last entered.
@@ -34,9 +34,9 @@ pub struct Entry {
     /// The published GVT.
     pub gvt: Time,
     /// The published manifest.
-    pub manifest: Stamp,
-    /// Manifests up to this stamp are published or superseded. A stop raises it without writing one.
-    pub settled: Stamp,
+    pub manifest: CheckpointId,
+    /// Manifests up to this id are published or superseded. A stop raises it without writing one.
+    pub settled: CheckpointId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -81,7 +81,7 @@ impl Record {
 
     /// Whether a manifest on some disk is news to this record. Then either it is about to be published, or
     /// etcd has lost writes, and its holder cannot tell which: it must not answer clients from this record.
-    pub fn is_behind(&self, run: RunId, manifest: Stamp) -> bool {
+    pub fn is_behind(&self, run: RunId, manifest: CheckpointId) -> bool {
         manifest > self.entry(run).map_or(self.forgotten, |entry| entry.settled)
     }
 

@@ -44,7 +44,7 @@ pub(crate) fn absorb(hash: u64, word: u64) -> u64 {
     product ^ product >> 29
 }
 
-/// The summary's `digest`, from the tables' digests in the outline's order.
+/// The summary's `digest`, from the tables' digests in the spec's order.
 pub fn run_digest(tables: impl IntoIterator<Item = RowDigest>) -> u64 {
     tables.into_iter().fold(0, |digest, table| mix(mix(digest ^ table.rows) ^ table.hash))
 }

@@ -8,7 +8,7 @@ mod calendar;
 use std::collections::VecDeque;
 
 use tidewarp_model::hash::event_fingerprint;
-use tidewarp_model::{Context, Effects, Journal, LpId, Memory, Model, Outline, Phase, Time, Zeroable};
+use tidewarp_model::{Context, Effects, Journal, LpId, Memory, Model, ModelSpec, Phase, Time, Zeroable};
 
 use crate::calendar::{Calendar, Event};
 
@@ -31,7 +31,7 @@ pub struct Outcome {
     pub events: u64,
     /// The wrapping sum of the fingerprints of the events handled.
     pub event_digest: u64,
-    /// In the outline's order. Empty until the end.
+    /// In the spec's order. Empty until the end.
     pub totals: Vec<u64>,
 }
 
@@ -56,8 +56,8 @@ pub trait Sequential {
 
 pub struct Oracle<'a, M: Model> {
     model: &'a M,
-    outline: Outline,
-    terrains: Vec<M::Terrain>,
+    spec: ModelSpec,
+    terrains: Vec<M::TileConstants>,
     lps: Vec<Lp<M>>,
     cells: Vec<M::Cell>,
     calendar: Calendar<M::Event>,
@@ -76,39 +76,39 @@ struct Lp<M: Model> {
 impl<'a, M: Model> Oracle<'a, M> {
     /// Builds and starts every LP.
     pub fn new(model: &'a M) -> Result<Self, Fault> {
-        let outline = model.outline();
-        let terrains: Vec<_> = (0..outline.tiles()).map(|tile| model.terrain(outline.lps_of(tile))).collect();
+        let spec = model.spec();
+        let terrains: Vec<_> = (0..spec.tiles()).map(|tile| model.constants(spec.lps_of(tile))).collect();
         let mut cells = Vec::new();
         let new_lp = |id| {
             let first = cells.len();
-            let count = model.cells(&terrains[outline.tile_of(id) as usize], id);
+            let count = model.cells(&terrains[spec.tile_of(id) as usize], id);
             cells.resize(first + count, Zeroable::zeroed());
             Lp { state: Zeroable::zeroed(), cells: first..cells.len(), queues: Vec::new() }
         };
         let mut oracle = Self {
             model,
-            lps: (0..outline.lps).map(new_lp).collect(),
+            lps: (0..spec.lps).map(new_lp).collect(),
             terrains,
             cells,
-            calendar: Calendar::new(outline.typical_delay),
+            calendar: Calendar::new(spec.typical_delay),
             journal: Journal::default(),
-            effects: Effects::new(&outline),
-            now: outline.start,
-            outcome: Outcome { gvt: outline.start, ..Outcome::default() },
-            outline,
+            effects: Effects::new(&spec),
+            now: spec.start,
+            outcome: Outcome { gvt: spec.start, ..Outcome::default() },
+            spec,
         };
-        for id in 0..oracle.outline.lps {
+        for id in 0..oracle.spec.lps {
             oracle.call(id, Phase::Start, |lp| model.start(lp))?;
         }
         Ok(oracle)
     }
 
     /// Lets the processor wait for the memory of several events at once. It has no effect on the results.
-    fn foresee(&self) {
+    fn prefetch(&self) {
         for event in self.calendar.upcoming().take(FORESEEN_EVENTS as usize) {
-            let terrain = &self.terrains[self.outline.tile_of(event.lp) as usize];
+            let constants = &self.terrains[self.spec.tile_of(event.lp) as usize];
             let cells = &self.cells[self.lps[event.lp as usize].cells.clone()];
-            self.model.foresee(terrain, event.lp, cells, &event.content);
+            self.model.prefetch(constants, event.lp, cells, &event.content);
         }
     }
 
@@ -118,7 +118,7 @@ impl<'a, M: Model> Oracle<'a, M> {
             unhandled[event.lp as usize].push((event.time, event.content));
         }
         let model = self.model;
-        self.now = self.outline.end;
+        self.now = self.spec.end;
         for (id, mut events) in (0..).zip(unhandled) {
             events.sort_unstable();
             self.call(id, Phase::Close, |lp| model.close(lp, &events))?;
@@ -130,8 +130,8 @@ impl<'a, M: Model> Oracle<'a, M> {
     #[inline]
     fn call(&mut self, id: LpId, phase: Phase, method: impl FnOnce(&mut Context<M>)) -> Result<(), Fault> {
         let Lp { state, cells, queues } = &mut self.lps[id as usize];
-        let terrain = &self.terrains[self.outline.tile_of(id) as usize];
-        let memory = Memory { id, terrain, state, cells: &mut self.cells[cells.clone()], queues };
+        let constants = &self.terrains[self.spec.tile_of(id) as usize];
+        let memory = Memory { id, constants, state, cells: &mut self.cells[cells.clone()], queues };
         memory.run(phase, self.now, &mut self.journal, &mut self.effects, method);
         self.journal.clear();
         for sent in self.effects.sent.drain(..) {
@@ -144,10 +144,10 @@ impl<'a, M: Model> Oracle<'a, M> {
 impl<M: Model> Sequential for Oracle<'_, M> {
     fn advance(&mut self, events: u64) -> Result<bool, Fault> {
         let (model, enough) = (self.model, self.outcome.events.saturating_add(events));
-        let mut horizon = self.outline.end;
+        let mut horizon = self.spec.end;
         while let Some(Event { time, lp, content, sent }) = self.calendar.pop_before(horizon) {
             if self.outcome.events.is_multiple_of(FORESEEN_EVENTS) {
-                self.foresee();
+                self.prefetch();
             }
             self.now = time;
             self.call(lp, Phase::Event, |lp| model.handle(lp, &content))?;
@@ -158,11 +158,11 @@ impl<M: Model> Sequential for Oracle<'_, M> {
                 horizon = time + 1;
             }
         }
-        if horizon == self.outline.end {
+        if horizon == self.spec.end {
             self.close()?;
         }
         self.outcome.gvt = self.now + 1;
-        Ok(horizon < self.outline.end)
+        Ok(horizon < self.spec.end)
     }
 
     fn rows(&mut self) -> &mut [Vec<u64>] {

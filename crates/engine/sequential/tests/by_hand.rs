@@ -1,7 +1,7 @@
 //! A run small enough to work out by hand.
 
 use tidewarp_model::hash::event_fingerprint;
-use tidewarp_model::{ColumnKind, Context, Model, Outline, Scenario, ScenarioError, Table, Time};
+use tidewarp_model::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table, Time};
 use tidewarp_sequential::{Fault, run};
 
 /// Two LPs start with the events 9 and 3 at time 10. Each event goes on to the other LP, as late as its value.
@@ -16,15 +16,15 @@ impl Model for Relay {
     type Event = u64;
     type Cell = ();
     type Item = ();
-    type Terrain = ();
+    type TileConstants = ();
 
     fn from_scenario(_: &Scenario) -> Result<Self, ScenarioError> {
         unreachable!("the tests build it directly")
     }
 
-    fn outline(&self) -> Outline {
+    fn spec(&self) -> ModelSpec {
         let tables = vec![Table::new("seen", &[("event", ColumnKind::U64)])];
-        Outline { tables, ..Outline::new(2, 10..16, self.typical_delay) }
+        ModelSpec { tables, ..ModelSpec::new(2, 10..16, self.typical_delay) }
     }
 
     fn start(&self, lp: &mut Context<Self>) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewarp_model::hash::mix;
 use tidewarp_model::{
-    ColumnKind, Context, Model, Outline, Scenario, ScenarioError, Table, Time, Total, TotalFormat,
+    ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total, TotalFormat,
 };
 
 pub struct Phold {
@@ -31,7 +31,7 @@ impl Model for Phold {
     type Event = u64;
     type Cell = ();
     type Item = ();
-    type Terrain = ();
+    type TileConstants = ();
 
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
@@ -56,15 +56,15 @@ impl Model for Phold {
         })
     }
 
-    fn outline(&self) -> Outline {
+    fn spec(&self) -> ModelSpec {
         let events = Table::new("events", &[("state", ColumnKind::U64)]);
-        Outline {
+        ModelSpec {
             // Events are sparse in each LP, so large tiles give the kernel more to do at each visit.
             tile_bits: (self.lps / 256).max(1).ilog2().min(10),
             lookahead: self.lookahead,
             tables: self.writes_events.then_some(events).into_iter().collect(),
             totals: vec![Total::new("state_sum", TotalFormat::Hex)],
-            ..Outline::new(self.lps, 0..self.end, self.mean_delay)
+            ..ModelSpec::new(self.lps, 0..self.end, self.mean_delay)
         }
     }
 

@@ -7,7 +7,7 @@ use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use tidewarp_client::{Run, Watch};
-use tidewarp_model::{Outline, Table};
+use tidewarp_model::{ModelSpec, Table};
 use tidewarp_results::Folder;
 use tidewarp_rows::{count_rows, read_batches, schema};
 
@@ -62,8 +62,8 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
 async fn follow_run(run: &Run, options: &Options) -> anyhow::Result<()> {
     let watch = Watch::start(run).await.map_err(from_client)?;
     let manifest = watch.manifest();
-    let table = options.table_in(&manifest.outline)?;
-    let mut printer = Printer::new(&manifest.outline.tables[table], options)?;
+    let table = options.table_in(&manifest.spec)?;
+    let mut printer = Printer::new(&manifest.spec.tables[table], options)?;
     let mut parts = pin!(watch.parts(table));
     while let Some((index, part)) = parts.next().await {
         if !printer.skips(part.digest.rows) {
@@ -75,8 +75,8 @@ async fn follow_run(run: &Run, options: &Options) -> anyhow::Result<()> {
 }
 
 fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow::Result<()> {
-    let outline = models.build(&Request::load(folder)?.scenario)?.outline();
-    let table = &outline.tables[options.table_in(&outline)?];
+    let spec = models.build(&Request::load(folder)?.scenario)?.spec();
+    let table = &spec.tables[options.table_in(&spec)?];
     let (mut printer, mut index) = (Printer::new(table, options)?, 0);
     loop {
         // Looked at before the parts are, so that the last of them are not missed.
@@ -101,8 +101,8 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
 }
 
 impl Options {
-    fn table_in(&self, outline: &Outline) -> anyhow::Result<usize> {
-        let names: Vec<&str> = outline.tables.iter().map(|table| table.name.as_str()).collect();
+    fn table_in(&self, spec: &ModelSpec) -> anyhow::Result<usize> {
+        let names: Vec<&str> = spec.tables.iter().map(|table| table.name.as_str()).collect();
         let found = names.iter().position(|name| self.table.as_ref().is_none_or(|table| table == name));
         found.ok_or_else(|| Exit::BadInput.because(format!("no such table; this run has {names:?}")))
     }

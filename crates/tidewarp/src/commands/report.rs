@@ -35,7 +35,7 @@ pub fn report(options: &Options, models: &Models) -> anyhow::Result<()> {
 fn load(dir: &Path, models: &Models) -> anyhow::Result<Run> {
     let folder = Folder::at(dir);
     let scenario = Request::load(&folder)?.scenario;
-    Ok(Run { outline: models.build(&scenario)?.outline(), folder, scenario })
+    Ok(Run { spec: models.build(&scenario)?.spec(), folder, scenario })
 }
 
 /// The report that `run` and `resume` leave behind.

@@ -6,9 +6,9 @@ use tidewarp_results::{Folder, State, Writer};
 use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
+use crate::finish::{Stopwatch, closing_report};
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
-use crate::wrap_up::{Stopwatch, closing_report};
 use crate::{Models, sequential};
 
 #[derive(clap::Args)]
@@ -33,12 +33,12 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
-    let (outline, earlier) = (model.outline(), folder.summary()?);
+    let (spec, earlier) = (model.spec(), folder.summary()?);
     if let Some(earlier) = &earlier
         && earlier.state == State::Finished
-        && folder.digest(&outline.tables).as_ref() == Some(&earlier.digest)
+        && folder.digest(&spec.tables).as_ref() == Some(&earlier.digest)
     {
-        println!("{}", closing_report(&folder, &outline, earlier));
+        println!("{}", closing_report(&folder, &spec, earlier));
         return Ok(());
     }
     options.amend(&mut request.engine)?;
@@ -46,8 +46,7 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     // It is about to become untrue.
     folder.remove(Folder::SUMMARY)?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
-    let run =
-        Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), outline: outline.clone() };
+    let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
     options.report.wait_for(&run, || {
         if matches!(request.engine, Engine::Sequential) {
             return sequential::run(&*model, &folder, &stopwatch);
@@ -58,7 +57,7 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
             dead: options.dead,
             earlier: earlier.map(Box::new),
         };
-        distributed::run(&request, &outline, folder, start, &options.access, &stopwatch)
+        distributed::run(&request, &spec, folder, start, &options.access, &stopwatch)
     })
 }
 

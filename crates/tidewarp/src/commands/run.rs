@@ -9,9 +9,9 @@ use tidewarp_results::{Folder, Writer};
 use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
+use crate::finish::Stopwatch;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
-use crate::wrap_up::Stopwatch;
 use crate::{Models, sequential};
 
 #[derive(clap::Args)]
@@ -39,17 +39,16 @@ pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
     let stopwatch = Stopwatch::start();
     let scenario = Scenario::load(&options.scenario, &options.set).map_err(Exit::BadInput.mark())?;
     let model = models.build(&scenario)?;
-    let (request, outline) = (Request { engine: options.engine()?, scenario }, model.outline());
-    let folder = Writer::create(&options.out, &outline.tables).map_err(Exit::BadInput.mark())?;
+    let (request, spec) = (Request { engine: options.engine()?, scenario }, model.spec());
+    let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
     request.save(&folder)?;
-    let run =
-        Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), outline: outline.clone() };
+    let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
     options.report.follow(run, || {
         if options.sequential {
             return sequential::run(&*model, &folder, &stopwatch);
         }
         drop(model);
-        distributed::run(&request, &outline, folder, Start::Submit, &options.access, &stopwatch)
+        distributed::run(&request, &spec, folder, Start::Submit, &options.access, &stopwatch)
     })
 }
 

@@ -2,14 +2,14 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Contents, Held, Manifest, Outcome, RealDisk, RunId, Shelf};
+use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, RealDisk, RunId};
 use tidewarp_results::{Writer, part_name};
 
 use crate::distributed::summarise;
 use crate::exit::Exit;
+use crate::finish::closing_report;
 use crate::progress::note;
 use crate::request::{Engine, Request};
-use crate::wrap_up::closing_report;
 
 /// Where parts go that follow a missing one, so that a table's own folder never has a gap.
 const AFTER_GAPS: &str = "after-gaps";
@@ -30,8 +30,8 @@ pub struct Options {
 pub fn salvage(options: &Options) -> anyhow::Result<()> {
     let disks = Disks::open(&options.data)?;
     let manifest = disks.newest_manifest(options.run)?;
-    let outline = &manifest.outline;
-    let folder = Writer::create(&options.out, &outline.tables).map_err(Exit::BadInput.mark())?;
+    let spec = &manifest.spec;
+    let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
     match disks.piece(&manifest.scenario).and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
         Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder)?,
         None => {
@@ -47,15 +47,15 @@ pub fn salvage(options: &Options) -> anyhow::Result<()> {
             missing.join("\n  ")
         ))
     } else if manifest.outcome == Outcome::Finished {
-        folder.finish_tables(&outline.tables)?;
+        folder.finish_tables(&spec.tables)?;
         None
     } else {
-        Some(format!("the run had been saved only up to {}", outline.format_time(manifest.gvt)))
+        Some(format!("the run had been saved only up to {}", spec.format_time(manifest.gvt)))
     };
     let summary = summarise(&manifest, &folder, reason)?;
     folder.write_timeline(&[])?;
     folder.write_summary(&summary)?;
-    println!("{}", closing_report(&folder, outline, &summary));
+    println!("{}", closing_report(&folder, spec, &summary));
     match summary.reason {
         Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),
         _ => {
@@ -68,7 +68,7 @@ pub fn salvage(options: &Options) -> anyhow::Result<()> {
 /// Returns a line for each part that is missing.
 fn copy_parts(manifest: &Manifest, disks: &Disks, folder: &Writer) -> anyhow::Result<Vec<String>> {
     let mut missing = Vec::new();
-    for (table, parts) in manifest.outline.tables.iter().zip(&manifest.parts) {
+    for (table, parts) in manifest.spec.tables.iter().zip(&manifest.parts) {
         let (mut place, mut first_row) = (PathBuf::from(&table.name), 0);
         for (index, part) in parts.iter().enumerate() {
             let rows = first_row..first_row + part.digest.rows;
@@ -95,7 +95,7 @@ impl Disks {
     fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
         let open = |path: &PathBuf| {
             let disk = RealDisk::inside(path);
-            let contents = path.read_dir().and_then(|_| Shelf(&disk).contents());
+            let contents = path.read_dir().and_then(|_| PieceStore(&disk).contents());
             let contents =
                 contents.inspect_err(|error| note(format_args!("Passing over {}: {error}", path.display())));
             Some((disk, contents.ok()?))
@@ -109,12 +109,8 @@ impl Disks {
 
     /// Even one that was never published is true, since everything below a GVT is.
     fn newest_manifest(&self, run: Option<RunId>) -> anyhow::Result<Manifest> {
-        let listed: BTreeSet<_> = self
-            .0
-            .iter()
-            .flat_map(|(_, contents)| &contents.manifests)
-            .map(|&(run, stamp)| (stamp, run))
-            .collect();
+        let listed: BTreeSet<_> =
+            self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run)).collect();
         let run = run.or(listed.last().map(|&(_, run)| run));
         let others: BTreeSet<_> = listed
             .iter()
@@ -124,12 +120,12 @@ impl Disks {
         if !others.is_empty() {
             note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
         }
-        let read = |&(stamp, run): &(_, RunId)| {
-            let manifest = self.0.iter().find_map(|(disk, _)| Shelf(disk).manifest(run, stamp).ok());
+        let read = |&(id, run): &(_, RunId)| {
+            let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(disk).manifest(run, id).ok());
             if manifest.is_none() {
                 note(format_args!(
                     "Every copy of the manifest {}-{} is damaged; trying an older one.",
-                    stamp.epoch, stamp.sequence
+                    id.epoch, id.sequence
                 ));
             }
             manifest
@@ -142,13 +138,13 @@ impl Disks {
     }
 
     /// Any intact file with the same hash will do, whichever checkpoint it was made for.
-    fn piece(&self, piece: &Held) -> Option<Bytes> {
+    fn piece(&self, piece: &PieceRef) -> Option<Bytes> {
         self.0.iter().find_map(|(disk, contents)| {
             contents
                 .pieces
                 .iter()
                 .filter(|id| id.hash == piece.id.hash)
-                .find_map(|&id| Shelf(disk).piece(id).ok())
+                .find_map(|&id| PieceStore(disk).piece(id).ok())
         })
     }
 }

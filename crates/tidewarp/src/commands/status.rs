@@ -7,10 +7,10 @@ use tidewarp_results::Folder;
 use crate::Models;
 use crate::distributed::block_on;
 use crate::exit::from_client;
+use crate::finish::closing_report;
 use crate::options::{Place, Target};
 use crate::progress::{Sample, share_done};
 use crate::request::Request;
-use crate::wrap_up::closing_report;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -34,14 +34,14 @@ pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
 
 async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
     let manifest = run.manifest().await.map_err(from_client)?;
-    let (outline, gvt) = (&manifest.outline, manifest.gvt);
+    let (spec, gvt) = (&manifest.spec, manifest.gvt);
     let (state, reason) = manifest.outcome.state_and_reason();
     let overview = if manifest.outcome == Outcome::Running { run.overview().await.ok() } else { None };
-    let moment = |time| format!("{} ({:.0}%)", outline.format_time(time), 100.0 * share_done(outline, time));
+    let moment = |time| format!("{} ({:.0}%)", spec.format_time(time), 100.0 * share_done(spec, time));
     let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    up to {}", moment(gvt))];
     lines.extend(reason.map(|reason| format!("because  {reason}")));
     let mut rows = serde_json::Map::new();
-    for (table, digest) in outline.tables.iter().zip(manifest.digests()) {
+    for (table, digest) in spec.tables.iter().zip(manifest.digests()) {
         lines.push(format!("rows     {} {}", table.name, HumanCount(digest.rows)));
         rows.insert(table.name.clone(), digest.rows.into());
     }
@@ -64,9 +64,9 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
 fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {
     let is_in_use = folder.is_in_use()?;
     if let Some(summary) = folder.summary()? {
-        let outline = models.build(&Request::load(folder)?.scenario)?.outline();
+        let spec = models.build(&Request::load(folder)?.scenario)?.spec();
         let reason = summary.reason.as_ref().map_or(String::new(), |reason| format!("\n  because  {reason}"));
-        return Ok((closing_report(folder, &outline, &summary) + &reason, serde_json::to_value(summary)?));
+        return Ok((closing_report(folder, &spec, &summary) + &reason, serde_json::to_value(summary)?));
     }
     let (state, reason) =
         if is_in_use { ("running", None) } else { ("stopped", Some(crate::interrupt::KILLED)) };

@@ -17,10 +17,10 @@ pub struct Options {
 pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(options.dir);
     let model = models.build(&Request::load(&folder)?.scenario)?;
-    let outline = model.outline();
-    let mut verifier = Verifier::new(&folder, &outline)?;
+    let spec = model.spec();
+    let mut verifier = Verifier::new(&folder, &spec)?;
     let mut oracle = model.start_sequential()?;
-    let mut progress = Progress::new(&outline);
+    let mut progress = Progress::new(&spec);
     while verifier.step(&mut *oracle).map_err(Exit::Different.mark())? {
         let outcome = oracle.outcome();
         progress.show(Sample { gvt: outcome.gvt, committed: outcome.events, efficiency: 1.0 });

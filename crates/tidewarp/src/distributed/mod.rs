@@ -1,7 +1,7 @@
 //! A run by agents, on this machine or on a cluster.
 
-mod attendance;
 mod cluster_file;
+mod follower;
 mod live_page;
 mod local;
 mod monitor;
@@ -10,25 +10,25 @@ mod summary;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use attendance::Start;
 pub use cluster_file::ClusterFile;
+pub use follower::Start;
 pub use summary::summarise;
 use tidewarp_client::Run;
 use tidewarp_credentials::TOKEN_FILE;
-use tidewarp_model::Outline;
+use tidewarp_model::ModelSpec;
 use tidewarp_results::{Summary, Writer};
 
-use self::attendance::Attendance;
+use self::follower::RunFollower;
 use self::local::LocalCluster;
+use crate::finish::{Stopwatch, finish};
 use crate::interrupt::Interrupt;
 use crate::options::Access;
 use crate::request::{Engine, Job, Request};
-use crate::wrap_up::{Stopwatch, wrap_up};
 
 /// Starts or resumes the run, and stays with it until the folder is as complete as it can be.
 pub fn run(
     request: &Request,
-    outline: &Outline,
+    spec: &ModelSpec,
     folder: Writer,
     start: Start,
     access: &Access,
@@ -37,11 +37,11 @@ pub fn run(
     let (folder, interrupt) = (&Arc::new(folder), &Interrupt::watch()?);
     let attend = |agents, job: &Job, advice| {
         let (run, settings) = (Run { agents, id: job.run }, job.settings.clone());
-        Attendance {
+        RunFollower {
             run,
             scenario: &request.scenario,
             settings,
-            outline,
+            spec,
             folder,
             start,
             stopwatch,
@@ -76,7 +76,7 @@ pub fn run(
         }
         Engine::Sequential | Engine::Salvaged => anyhow::bail!("this run has no agents"),
     };
-    wrap_up(folder, outline, &Summary { wall_s: stopwatch.seconds(), ..summary })
+    finish(folder, spec, &Summary { wall_s: stopwatch.seconds(), ..summary })
 }
 
 /// Runs a future, and leaves behind whatever it had started.

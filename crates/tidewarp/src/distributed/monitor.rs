@@ -34,7 +34,7 @@ impl<'a> Monitor<'a> {
     }
 
     async fn keep_showing(&mut self) -> Infallible {
-        let mut progress = Progress::new(&self.watch.manifest().outline);
+        let mut progress = Progress::new(&self.watch.manifest().spec);
         let mut shown = Vec::new();
         loop {
             if let Ok(overview) = self.run.overview().await {

@@ -6,7 +6,7 @@ use tidewarp_rows::run_digest;
 
 /// The run counts as finished if there is no reason to give. Its times are those that the cluster measured.
 pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {
-    let (tables, digests) = (&manifest.outline.tables, manifest.digests());
+    let (tables, digests) = (&manifest.spec.tables, manifest.digests());
     let (statistics, counters) = (&manifest.statistics, &manifest.statistics.counters);
     let mut missing = Vec::new();
     for (table, parts) in tables.iter().zip(&manifest.parts) {
@@ -31,7 +31,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         lps_migrated: counters.lps_migrated,
         checkpoints: statistics.checkpoints,
         recoveries: statistics.recoveries,
-        model: named_totals(&manifest.outline, &manifest.totals),
+        model: named_totals(&manifest.spec, &manifest.totals),
         statistics: serde_json::to_value(statistics)?,
     })
 }

@@ -129,5 +129,5 @@ fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
             );
         }
     }
-    assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
+    assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
 }

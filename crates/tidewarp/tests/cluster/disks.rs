@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
-use tidewarp_checkpoint::{Manifest, Outcome, RealDisk, Settings, Shelf};
+use tidewarp_checkpoint::{Manifest, Outcome, PieceStore, RealDisk, Settings};
 
 use crate::job::{Job, settings};
 use crate::rig::{Cluster, eventually};
@@ -25,7 +25,7 @@ fn corrupt(file: &Path) {
 
 fn holds_everything(cluster: &Cluster, machine: usize, manifest: &Manifest) -> bool {
     let disk = RealDisk::inside(cluster.data(machine));
-    manifest.pieces().all(|held| Shelf(&disk).piece(held.id).is_ok())
+    manifest.pieces().all(|held| PieceStore(&disk).piece(held.id).is_ok())
 }
 
 /// With three copies on three machines the run cannot go on until the victim is back and has caught up.
@@ -80,7 +80,8 @@ fn a_part_that_rots_after_the_run_is_served_from_its_other_copy_and_repaired() {
         held.id
             .matches(&eventually("the part", || cluster.api.get(machine, &format!("/pieces/{}", held.id))))
     );
-    let is_intact = |&machine: &usize| Shelf(&RealDisk::inside(cluster.data(machine))).piece(held.id).is_ok();
+    let is_intact =
+        |&machine: &usize| PieceStore(&RealDisk::inside(cluster.data(machine))).piece(held.id).is_ok();
     eventually("a second intact copy", || ((0..3).filter(is_intact).count() >= 2).then_some(()));
 }
 

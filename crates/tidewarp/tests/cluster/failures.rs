@@ -18,9 +18,7 @@ fn a_worker_is_killed_and_then_an_agent() {
     let mut cluster = Cluster::start(3);
     let (mut job, first) = Job::held(&cluster, &settings());
     signal(first.workers[1], Signal::KILL);
-    eventually("a recovery", || {
-        (job.manifest(&cluster).stamp.epoch > first.manifest.stamp.epoch).then_some(())
-    });
+    eventually("a recovery", || (job.manifest(&cluster).id.epoch > first.manifest.id.epoch).then_some(()));
 
     let second = job.hold_after(&cluster, job.manifest(&cluster).gvt);
     let victim = cluster.follower();

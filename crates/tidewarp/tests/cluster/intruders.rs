@@ -96,7 +96,7 @@ fn only_this_clusters_certificate_opens_a_door_for_nodes() {
         assert!(is_heard_out(dial(door, &own)), "{door:?} refuses everyone");
     }
     hold.release();
-    assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
+    assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
 }
 
 fn peak_memory_mib(pid: u64) -> u64 {
@@ -159,7 +159,7 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
             .json(0, &job.path)
             .filter(|status| status["published_gvt"].as_u64() > Some(hold.manifest.gvt))
     });
-    assert_eq!(job.finish(&cluster).stamp.epoch, hold.manifest.stamp.epoch);
+    assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
     eventually("the crowd to be turned out", || {
         crowd.retain(is_open);
         crowd.is_empty().then_some(())

@@ -48,7 +48,7 @@ impl Job {
 
         let abandoned = Arc::<AtomicBool>::default();
         let (api, table, run, stop) =
-            (cluster.api.clone(), model.outline().tables.remove(0), path.clone(), abandoned.clone());
+            (cluster.api.clone(), model.spec().tables.remove(0), path.clone(), abandoned.clone());
         let reader = Some(std::thread::spawn(move || follow(&api, &run, &table, &stop)));
         Self {
             path,
@@ -77,7 +77,7 @@ impl Job {
         });
         workers.iter().for_each(|&worker| signal(worker, Signal::STOP));
         let manifest = self.manifest(cluster);
-        assert!(manifest.gvt < manifest.outline.end, "the run ended before the fault");
+        assert!(manifest.gvt < manifest.spec.end, "the run ended before the fault");
         Hold { workers, manifest }
     }
 
@@ -116,7 +116,7 @@ impl Job {
     /// [`Self::finish`], for a run that must have gone back to a checkpoint since it was held.
     pub fn finish_recovered(&mut self, cluster: &Cluster, hold: &Hold) -> Manifest {
         let manifest = self.finish(cluster);
-        assert!(manifest.stamp.epoch > hold.manifest.stamp.epoch, "the fault started no new epoch");
+        assert!(manifest.id.epoch > hold.manifest.id.epoch, "the fault started no new epoch");
         manifest
     }
 }

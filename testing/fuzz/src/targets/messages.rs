@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewarp_checkpoint::{RunId, Settings, Stamp};
+use tidewarp_checkpoint::{CheckpointId, RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_protocol::{Record, encode};
-use tidewarp_register::supervisor::{Council, Supervisor};
+use tidewarp_register::supervisor::{Supervisor, VoterSet};
 
 /// Zeros are a valid postcard value of nearly any type, and leading bytes choose among its variants. So these
 /// samples keep up with the types by themselves.
@@ -29,7 +29,7 @@ pub fn round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
 
 pub fn record(input: &[u8]) -> bool {
     let Some(record) = Record::decode(input) else { return false };
-    record.is_behind(RunId(0), Stamp::default());
+    record.is_behind(RunId(0), CheckpointId::default());
     assert_eq!(Record::decode(&record.encode()), Some(record));
     true
 }
@@ -38,7 +38,7 @@ pub fn record(input: &[u8]) -> bool {
 pub fn supervisor_report(input: &[u8]) -> bool {
     const HOSTS: usize = 3;
     let Ok(report) = postcard::from_bytes(input) else { return false };
-    let mut supervisor = Supervisor::new(Duration::ZERO, 0, HOSTS, Council::first(HOSTS), 0);
+    let mut supervisor = Supervisor::new(Duration::ZERO, 0, HOSTS, VoterSet::first(HOSTS), 0);
     supervisor.handle_report(Duration::ZERO, report);
     (0..3).for_each(|second| supervisor.handle_tick(Duration::from_secs(second)));
     assert!(supervisor.council().fits(HOSTS));

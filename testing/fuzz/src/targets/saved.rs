@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Disk, Manifest, PieceId, PieceKind, RunId, Shelf, Stamp};
+use tidewarp_checkpoint::{CheckpointId, Disk, Manifest, PieceId, PieceKind, PieceStore, RunId};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Lists one name, and gives the same bytes for any.
@@ -39,25 +39,25 @@ impl Disk for OneFile {
 }
 
 pub fn manifest(input: &[u8]) -> bool {
-    let claimed = postcard::from_bytes::<Manifest>(input).map(|manifest| (manifest.run, manifest.stamp));
-    let (run, stamp) = claimed.unwrap_or((RunId(0), Stamp::default()));
+    let claimed = postcard::from_bytes::<Manifest>(input).map(|manifest| (manifest.run, manifest.id));
+    let (run, id) = claimed.unwrap_or((RunId(0), CheckpointId::default()));
     let disk = |bytes: &[&[u8]]| OneFile { name: String::new(), bytes: bytes.concat().into() };
-    assert!(Shelf(&disk(&[input])).manifest(run, stamp).is_err(), "it has no checksum");
+    assert!(PieceStore(&disk(&[input])).manifest(run, id).is_err(), "it has no checksum");
 
     let sealed = disk(&[input, &xxh3_128(input).to_le_bytes()]);
-    let Ok(manifest) = Shelf(&sealed).manifest(run, stamp) else { return false };
+    let Ok(manifest) = PieceStore(&sealed).manifest(run, id) else { return false };
     manifest.digests();
-    Shelf(&sealed).tidy(&manifest).is_ok()
+    PieceStore(&sealed).tidy(&manifest).is_ok()
 }
 
 pub fn file_names() -> Vec<Vec<u8>> {
-    let piece = PieceId::of(RunId(7), Stamp { epoch: 2, sequence: 3 }, PieceKind::State, b"state");
+    let piece = PieceId::of(RunId(7), CheckpointId { epoch: 2, sequence: 3 }, PieceKind::State, b"state");
     [&piece.to_string(), "0000000000000007-2-3.manifest", "12.epoch"].map(Vec::from).into()
 }
 
 pub fn file_name(input: &[u8]) -> bool {
     let disk = OneFile { name: String::from_utf8_lossy(input).into(), bytes: Bytes::new() };
-    let contents = Shelf(&disk).contents().expect("listing cannot fail");
+    let contents = PieceStore(&disk).contents().expect("listing cannot fail");
     for piece in &contents.pieces {
         // A piece's name comes from a URL, and goes on to be a path.
         assert!(!piece.to_string().contains('/'));

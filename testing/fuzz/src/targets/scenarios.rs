@@ -33,15 +33,15 @@ pub fn run(input: &[u8]) -> bool {
     let Some(simulation) = build::<Phold>(&scenario).or_else(|| build::<SyntheticTraffic>(&scenario)) else {
         return false;
     };
-    let outline = simulation.outline();
-    assert!(outline.lps > 0 && outline.start <= outline.end && outline.typical_delay > 0, "{outline:?}");
-    if asks_for_much_work(&scenario) || outline.tiles() > 10_000 {
+    let spec = simulation.spec();
+    assert!(spec.lps > 0 && spec.start <= spec.end && spec.typical_delay > 0, "{spec:?}");
+    if asks_for_much_work(&scenario) || spec.tiles() > 10_000 {
         return true;
     }
-    let mut kernel = simulation.kernel(0, (0..outline.tiles()).map(|tile| tile.min(1)).collect());
+    let mut kernel = simulation.kernel(0, (0..spec.tiles()).map(|tile| tile.min(1)).collect());
     kernel.create(0);
-    let horizon = kernel.next_time().saturating_add(outline.typical_delay).min(outline.end);
-    kernel.sweep(Sweep { horizon, step: outline.typical_delay }, Duration::MAX, &mut Duration::default);
+    let horizon = kernel.next_time().saturating_add(spec.typical_delay).min(spec.end);
+    kernel.sweep(Sweep { horizon, step: spec.typical_delay }, Duration::MAX, &mut Duration::default);
     assert_eq!(kernel.cut(horizon).sums.fault, None);
     true
 }

@@ -23,7 +23,7 @@ static MODEL: LazyLock<Arc<dyn Simulation>> = LazyLock::new(|| {
 
 /// Worker 0, which owns the even tiles and has none yet.
 fn empty_kernel() -> Box<dyn Kernel> {
-    MODEL.clone().kernel(0, (0..MODEL.outline().tiles()).map(|tile| tile % 2).collect())
+    MODEL.clone().kernel(0, (0..MODEL.spec().tiles()).map(|tile| tile % 2).collect())
 }
 
 struct Samples {
@@ -34,13 +34,13 @@ struct Samples {
 }
 
 fn samples() -> Samples {
-    let (mut kernel, outline) = (empty_kernel(), MODEL.outline());
-    let own = || (0..outline.tiles()).step_by(2).take(3);
+    let (mut kernel, spec) = (empty_kernel(), MODEL.spec());
+    let own = || (0..spec.tiles()).step_by(2).take(3);
     own().for_each(|tile| kernel.create(tile));
-    let sweep = Sweep { horizon: outline.start + 120_000, step: outline.typical_delay };
+    let sweep = Sweep { horizon: spec.start + 120_000, step: spec.typical_delay };
     kernel.sweep(sweep, Duration::MAX, &mut Duration::default);
     let events = kernel.take_batches().remove(0).events;
-    let saved = kernel.cut(outline.start + 60_000).tiles;
+    let saved = kernel.cut(spec.start + 60_000).tiles;
     own().for_each(|tile| kernel.assign(tile, 1));
     Samples { events, saved, live: kernel.release().into_iter().map(|tile| tile.bytes).collect() }
 }
@@ -54,7 +54,7 @@ pub fn frames() -> Vec<Vec<u8>> {
 pub fn frame(input: &[u8]) -> bool {
     let Ok(frame) = postcard::from_bytes::<Frame>(input) else { return false };
     let mut kernel = empty_kernel();
-    kernel.create(MODEL.outline().tiles() - 1);
+    kernel.create(MODEL.spec().tiles() - 1);
     frame.tiles.iter().all(|tile| kernel.adopt(tile).is_ok()) && kernel.receive(frame.events).is_ok()
 }
 
@@ -68,7 +68,7 @@ pub fn tiles() -> Vec<Vec<u8>> {
 pub fn tile(input: &[u8]) -> bool {
     let mut kernel = empty_kernel();
     let accepted = kernel.adopt(&lz4_flex::compress_prepend_size(input)).is_ok();
-    (0..MODEL.outline().tiles()).for_each(|tile| kernel.assign(tile, 1));
+    (0..MODEL.spec().tiles()).for_each(|tile| kernel.assign(tile, 1));
     for tile in kernel.release() {
         empty_kernel().adopt(&tile.bytes).expect("what we encode decodes");
     }

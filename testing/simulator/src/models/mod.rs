@@ -12,7 +12,7 @@ use tidewarp_phold::Phold;
 use tidewarp_traffic::SyntheticTraffic;
 pub use truth::Truth;
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// The least budget that the settings allow.
 pub const TIGHT_MEMORY: u64 = 16 << 20;
@@ -34,27 +34,27 @@ impl Subject {
         Self { scenario, truth: Truth::of(&model), simulation: Arc::new(model), tile_bytes: 0 }
     }
 
-    pub(crate) fn draw(dice: &mut Dice, workers: u64) -> Self {
-        match dice.below(20) {
-            _ if workers >= 100 => phold(dice, 2 * workers, 2),
+    pub(crate) fn draw(rng: &mut Rng, workers: u64) -> Self {
+        match rng.below(20) {
+            _ if workers >= 100 => phold(rng, 2 * workers, 2),
             0..7 => {
-                let (lps, reach) = (dice.pick(&[1, 3, 8, 8, 20, 20, 50, 50, 520]), dice.pick(&[0, 0, 1, 4]));
-                phold(dice, lps, reach)
+                let (lps, reach) = (rng.pick(&[1, 3, 8, 8, 20, 20, 50, 50, 520]), rng.pick(&[0, 0, 1, 4]));
+                phold(rng, lps, reach)
             }
-            7..9 => traffic(dice),
-            9..17 => stress::<1>(dice, None),
-            _ => stress::<1024>(dice, Some(workers)),
+            7..9 => traffic(rng),
+            9..17 => stress::<1>(rng, None),
+            _ => stress::<1024>(rng, Some(workers)),
         }
     }
 }
 
-fn phold(dice: &mut Dice, lps: u64, reach: u64) -> Subject {
-    let (seed, start_events) = (dice.word() >> 2, dice.pick(&[1, 1, 2, 4]));
-    let remote_ppm = dice.pick(&[100_000, 500_000, 1_000_000]);
+fn phold(rng: &mut Rng, lps: u64, reach: u64) -> Subject {
+    let (seed, start_events) = (rng.word() >> 2, rng.pick(&[1, 1, 2, 4]));
+    let remote_ppm = rng.pick(&[100_000, 500_000, 1_000_000]);
     // Massed ties, a lookahead of one tick, the usual case, and times far past 2^32.
     let (lookahead, mean_delay): (Time, Time) =
-        dice.pick(&[(1, 1), (1, 3), (1, 40), (100, 1000), (1 << 31, 1 << 34)]);
-    let end = mean_delay * (dice.within(300..=3000) / (lps * start_events)).clamp(4, 120);
+        rng.pick(&[(1, 1), (1, 3), (1, 40), (100, 1000), (1 << 31, 1 << 34)]);
+    let end = mean_delay * (rng.within(300..=3000) / (lps * start_events)).clamp(4, 120);
     Subject::of::<Phold>(&format!(
         "seed = {seed}\noutput.tables = ['events']\nphold = {{ lps = {lps}, start_events = {start_events}, \
          remote_ppm = {remote_ppm}, reach = {reach}, lookahead = {lookahead}, mean_delay = {mean_delay}, \
@@ -62,9 +62,9 @@ fn phold(dice: &mut Dice, lps: u64, reach: u64) -> Subject {
     ))
 }
 
-fn traffic(dice: &mut Dice) -> Subject {
-    let (seed, intersections, trips) = (dice.word() >> 2, dice.within(9..=36), dice.within(50..=300));
-    let capacity = dice.pick(&[0.0, 0.2, 1.0]);
+fn traffic(rng: &mut Rng) -> Subject {
+    let (seed, intersections, trips) = (rng.word() >> 2, rng.within(9..=36), rng.within(50..=300));
+    let capacity = rng.pick(&[0.0, 0.2, 1.0]);
     Subject::of::<SyntheticTraffic>(&format!(
         "seed = {seed}\nstart = '07:00'\nend = '07:06'\noutput.bin = '2m'\nqueues.stuck = '30s'\n\
          city.intersections = {intersections}\n\
@@ -74,18 +74,18 @@ fn traffic(dice: &mut Dice) -> Subject {
 }
 
 /// With `squeezed` workers, the tiles claim a good part of their memory.
-fn stress<const WORDS: usize>(dice: &mut Dice, squeezed: Option<u64>) -> Subject {
+fn stress<const WORDS: usize>(rng: &mut Rng, squeezed: Option<u64>) -> Subject {
     let (seed, lps, tile_bits) =
-        (dice.word() >> 2, dice.within(2..=if squeezed.is_some() { 12 } else { 48 }), dice.within(0..=3));
-    let (start, longest_delay) = (dice.pick(&[0, 1000, 1 << 40]), dice.pick(&[1, 2, 5, 100, 1 << 33]));
+        (rng.word() >> 2, rng.within(2..=if squeezed.is_some() { 12 } else { 48 }), rng.within(0..=3));
+    let (start, longest_delay) = (rng.pick(&[0, 1000, 1 << 40]), rng.pick(&[1, 2, 5, 100, 1 << 33]));
     let span = (longest_delay + 1)
-        * (dice.within(100..=if squeezed.is_some() { 250 } else { 800 }) / lps).clamp(3, 60);
+        * (rng.within(100..=if squeezed.is_some() { 250 } else { 800 }) / lps).clamp(3, 60);
     let end = start + span;
-    let doom = if dice.one_in(12) { start + dice.within(0..=span) } else { end };
-    let echo_rows = if squeezed.is_some() && dice.one_in(25) { 600 } else { dice.within(0..=2) };
+    let doom = if rng.one_in(12) { start + rng.within(0..=span) } else { end };
+    let echo_rows = if squeezed.is_some() && rng.one_in(25) { 600 } else { rng.within(0..=2) };
     let tiles_each = |workers| lps.div_ceil(1 << tile_bits).div_ceil(workers);
     let tile_bytes =
-        squeezed.map_or(0, |workers| TIGHT_MEMORY * dice.within(15..=65) / 100 / tiles_each(workers));
+        squeezed.map_or(0, |workers| TIGHT_MEMORY * rng.within(15..=65) / 100 / tiles_each(workers));
     let subject = Subject::of::<Stress<WORDS>>(&format!(
         "seed = {seed}\nlps = {lps}\ntile_bits = {tile_bits}\nstart = {start}\nend = {end}\n\
          longest_delay = {longest_delay}\necho_rows = {echo_rows}\ndoom = {doom}\ntile_bytes = {tile_bytes}"

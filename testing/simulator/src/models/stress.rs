@@ -9,7 +9,7 @@ use std::panic::resume_unwind;
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{
-    ColumnKind, Context, LpId, Model, Outline, Scenario, ScenarioError, Table, Time, Total, TotalFormat,
+    ColumnKind, Context, LpId, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total, TotalFormat,
 };
 
 const OPEN: u32 = 0;
@@ -51,7 +51,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
     type Event = Transfer;
     type Cell = u64;
     type Item = u64;
-    type Terrain = usize;
+    type TileConstants = usize;
 
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
@@ -70,9 +70,9 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
         })
     }
 
-    fn outline(&self) -> Outline {
+    fn spec(&self) -> ModelSpec {
         use ColumnKind::{Bool, F64, U32, U64};
-        Outline {
+        ModelSpec {
             tile_bits: self.tile_bits,
             tables: vec![
                 Table::new("withdrawals", &[("amount", U64), ("is_odd", Bool)]),
@@ -80,19 +80,19 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
                 Table::new("balances", &[("balance", U64), ("waiting", F64)]),
             ],
             totals: vec![Total::new("balance", TotalFormat::Hex)],
-            ..Outline::new(self.lps, self.start..self.end, self.longest_delay.div_ceil(2))
+            ..ModelSpec::new(self.lps, self.start..self.end, self.longest_delay.div_ceil(2))
         }
     }
 
-    fn terrain(&self, _lps: std::ops::Range<LpId>) -> usize {
+    fn constants(&self, _lps: std::ops::Range<LpId>) -> usize {
         self.tile_bytes
     }
 
-    fn terrain_bytes(claimed: &usize) -> usize {
+    fn constants_bytes(claimed: &usize) -> usize {
         *claimed
     }
 
-    fn cells(&self, _terrain: &usize, lp: LpId) -> usize {
+    fn cells(&self, _constants: &usize, lp: LpId) -> usize {
         1 + lp as usize % 3
     }
 

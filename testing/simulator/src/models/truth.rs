@@ -1,10 +1,10 @@
 //! What the oracle makes of a scenario, kept so that any prefix of it can be looked up.
 
-use tidewarp_model::{Model, Outline, Time};
+use tidewarp_model::{Model, ModelSpec, Time};
 use tidewarp_sequential::{Fault, Oracle, Outcome, Sequential};
 
 pub struct Truth {
-    pub outline: Outline,
+    pub spec: ModelSpec,
     /// For each table.
     rows: Vec<Vec<u64>>,
     /// At the start, and after each tick that has events.
@@ -24,7 +24,7 @@ impl Truth {
                 break more.err();
             }
         };
-        Self { outline: model.outline(), rows: oracle.rows().to_vec(), steps, fault }
+        Self { spec: model.spec(), rows: oracle.rows().to_vec(), steps, fault }
     }
 
     pub fn outcome_at(&self, gvt: Time) -> &Outcome {
@@ -33,7 +33,7 @@ impl Truth {
 
     /// As words, one row after another.
     pub fn rows_before(&self, table: usize, gvt: Time) -> &[u64] {
-        let (rows, width) = (&self.rows[table], self.outline.tables[table].width());
+        let (rows, width) = (&self.rows[table], self.spec.tables[table].width());
         &rows[..width * rows.chunks_exact(width).take_while(|row| row[0] < gvt).count()]
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::Outcome;
-use tidewarp_protocol::{AgentInput, AgentOutput, Broadcast, Chore, ChoreResult, Message, ToAgent};
+use tidewarp_protocol::{AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent};
 
 use super::machine::{Life, MachineId, machine_at};
 use super::register::Operation;
@@ -34,15 +34,15 @@ impl World<'_> {
 
     /// Does any one of the agent's chores, since a pool of threads keeps no order.
     pub(super) fn do_chore(&mut self, life: Life) {
-        let choice = self.dice.word() as usize;
+        let choice = self.rng.word() as usize;
         let Some(agent) = self.agent(life) else { return };
         let chore = agent.chores.swap_remove(choice % agent.chores.len());
         let result = self.run_chore(life.machine, chore);
-        let delay = self.dice.up_to(self.plan.cluster.chore_time / 2);
-        self.tell(delay, life, AgentInput::ChoreDone(result));
+        let delay = self.rng.up_to(self.plan.cluster.chore_time / 2);
+        self.tell(delay, life, AgentInput::TaskDone(result));
     }
 
-    pub(super) fn run_chore(&mut self, id: MachineId, chore: Chore) -> ChoreResult {
+    pub(super) fn run_chore(&mut self, id: MachineId, chore: BlockingTask) -> TaskResult {
         let machine = &mut self.machines[id];
         machine.disk.set_full(self.now < machine.full_until);
         let result = chore.run(&machine.disk, &self.catalog);
@@ -63,7 +63,7 @@ impl World<'_> {
                 AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
                 AgentOutput::Order(order) => self.order_workers(life.machine, order),
                 AgentOutput::StopWorkers => self.stop_workers(life.machine, true),
-                AgentOutput::Chore(chore) => self.queue_chore(life, chore),
+                AgentOutput::BlockingTask(chore) => self.queue_chore(life, chore),
                 AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
                 AgentOutput::SwapRegister { expected, new } => {
                     self.ask_register(life, Operation::Swap { expected, new });
@@ -81,11 +81,11 @@ impl World<'_> {
         }
     }
 
-    fn queue_chore(&mut self, life: Life, chore: Chore) {
+    fn queue_chore(&mut self, life: Life, chore: BlockingTask) {
         let is_slow = self.now < self.machines[life.machine].slow_disk_until;
-        let delay = self.dice.around(if is_slow { SLOW_CHORE } else { self.plan.cluster.chore_time });
+        let delay = self.rng.around(if is_slow { SLOW_CHORE } else { self.plan.cluster.chore_time });
         self.agent(life).expect("it has just spoken").chores.push(chore);
-        self.after(delay, Event::Chore(life));
+        self.after(delay, Event::BlockingTask(life));
     }
 
     fn read_logs(&mut self, machine: MachineId) {
@@ -110,23 +110,23 @@ impl World<'_> {
             }
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
-                    self.referee.workers = work.workers_per_machine.iter().sum();
+                    self.checker.workers = work.workers_per_machine.iter().sum();
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
-                    self.mark_times(Mark::SixHundredWorkers, (self.referee.workers >= 600).into());
+                    self.mark_times(Mark::SixHundredWorkers, (self.checker.workers >= 600).into());
                     if !work.sources.is_empty() {
                         self.enter_phase(Mark::Loading, *epoch, 0);
                     }
                 }
                 Broadcast::Poll(poll) if poll.cut.is_some() => {
                     self.enter_phase(Mark::Cut, *epoch, poll.gvt);
-                    if poll.gvt > self.plan.subject.truth.outline.end {
+                    if poll.gvt > self.plan.subject.truth.spec.end {
                         self.hurry();
                     }
                 }
-                Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.referee.gvt()),
+                Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.checker.gvt()),
                 Broadcast::Manifest(manifest) => {
                     if manifest.run == RUN {
-                        self.referee.manifests.insert(manifest.stamp, manifest.clone());
+                        self.checker.manifests.insert(manifest.id, manifest.clone());
                     } else {
                         self.mark_times(
                             Mark::OtherRunFinished,
@@ -144,7 +144,7 @@ impl World<'_> {
 
     /// Marks a broadcast once, however many agents it goes to.
     fn enter_phase(&mut self, phase: Mark, epoch: u64, time: u64) {
-        if self.nemesis.phase.replace((phase, epoch, time)) != Some((phase, epoch, time)) {
+        if self.injector.phase.replace((phase, epoch, time)) != Some((phase, epoch, time)) {
             self.narrate(format_args!("{phase:?} in epoch {epoch}, at {time}"));
             self.mark(phase);
         }

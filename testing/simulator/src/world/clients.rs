@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Held, Manifest, Shelf};
+use tidewarp_checkpoint::{Manifest, PieceRef, PieceStore};
 use tidewarp_model::Time;
 use tidewarp_protocol::{AgentInput, NoAnswer, Record};
 
@@ -38,10 +38,10 @@ impl Client {
 
 impl World<'_> {
     pub(super) fn ask(&mut self, client: usize) {
-        let pause = self.dice.millis(0..[100, 1000][client]);
+        let pause = self.rng.millis(0..[100, 1000][client]);
         self.after(pause, Event::Ask(client));
-        let Some(agent) = self.dice.pick_any(self.living_agents()) else { return };
-        let least_gvt = self.referee.published.as_ref().map(|manifest| manifest.gvt);
+        let Some(agent) = self.rng.pick_any(self.living_agents()) else { return };
+        let least_gvt = self.checker.published.as_ref().map(|manifest| manifest.gvt);
         let delay = self.register_latency();
         self.after(delay, Event::Read(Question { client, agent, least_gvt, record: None }));
     }
@@ -62,10 +62,10 @@ impl World<'_> {
                 assert!(least_gvt.is_none() || !is_known, "an agent denied a published run");
             }
             Ok(entry) => {
-                let is_current = Some(entry.gvt) >= least_gvt || self.referee.is_history_lost;
+                let is_current = Some(entry.gvt) >= least_gvt || self.checker.is_history_lost;
                 assert!(is_current, "a client was told {} after {least_gvt:?} was published", entry.gvt);
                 if entry.gvt > self.clients[client].gvt {
-                    self.follow(client, &self.referee.manifests[&entry.manifest].clone());
+                    self.follow(client, &self.checker.manifests[&entry.manifest].clone());
                 }
             }
         }
@@ -73,7 +73,7 @@ impl World<'_> {
 
     fn follow(&mut self, client: usize, manifest: &Manifest) {
         for (table, parts) in manifest.parts.iter().enumerate() {
-            let (columns, mut end) = (&manifest.outline.tables[table], 0);
+            let (columns, mut end) = (&manifest.spec.tables[table], 0);
             for part in parts {
                 let start = end;
                 end += part.digest.rows;
@@ -94,8 +94,8 @@ impl World<'_> {
         self.clients[client].gvt = manifest.gvt;
     }
 
-    fn fetch(&mut self, client: usize, piece: &Held) -> Option<bytes::Bytes> {
-        let holder = machine_at(&piece.holders[self.dice.below(piece.holders.len())]);
+    fn fetch(&mut self, client: usize, piece: &PieceRef) -> Option<bytes::Bytes> {
+        let holder = machine_at(&piece.holders[self.rng.below(piece.holders.len())]);
         self.read_piece(client, holder, piece)
     }
 
@@ -104,10 +104,10 @@ impl World<'_> {
         &mut self,
         client: usize,
         holder: MachineId,
-        piece: &Held,
+        piece: &PieceRef,
     ) -> Option<bytes::Bytes> {
         let life = self.machines[holder].life()?;
-        let bytes = Shelf(&self.machines[holder].disk).piece(piece.id).ok();
+        let bytes = PieceStore(&self.machines[holder].disk).piece(piece.id).ok();
         let reported_at = &mut self.clients[client].reported_at;
         if bytes.is_none() && reported_at.get(&holder).is_none_or(|&then| self.now >= then + REPAIR_TIME) {
             reported_at.insert(holder, self.now);

@@ -15,7 +15,7 @@ const DISK_DISTRUST: Duration = Duration::from_secs(25);
 const LONG_FAULT: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
-pub struct Nemesis {
+pub struct FaultInjector {
     /// The number of the next blow, and the moment that it is still waiting for.
     pub next: usize,
     awaited: Option<Mark>,
@@ -28,47 +28,47 @@ pub struct Nemesis {
 
 impl World<'_> {
     pub(super) fn is_calm(&self) -> bool {
-        self.nemesis.next == self.plan.blows.len() && self.now >= self.nemesis.calm_at
+        self.injector.next == self.plan.blows.len() && self.now >= self.injector.calm_at
     }
 
     pub(super) fn arm_next_blow(&mut self) {
-        let Some(&blow) = self.plan.blows.get(self.nemesis.next) else { return };
-        self.nemesis.awaited = blow.after;
+        let Some(&blow) = self.plan.blows.get(self.injector.next) else { return };
+        self.injector.awaited = blow.after;
         let delay = if blow.after.is_some() { LONGEST_AIM } else { blow.delay };
-        self.after(delay, Event::Strike(self.nemesis.next));
+        self.after(delay, Event::Strike(self.injector.next));
     }
 
     pub(super) fn aim_at(&mut self, moment: Mark) {
-        if self.nemesis.awaited.take_if(|awaited| *awaited == moment).is_some() {
-            self.after(self.plan.blows[self.nemesis.next].delay, Event::Strike(self.nemesis.next));
+        if self.injector.awaited.take_if(|awaited| *awaited == moment).is_some() {
+            self.after(self.plan.blows[self.injector.next].delay, Event::Strike(self.injector.next));
         }
     }
 
     /// Called at the closing cut, which is a blow's last chance to find the run at work.
     pub(super) fn hurry(&mut self) {
-        if self.plan.blows.get(self.nemesis.next).is_some_and(|blow| !blow.may_follow_finish) {
-            let delay = self.dice.up_to(4 * self.plan.cluster.latency);
-            self.after(delay, Event::Strike(self.nemesis.next));
+        if self.plan.blows.get(self.injector.next).is_some_and(|blow| !blow.may_follow_finish) {
+            let delay = self.rng.up_to(4 * self.plan.cluster.latency);
+            self.after(delay, Event::Strike(self.injector.next));
         }
     }
 
     pub(super) fn strike(&mut self, blow: usize) {
-        if blow != self.nemesis.next {
+        if blow != self.injector.next {
             return;
         }
         let fault = self.plan.blows[blow].fault;
         let lengths =
-            self.dice.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)]);
-        let (length, victim) = (self.dice.millis(lengths.0..lengths.1), self.choose_victim());
-        (self.nemesis.next, self.nemesis.awaited) = (blow + 1, None);
-        self.nemesis.struck_at = self.now;
+            self.rng.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)]);
+        let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
+        (self.injector.next, self.injector.awaited) = (blow + 1, None);
+        self.injector.struck_at = self.now;
         self.mark_circumstances();
         let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
         self.mark(Mark::Struck(fault));
 
         let until = self.now + length + if fault == Fault::FullDisk { DISK_DISTRUST } else { Duration::ZERO };
-        self.nemesis.calm_at = self.nemesis.calm_at.max(until);
+        self.injector.calm_at = self.injector.calm_at.max(until);
         touched.into_iter().for_each(|machine| extend(&mut self.machines[machine].disturbed_until, until));
         self.arm_next_blow();
     }
@@ -77,15 +77,15 @@ impl World<'_> {
     fn choose_victim(&mut self) -> Option<MachineId> {
         let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
         let coordinator = coordinator.filter(|&machine| !self.machines[machine].is_destroyed);
-        coordinator.filter(|_| self.dice.one_in(4)).or(self.dice.pick_any(self.survivors()))
+        coordinator.filter(|_| self.rng.one_in(4)).or(self.rng.pick_any(self.survivors()))
     }
 
     fn mark_circumstances(&mut self) {
-        let published = self.referee.published.as_ref().map(|manifest| manifest.stamp);
+        let published = self.checker.published.as_ref().map(|manifest| manifest.id);
         let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
-        let is_recovering = is_running && published.is_some_and(|stamp| stamp.epoch < self.referee.epoch);
-        let is_saving = matches!(self.nemesis.phase, Some((Mark::Cut | Mark::Assembly, ..)))
-            || self.referee.manifests.keys().next_back().copied() > published;
+        let is_recovering = is_running && published.is_some_and(|id| id.epoch < self.checker.epoch);
+        let is_saving = matches!(self.injector.phase, Some((Mark::Cut | Mark::Assembly, ..)))
+            || self.checker.manifests.keys().next_back().copied() > published;
         self.mark_times(Mark::FaultDuringRecovery, is_recovering.into());
         self.mark_times(Mark::FaultDuringSaving, (is_running && !is_recovering && is_saving).into());
         self.mark_times(Mark::FaultDuringMigration, self.has_tiles_in_transit().into());
@@ -93,9 +93,9 @@ impl World<'_> {
 
     /// Gives the machines that it touched.
     fn inflict(&mut self, fault: Fault, victim: MachineId, until: Duration) -> Vec<MachineId> {
-        let (everyone, epoch) = (self.survivors(), self.referee.epoch);
+        let (everyone, epoch) = (self.survivors(), self.checker.epoch);
         let machine = &mut self.machines[victim];
-        let worker = self.dice.pick_any(machine.workers.iter().copied());
+        let worker = self.rng.pick_any(machine.workers.iter().copied());
         match fault {
             Fault::SlowNetwork => extend(self.network.slow_until.entry(victim).or_default(), until),
             Fault::SlowDisk => extend(&mut machine.slow_disk_until, until),
@@ -116,9 +116,9 @@ impl World<'_> {
             }
             Fault::PartialPartition => {
                 let other =
-                    self.dice.pick_any(everyone.into_iter().filter(|&it| it != victim)).unwrap_or(victim);
+                    self.rng.pick_any(everyone.into_iter().filter(|&it| it != victim)).unwrap_or(victim);
                 self.network.cut(victim, other, until);
-                if self.dice.one_in(2) {
+                if self.rng.one_in(2) {
                     self.network.cut(other, victim, until);
                 }
                 return vec![victim, other];
@@ -151,11 +151,11 @@ impl World<'_> {
             Fault::PowerCut => self.bring_down(victim, until, false),
             Fault::PowerCutOnAll => {
                 for &machine in &everyone {
-                    let outage = self.dice.up_to(until - self.now);
+                    let outage = self.rng.up_to(until - self.now);
                     self.bring_down(machine, self.now + outage, false);
                 }
                 // Members that agents supervise never start again, but an operator's etcd does.
-                if !self.dice.one_in(3) {
+                if !self.rng.one_in(3) {
                     self.register.forget();
                 }
                 return everyone;
@@ -167,20 +167,19 @@ impl World<'_> {
             Fault::EmptyDisk => self.lose_disk(victim, until, false),
             Fault::DestroyedMachine => self.lose_disk(victim, until, true),
             Fault::LostPiece => {
-                let manifest = self.referee.published.clone();
-                let piece =
-                    self.dice.pick_any(manifest.iter().flat_map(|manifest| manifest.pieces().skip(1)));
+                let manifest = self.checker.published.clone();
+                let piece = self.rng.pick_any(manifest.iter().flat_map(|manifest| manifest.pieces().skip(1)));
                 let holders =
                     Vec::from_iter(piece.iter().flat_map(|it| &it.holders).map(|it| machine_at(it)));
-                let is_for_good = self.dice.one_in(3);
+                let is_for_good = self.rng.one_in(3);
                 holders.iter().for_each(|&holder| self.lose_disk(holder, until, is_for_good));
                 return holders;
             }
             Fault::CorruptFiles => {
-                let share = self.dice.pick(&[1, 3, 8]);
+                let share = self.rng.pick(&[1, 3, 8]);
                 for name in machine.disk.list().unwrap_or_default() {
-                    if !name.ends_with(".draft") && self.dice.one_in(share) {
-                        machine.disk.damage(&name, epoch, &mut self.dice);
+                    if !name.ends_with(".draft") && self.rng.one_in(share) {
+                        machine.disk.damage(&name, epoch, &mut self.rng);
                     }
                 }
             }
@@ -200,13 +199,13 @@ impl World<'_> {
     /// Divides the machines in two. The register may be on either side, or on both.
     fn split(&mut self, victim: MachineId, is_one_way: bool, until: Duration) {
         let (near, far): (Vec<_>, Vec<_>) =
-            self.survivors().into_iter().partition(|&machine| machine == victim || self.dice.one_in(3));
-        let (near, far) = if self.dice.one_in(2) { (near, far) } else { (far, near) };
+            self.survivors().into_iter().partition(|&machine| machine == victim || self.rng.one_in(3));
+        let (near, far) = if self.rng.one_in(2) { (near, far) } else { (far, near) };
         self.partition(&near, &far, until);
         if !is_one_way {
             self.partition(&far, &near, until);
         }
-        if self.dice.one_in(2) {
+        if self.rng.one_in(2) {
             near.iter()
                 .for_each(|&machine| extend(&mut self.machines[machine].cut_from_register_until, until));
         }
@@ -220,7 +219,7 @@ impl World<'_> {
 
     fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {
         self.bring_down(id, until, false);
-        self.machines[id].disk.erase(self.referee.epoch);
+        self.machines[id].disk.erase(self.checker.epoch);
         self.machines[id].is_destroyed |= is_for_good;
     }
 }

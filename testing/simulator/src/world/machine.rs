@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Shelf};
-use tidewarp_protocol::{Agent, AgentConfig, AgentInput, Chore};
+use tidewarp_checkpoint::{Address, PieceStore};
+use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask};
 
 use super::workers::Pid;
 use super::{Event, World};
@@ -45,7 +45,7 @@ pub struct AgentProcess {
     pub born: Duration,
     pub paused_until: Duration,
     pub tick_at: Duration,
-    pub chores: Vec<Chore>,
+    pub chores: Vec<BlockingTask>,
 }
 
 impl Machine {
@@ -65,10 +65,10 @@ pub fn machine_at(address: &str) -> MachineId {
 impl World<'_> {
     pub(super) fn add_machine(&mut self) {
         let machine = self.machines.len();
-        let work_time = self.plan.cluster.work_time * self.dice.pick(&[1, 1, 1, 4]);
+        let work_time = self.plan.cluster.work_time * self.rng.pick(&[1, 1, 1, 4]);
         let (address, disturbed_until) = (address_of(machine), self.now);
         self.machines.push(Machine { address, work_time, disturbed_until, ..Machine::default() });
-        let delay = self.dice.millis(0..50);
+        let delay = self.rng.millis(0..50);
         self.after(delay, Event::Boot(machine));
     }
 
@@ -77,12 +77,12 @@ impl World<'_> {
         if machine.is_destroyed || machine.agent.is_some() || self.now < machine.down_until {
             return;
         }
-        let shelf = Shelf(&machine.disk);
-        let contents = shelf.remove_drafts().and_then(|()| shelf.contents()).expect("the disk can be listed");
+        let store = PieceStore(&machine.disk);
+        let contents = store.remove_drafts().and_then(|()| store.contents()).expect("the disk can be listed");
         let config = AgentConfig {
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
-            incarnation: self.dice.word(),
+            incarnation: self.rng.word(),
             build: 1,
             cores: self.plan.cluster.cores,
         };
@@ -107,7 +107,7 @@ impl World<'_> {
         machine.down_until = machine.down_until.max(until);
         self.calendar.add(until, Event::Boot(id));
         for chore in machine.agent.take().into_iter().flat_map(|agent| agent.chores) {
-            let changes = self.dice.below(4);
+            let changes = self.rng.below(4);
             self.machines[id].disk.set_fuse(Some(changes));
             self.run_chore(id, chore);
             self.machines[id].disk.set_fuse(None);
@@ -120,7 +120,7 @@ impl World<'_> {
             }
         } else {
             self.lose_packets_from(id);
-            let has_lost = self.machines[id].disk.lose_power(&mut self.dice);
+            let has_lost = self.machines[id].disk.lose_power(&mut self.rng);
             self.mark_times(Mark::UnsyncedWriteLost, has_lost.into());
         }
     }

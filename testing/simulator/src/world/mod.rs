@@ -1,12 +1,12 @@
 //! The simulated cluster and its calendar. Each file beside this one plays one part in it.
 
 mod agents;
+mod checker;
 mod clients;
 mod faults;
 mod machine;
 mod network;
 mod operator;
-mod referee;
 mod register;
 mod stops;
 mod workers;
@@ -16,12 +16,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use checker::Checker;
 use clients::{Client, Question};
-use faults::Nemesis;
+use faults::FaultInjector;
 use machine::{Life, Machine, MachineId};
 use network::{Channel, Link, Network};
 use operator::Operator;
-use referee::Referee;
 use register::{Register, Request};
 use tidewarp_checkpoint::RunId;
 use tidewarp_kernel::Catalog;
@@ -30,7 +30,7 @@ use tidewarp_protocol::AgentInput;
 use workers::{Pid, Workers};
 
 use crate::calendar::Calendar;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::{Ending, Mark, Plan, Script, logs};
 
 const RUN: RunId = RunId(0x7e57);
@@ -63,7 +63,7 @@ enum Event {
     Boot(MachineId),
     Tick(Life),
     Input(Life, Box<AgentInput>),
-    Chore(Life),
+    BlockingTask(Life),
     Link(Link),
     Channel(Channel),
     Orders(Pid),
@@ -84,15 +84,15 @@ struct World<'a> {
     catalog: Catalog,
     now: Duration,
     calendar: Calendar<Event>,
-    dice: Dice,
+    rng: Rng,
     machines: Vec<Machine>,
     workers: Workers,
     network: Network,
     register: Register,
     clients: [Client; 2],
     operator: Operator,
-    nemesis: Nemesis,
-    referee: Referee,
+    injector: FaultInjector,
+    checker: Checker,
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
@@ -105,7 +105,7 @@ impl<'a> World<'a> {
             assert_eq!(*asked, scenario, "the scenario has changed");
             Ok(simulation.clone())
         });
-        let mut dice = Dice::new(plan.seed);
+        let mut rng = Rng::new(plan.seed);
         Self {
             script,
             catalog,
@@ -113,13 +113,13 @@ impl<'a> World<'a> {
             calendar: Calendar::new(),
             machines: Vec::new(),
             workers: Workers::new(),
-            network: Network::new(&mut dice),
-            dice,
+            network: Network::new(&mut rng),
+            rng,
             register: Register::default(),
-            clients: [(); 2].map(|()| Client::new(plan.subject.truth.outline.tables.len())),
+            clients: [(); 2].map(|()| Client::new(plan.subject.truth.spec.tables.len())),
             operator: Operator::new(&plan),
-            nemesis: Nemesis::default(),
-            referee: Referee::default(),
+            injector: FaultInjector::default(),
+            checker: Checker::default(),
             story: Story::default(),
             ending: None,
             narrates,
@@ -144,14 +144,14 @@ impl<'a> World<'a> {
         let paused_until = self.paused_until(&event);
         if now < paused_until {
             // It looks again every so often, in case the process has been killed and another has taken its place.
-            let delay = (paused_until - now).min(Duration::from_millis(500)) + self.dice.millis(0..2);
+            let delay = (paused_until - now).min(Duration::from_millis(500)) + self.rng.millis(0..2);
             return self.after(delay, event);
         }
         match event {
             Event::Boot(machine) => self.boot(machine),
             Event::Tick(life) => self.tick(life),
             Event::Input(life, input) => self.input(life, *input),
-            Event::Chore(life) => self.do_chore(life),
+            Event::BlockingTask(life) => self.do_chore(life),
             Event::Link(link) => self.deliver_message(link),
             Event::Channel(channel) => self.deliver_frame(channel),
             Event::Orders(pid) => self.deliver_order(pid),
@@ -169,7 +169,7 @@ impl<'a> World<'a> {
     /// Whatever is due for a paused process waits until it wakes.
     fn paused_until(&self, event: &Event) -> Duration {
         let machine = match event {
-            Event::Tick(life) | Event::Input(life, _) | Event::Chore(life) => life.machine,
+            Event::Tick(life) | Event::Input(life, _) | Event::BlockingTask(life) => life.machine,
             Event::Link(link) => link.to,
             Event::Notices(pid) => self.workers[*pid].machine,
             Event::Read(question) | Event::Answer(question) => question.agent.machine,

@@ -11,7 +11,7 @@ use tidewarp_protocol::{AgentInput, Frame, Message, encode};
 use super::machine::{Life, MachineId, address_of};
 use super::workers::Pid;
 use super::{Event, World};
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::streams::Streams;
 use crate::{Hop, Mark};
 
@@ -54,15 +54,15 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(dice: &mut Dice) -> Self {
+    pub fn new(rng: &mut Rng) -> Self {
         Self {
             links: Streams::new(),
             channels: Streams::new(),
             cut_until: BTreeMap::new(),
             slow_until: BTreeMap::new(),
-            link_patience: Duration::from_millis(dice.pick(&[300, 3000, 3000, 60_000])),
-            channel_patience: Duration::from_millis(dice.pick(&[300, 8000, 60_000])),
-            encodes: dice.one_in(10),
+            link_patience: Duration::from_millis(rng.pick(&[300, 3000, 3000, 60_000])),
+            channel_patience: Duration::from_millis(rng.pick(&[300, 8000, 60_000])),
+            encodes: rng.one_in(10),
         }
     }
 
@@ -79,7 +79,7 @@ impl Network {
 impl World<'_> {
     pub(super) fn latency(&mut self, from: MachineId, to: MachineId) -> Duration {
         let is_slow = |machine| self.network.slow_until.get(&machine).is_some_and(|&until| self.now < until);
-        self.dice.around(match () {
+        self.rng.around(match () {
             () if from == to => LOOPBACK,
             () if is_slow(from) || is_slow(to) => SLOW_LATENCY,
             () => self.plan.cluster.latency,
@@ -102,7 +102,7 @@ impl World<'_> {
     pub(super) fn deliver_message(&mut self, link: Link) {
         if let Some(&(due, _)) = self.network.links.peek(link).filter(|_| self.is_cut(link.from, link.to)) {
             if self.now < due + self.network.link_patience {
-                let delay = self.dice.up_to(2 * RETRANSMISSION);
+                let delay = self.rng.up_to(2 * RETRANSMISSION);
                 return self.after(delay, Event::Link(link));
             }
             self.break_link(link);
@@ -113,7 +113,7 @@ impl World<'_> {
         match receiver.filter(|&receiver| self.agent(receiver).is_some()) {
             Some(receiver) => {
                 if let Message::ToAgent { epoch, .. } | Message::ToCoordinator { epoch, .. } = *message {
-                    self.mark_times(Mark::MessageFromOldEpoch, (epoch < self.referee.epoch).into());
+                    self.mark_times(Mark::MessageFromOldEpoch, (epoch < self.checker.epoch).into());
                 }
                 let (from, message) =
                     (self.machines[link.from].address.clone(), self.network.carry(*message));
@@ -123,7 +123,7 @@ impl World<'_> {
             None => {
                 let is_starting = self.machines[link.to].down_until.is_zero();
                 let longest = self.network.link_patience.min(Duration::from_secs(3));
-                let delay = if is_starting { Duration::ZERO } else { self.dice.up_to(longest) };
+                let delay = if is_starting { Duration::ZERO } else { self.rng.up_to(longest) };
                 self.tell(delay, sender, AgentInput::LinkBroken { peer: address_of(link.to) });
             }
         }
@@ -133,16 +133,16 @@ impl World<'_> {
     fn break_link(&mut self, link: Link) {
         self.network.links.empty(link);
         let ends = [(link.from, link.to), (link.to, link.from)];
-        for &(machine, peer) in &ends[..1 + self.dice.below(2)] {
+        for &(machine, peer) in &ends[..1 + self.rng.below(2)] {
             if let Some(life) = self.machines[machine].life() {
-                let delay = self.dice.millis(0..30);
+                let delay = self.rng.millis(0..30);
                 self.tell(delay, life, AgentInput::LinkBroken { peer: address_of(peer) });
             }
         }
     }
 
     pub(super) fn break_any_link(&mut self) -> Option<[MachineId; 2]> {
-        let link = self.dice.pick_any(self.network.links.busy())?;
+        let link = self.rng.pick_any(self.network.links.busy())?;
         self.break_link(link);
         Some([link.from, link.to])
     }
@@ -166,7 +166,7 @@ impl World<'_> {
         match self.network.channels.peek(channel) {
             Some(&(due, _)) if self.is_cut(sender.machine, channel.machine) => {
                 if self.now < due + self.network.channel_patience {
-                    let delay = self.dice.up_to(2 * RETRANSMISSION);
+                    let delay = self.rng.up_to(2 * RETRANSMISSION);
                     return self.after(delay, Event::Channel(channel));
                 }
                 self.break_channel(channel);
@@ -193,7 +193,7 @@ impl World<'_> {
     }
 
     pub(super) fn break_any_channel(&mut self) -> Option<[MachineId; 2]> {
-        let channel = self.dice.pick_any(self.network.channels.busy())?;
+        let channel = self.rng.pick_any(self.network.channels.busy())?;
         self.break_channel(channel);
         Some([self.workers[channel.from].machine, channel.machine])
     }
@@ -201,12 +201,12 @@ impl World<'_> {
     /// Some of what a machine sent had not yet left it.
     pub(super) fn lose_packets_from(&mut self, machine: MachineId) {
         for link in self.network.links.busy() {
-            if link.from == machine && self.dice.one_in(2) {
+            if link.from == machine && self.rng.one_in(2) {
                 self.network.links.empty(link);
             }
         }
         for channel in self.network.channels.busy() {
-            if self.workers[channel.from].machine == machine && self.dice.one_in(2) {
+            if self.workers[channel.from].machine == machine && self.rng.one_in(2) {
                 self.network.channels.empty(channel);
             }
         }

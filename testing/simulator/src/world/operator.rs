@@ -65,7 +65,7 @@ impl World<'_> {
 
     /// Nobody waits for the answer.
     pub(super) fn submit_other_run(&mut self) {
-        let command = submission(&self.plan, RunId(self.dice.word()));
+        let command = submission(&self.plan, RunId(self.rng.word()));
         if let Some(life) = self.find_coordinator() {
             self.tell(Duration::ZERO, life, AgentInput::Command { request: u64::MAX, command });
         }
@@ -73,15 +73,15 @@ impl World<'_> {
 
     /// As some agent sees it.
     fn find_coordinator(&mut self) -> Option<Life> {
-        let asked = self.dice.pick_any(self.living_agents())?;
+        let asked = self.rng.pick_any(self.living_agents())?;
         let coordinator = machine_at(self.agent(asked)?.state.coordinator()?);
         self.machines[coordinator].life()
     }
 
     pub(super) fn resume_differently(&mut self) {
-        let workers = self.dice.pick(&[None, Some(1), Some(2), Some(5), Some(11)]);
-        let settings = (!self.dice.one_in(3)).then(|| Settings { workers, ..self.plan.settings.clone() });
-        let recompute = self.dice.one_in(2);
+        let workers = self.rng.pick(&[None, Some(1), Some(2), Some(5), Some(11)]);
+        let settings = (!self.rng.one_in(3)).then(|| Settings { workers, ..self.plan.settings.clone() });
+        let recompute = self.rng.one_in(2);
         self.give(Command::Resume { run: RUN, settings, recompute });
     }
 
@@ -124,7 +124,7 @@ impl World<'_> {
             Err(Refusal::BadInput(reason)) => panic!("a good command was refused: {reason}"),
             result => {
                 let Some(command) = self.operator.command.take() else { return };
-                let is_recorded = result.is_err() || self.referee.published.is_some();
+                let is_recorded = result.is_err() || self.checker.published.is_some();
                 assert!(is_recorded || matches!(command, Command::Cancel { .. }), "confirmed, but not saved");
                 if result.is_err() && self.is_settled() {
                     self.operator.refusals += 1;
@@ -134,13 +134,13 @@ impl World<'_> {
     }
 
     fn is_settled(&self) -> bool {
-        self.is_calm() && self.now >= self.nemesis.calm_at + SETTLING
+        self.is_calm() && self.now >= self.injector.calm_at + SETTLING
     }
 
     pub(super) fn review(&mut self) {
         self.after(REVIEW_INTERVAL, Event::Review);
         self.send_command();
-        let published = self.referee.published.clone();
+        let published = self.checker.published.clone();
         let snapshot_time = published.as_ref().map_or(0, |manifest| manifest.snapshot.time);
         if snapshot_time != self.operator.progress.0 {
             self.operator.progress = (snapshot_time, self.now);
@@ -169,8 +169,8 @@ impl World<'_> {
     }
 
     fn check_liveness(&mut self) {
-        let since = self.operator.progress.1.max(self.nemesis.struck_at);
-        assert!(self.now < since.max(self.nemesis.calm_at) + LONGEST_WAIT, "the cluster is stuck");
+        let since = self.operator.progress.1.max(self.injector.struck_at);
+        assert!(self.now < since.max(self.injector.calm_at) + LONGEST_WAIT, "the cluster is stuck");
         let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
         if !is_running || (self.now > since + SETTLING && !self.can_go_on()) {
             self.operator.excused_at = self.now;
@@ -187,7 +187,7 @@ impl World<'_> {
     }
 
     pub(super) fn has_manifest(&self, machine: &Machine) -> bool {
-        self.referee.manifests.keys().any(|&stamp| machine.disk.holds(&manifest_name(RUN, stamp)))
+        self.checker.manifests.keys().any(|&id| machine.disk.holds(&manifest_name(RUN, id)))
     }
 
     /// Says whether there were too few.
@@ -195,7 +195,7 @@ impl World<'_> {
         let wanted = (self.plan.settings.copies as usize).saturating_sub(self.survivors().len());
         (0..wanted).for_each(|_| self.add_machine());
         if wanted > 0 {
-            self.nemesis.calm_at = self.now;
+            self.injector.calm_at = self.now;
         }
         wanted > 0
     }
@@ -204,14 +204,14 @@ impl World<'_> {
     fn resume_by_steps(&mut self, published: Option<&Manifest>) {
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;
-            let all_tiles = subject.tile_bytes * u64::from(subject.truth.outline.tiles());
+            let all_tiles = subject.tile_bytes * u64::from(subject.truth.spec.tiles());
             let settings = Some(Settings { memory: settings.memory + 2 * all_tiles, ..settings.clone() });
             return self.give(Command::Resume { run: RUN, settings, recompute: self.operator.refusals > 0 });
         }
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
         let can_recompute = published
-            .is_some_and(|it| exists(manifest_name(RUN, it.stamp)) && exists(it.scenario.id.to_string()));
-        assert!(!can_recompute || self.referee.is_history_lost, "a run that could be recomputed was refused");
+            .is_some_and(|it| exists(manifest_name(RUN, it.id)) && exists(it.scenario.id.to_string()));
+        assert!(!can_recompute || self.checker.is_history_lost, "a run that could be recomputed was refused");
         self.end(Ending::NothingLeft);
     }
 

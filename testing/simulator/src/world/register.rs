@@ -43,11 +43,11 @@ impl Register {
 impl World<'_> {
     pub(super) fn reaches_register(&mut self, machine: MachineId) -> bool {
         let is_up = self.now >= self.register.down_until.max(self.machines[machine].cut_from_register_until);
-        is_up && (self.now >= self.register.flaky_until || self.dice.one_in(2))
+        is_up && (self.now >= self.register.flaky_until || self.rng.one_in(2))
     }
 
     pub(super) fn register_latency(&mut self) -> Duration {
-        self.dice.around(self.plan.cluster.latency)
+        self.rng.around(self.plan.cluster.latency)
     }
 
     pub(super) fn ask_register(&mut self, asker: Life, operation: Operation) {
@@ -56,13 +56,13 @@ impl World<'_> {
             let delay = self.register_latency();
             return self.after(delay, Event::Register(Request { asker: Some(asker), operation }));
         }
-        let (delay, error) = (self.dice.up_to(TIMEOUT), "timed out".into());
+        let (delay, error) = (self.rng.up_to(TIMEOUT), "timed out".into());
         if matches!(*operation, Operation::Read) {
             return self.tell(delay, asker, AgentInput::RegisterRead(Err(error)));
         }
         self.tell(delay, asker, AgentInput::RegisterSwapped(Err(error)));
-        if self.dice.one_in(2) {
-            let delay = self.dice.up_to(3 * TIMEOUT);
+        if self.rng.one_in(2) {
+            let delay = self.rng.up_to(3 * TIMEOUT);
             self.after(delay, Event::Register(Request { asker: None, operation }));
         }
     }

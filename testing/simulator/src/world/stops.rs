@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Manifest, manifest_name};
 
+use super::checker::needed_pieces;
 use super::machine::{Machine, MachineId};
-use super::referee::needed_pieces;
 use super::{RUN, World};
 use crate::models::TIGHT_MEMORY;
 use crate::{Fault, Mark, Stop};
@@ -18,7 +18,7 @@ impl World<'_> {
     pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &str) {
         let subject = &self.plan.subject;
         // A coordinator that is itself in trouble may act on old news, but one partition alone must not mislead it.
-        let is_merely_cut_off = self.nemesis.next == 1 && self.plan.blows[0].fault == Fault::CutFromPeers;
+        let is_merely_cut_off = self.injector.next == 1 && self.plan.blows[0].fault == Fault::CutFromPeers;
         let is_confused = !self.is_sound(&self.machines[coordinator]) && !is_merely_cut_off;
         let (stop, is_true) = if reason.starts_with(CANCELLED) {
             (Stop::Cancelled, self.operator.has_cancelled)
@@ -37,12 +37,12 @@ impl World<'_> {
         } else if reason.starts_with("etcd was formed afresh") {
             (Stop::NoWitness, is_confused || self.sound_machines().count() < self.machines.len())
         } else if reason.starts_with("the run failed again and again") {
-            (Stop::RepeatedFailures, self.now < self.nemesis.calm_at + SETTLING)
+            (Stop::RepeatedFailures, self.now < self.injector.calm_at + SETTLING)
         } else {
             panic!("the run stopped for no good reason: {reason}");
         };
         assert!(
-            is_true || self.referee.is_history_lost,
+            is_true || self.checker.is_history_lost,
             "the run stopped for a reason that is not so: {reason}"
         );
         self.mark(Mark::Stopped(stop));
@@ -60,7 +60,7 @@ impl World<'_> {
 
     fn is_cramped(&self) -> bool {
         let subject = &self.plan.subject;
-        let tiles_each = subject.truth.outline.tiles().div_ceil(self.referee.workers);
+        let tiles_each = subject.truth.spec.tiles().div_ceil(self.checker.workers);
         u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2
     }
 
@@ -76,11 +76,11 @@ impl World<'_> {
     /// Whether part of the published checkpoint is on no sound machine. A register that was formed afresh must take
     /// any later one for published too.
     fn lacks_a_piece(&self) -> bool {
-        let Some(published) = &self.referee.published else { return true };
+        let Some(published) = &self.checker.published else { return true };
         let is_lost = |name: String| !self.sound_machines().any(|machine| machine.disk.holds(&name));
         let lacks = |manifest: &Manifest| needed_pieces(manifest).any(|piece| is_lost(piece.to_string()));
-        let mut later = self.referee.manifests.range(published.stamp..).map(|(_, manifest)| &**manifest);
-        is_lost(manifest_name(RUN, published.stamp))
+        let mut later = self.checker.manifests.range(published.id..).map(|(_, manifest)| &**manifest);
+        is_lost(manifest_name(RUN, published.id))
             || lacks(published)
             || (self.register.entry().is_none() && later.any(lacks))
     }

@@ -108,7 +108,7 @@ impl World<'_> {
         let (epoch, id, port) = (assignment.epoch, assignment.worker, machine.workers.len() as u16);
         let worker =
             Worker::new(self.network.carry(assignment), &self.catalog, port).expect("a worker loads");
-        let now = self.now + self.dice.millis(1..30);
+        let now = self.now + self.rng.millis(1..30);
         machine.workers.push(pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),

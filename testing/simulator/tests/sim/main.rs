@@ -1,4 +1,4 @@
-//! Drawn seeds, and scripted cases on the same rig. The referee checks the promises in all of them.
+//! Drawn seeds, and scripted cases on the same rig. The checker checks the promises in all of them.
 
 mod audit;
 mod migration;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Blow, Fault, Mark, Plan, Unscripted, simulate};
+use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Unscripted, simulate};
 
 use crate::seeds::pass;
 use crate::wire::{finish, quiet_plan};
@@ -19,14 +19,14 @@ fn seeds_that_once_failed_pass() {
 
 /// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. Gives the number
 /// of plans that reached all the marks.
-fn sweep(plans: impl Iterator<Item = Plan>, blow: Blow, marks: &[Mark]) -> usize {
+fn sweep(plans: impl Iterator<Item = Plan>, blow: PlannedFault, marks: &[Mark]) -> usize {
     let stories = plans.map(|plan| simulate(Plan { blows: vec![blow], ..plan }, &mut Unscripted, false));
     stories.filter(|story| marks.iter().all(|mark| story.marks.contains_key(mark))).count()
 }
 
 #[test]
 fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
-    let blow = Blow {
+    let blow = PlannedFault {
         after: Some(Mark::Cut),
         delay: Duration::ZERO,
         fault: Fault::CutFromPeers,
@@ -38,7 +38,7 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
 
 #[test]
 fn workers_may_retreat_while_recomputing() {
-    let blow = Blow {
+    let blow = PlannedFault {
         after: None,
         delay: Duration::from_secs(30),
         fault: Fault::LostPiece,
@@ -60,7 +60,7 @@ fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
         (plan.cluster.latency, plan.cluster.work_time) =
             (Duration::from_millis(15), Duration::from_millis(20));
         plan.settings.checkpoint_interval = Duration::from_secs(10);
-        let blow = |fault, seconds| Blow {
+        let blow = |fault, seconds| PlannedFault {
             after: None,
             delay: Duration::from_secs(seconds),
             fault,

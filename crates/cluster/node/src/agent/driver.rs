@@ -31,7 +31,7 @@ pub(super) enum Event {
 }
 
 #[derive(Default)]
-pub(crate) struct Traffic {
+pub(crate) struct LinkCounters {
     pub messages_received: Counter,
     pub bytes_sent: Counter,
     pub links_broken: Counter,
@@ -44,7 +44,7 @@ pub(crate) struct Handle {
     /// The manifest that was last seen published. It is a hint: answers rest on the record.
     pub published: watch::Sender<Option<Arc<Manifest>>>,
     pub worker_pids: Pids,
-    pub traffic: Arc<Traffic>,
+    pub traffic: Arc<LinkCounters>,
 }
 
 impl Handle {
@@ -81,7 +81,7 @@ impl Handle {
 }
 
 /// What the state machine's outputs act on.
-pub(super) struct Surroundings {
+pub(super) struct Io {
     pub handle: Handle,
     pub links: Arc<Links>,
     pub workers: Workers,
@@ -94,7 +94,7 @@ pub(super) struct Surroundings {
 
 pub(super) struct Driver {
     agent: Agent,
-    around: Surroundings,
+    around: Io,
     began: Instant,
     requests: u64,
     unanswered: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
@@ -103,7 +103,7 @@ pub(super) struct Driver {
 
 impl Driver {
     /// The agent's clock starts now.
-    pub(super) fn new(agent: Agent, around: Surroundings) -> Self {
+    pub(super) fn new(agent: Agent, around: Io) -> Self {
         Self {
             agent,
             around,
@@ -173,12 +173,12 @@ impl Driver {
                 AgentOutput::StartWorker(assignment) => around.workers.start(assignment),
                 AgentOutput::Order(order) => around.workers.order(&order),
                 AgentOutput::StopWorkers => around.workers.stop(),
-                AgentOutput::Chore(chore) => {
+                AgentOutput::BlockingTask(chore) => {
                     let (disk, catalog) = (around.disk.clone(), around.catalog.clone());
                     let done = around.chores.spawn_blocking(move || chore.run(&disk, &catalog));
                     // The state machine would wait for ever on a chore that panicked. A dead agent is recovered from.
                     around.tell_when_done(async {
-                        AgentInput::ChoreDone(done.await.unwrap_or_else(|_| std::process::exit(1)))
+                        AgentInput::TaskDone(done.await.unwrap_or_else(|_| std::process::exit(1)))
                     });
                 }
                 AgentOutput::ReadRegister => {
@@ -203,8 +203,8 @@ impl Driver {
                     }
                 }
                 AgentOutput::Published(manifest) => {
-                    let Manifest { run, stamp, gvt, outcome, .. } = &*manifest;
-                    tracing::info!(%run, stamp.epoch, stamp.sequence, gvt, ?outcome, "published");
+                    let Manifest { run, id, gvt, outcome, .. } = &*manifest;
+                    tracing::info!(%run, id.epoch, id.sequence, gvt, ?outcome, "published");
                     around.handle.published.send_replace(Some(manifest));
                 }
             }
@@ -212,7 +212,7 @@ impl Driver {
     }
 }
 
-impl Surroundings {
+impl Io {
     fn tell_when_done(&self, work: impl Future<Output = AgentInput> + Send + 'static) {
         let handle = self.handle.clone();
         tokio::spawn(async move { handle.tell(work.await).await });

@@ -20,7 +20,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::Handle;
-use super::lobby::Guest;
+use super::unauthenticated::Guest;
 use crate::framing::{self, LARGEST_FRAME, LARGEST_GREETING};
 use crate::net;
 

@@ -6,11 +6,11 @@
 //! - **background** threads, which give way to workers, stream rows to readers.
 
 mod coordination;
-mod door;
 mod driver;
 mod links;
-mod lobby;
+mod listener;
 mod options;
+mod unauthenticated;
 mod workers;
 
 use std::fs::{self, File};
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use tidewarp_checkpoint::{RealDisk, Shelf};
+use tidewarp_checkpoint::{PieceStore, RealDisk};
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Agent, AgentConfig};
@@ -32,12 +32,12 @@ use tracing::level_filters::LevelFilter;
 
 pub(crate) use self::coordination::Coordination;
 pub(crate) use self::driver::Handle;
-use self::driver::{Driver, Surroundings};
+use self::driver::{Driver, Io};
 use self::links::{Greeting, Links};
-pub(crate) use self::lobby::Guest;
 pub use self::options::AgentOptions;
 pub(crate) use self::options::Identity;
 use self::options::LogFormat;
+pub(crate) use self::unauthenticated::Guest;
 use self::workers::Workers;
 use crate::api::{Context, Server};
 use crate::net;
@@ -65,7 +65,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
     let disk = RealDisk::inside(&options.data);
-    Shelf(&disk).remove_drafts()?;
+    PieceStore(&disk).remove_drafts()?;
     let cores = std::thread::available_parallelism()?.get();
     let config = AgentConfig {
         address: identity.address.clone(),
@@ -75,7 +75,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
     };
     let greeting = Greeting { address: config.address.clone(), incarnation: config.incarnation };
-    let agent = Agent::new(config, Shelf(&disk).contents()?, Duration::ZERO);
+    let agent = Agent::new(config, PieceStore(&disk).contents()?, Duration::ZERO);
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()
@@ -119,7 +119,11 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     };
     let server = Arc::new(Server::new(context));
     transfer.block_on(async {
-        tokio::spawn(door::keep(tokio::net::TcpListener::from_std(listener)?, links.clone(), server.clone()));
+        tokio::spawn(listener::keep(
+            tokio::net::TcpListener::from_std(listener)?,
+            links.clone(),
+            server.clone(),
+        ));
         // With a handler, a write past a limit on file size fails like one to a full disk, and does not kill.
         drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
         let mut terminated = signal(SignalKind::terminate())?;
@@ -133,8 +137,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     })?;
     main.block_on(async {
         let workers = Workers::new(handle.clone(), &setup)?;
-        let around =
-            Surroundings { handle, links, workers, register, disk, catalog, chores: chores.handle().clone() };
+        let around = Io { handle, links, workers, register, disk, catalog, chores: chores.handle().clone() };
         Driver::new(agent, around).run(inbox).await;
         Ok(())
     })

@@ -6,7 +6,7 @@ use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use moka::future::Cache;
 use serde::Deserialize;
-use tidewarp_checkpoint::{Held, PieceId, RunId, Shelf, Stamp};
+use tidewarp_checkpoint::{CheckpointId, PieceId, PieceRef, PieceStore, RunId};
 use tidewarp_protocol::AgentInput;
 
 use super::{Api, Failure, Shared};
@@ -15,7 +15,7 @@ use super::{Api, Failure, Shared};
 const REPAIR_TIME: Duration = Duration::from_secs(15);
 
 pub(super) struct Memory {
-    reported: Cache<(RunId, Stamp), ()>,
+    reported: Cache<(RunId, CheckpointId), ()>,
 }
 
 impl Default for Memory {
@@ -56,9 +56,9 @@ impl Api {
     }
 
     /// The piece, or failing that what the published manifest says of it.
-    async fn piece_here(&self, id: PieceId) -> Result<Result<Bytes, Held>, Failure> {
+    async fn piece_here(&self, id: PieceId) -> Result<Result<Bytes, PieceRef>, Failure> {
         let disk = self.context.disk.clone();
-        let error = match tokio::task::spawn_blocking(move || Shelf(&disk).piece(id))
+        let error = match tokio::task::spawn_blocking(move || PieceStore(&disk).piece(id))
             .await
             .map_err(Failure::unsure)?
         {
@@ -69,7 +69,7 @@ impl Api {
         let held = manifest.pieces().find(|held| held.id == id);
         let held = held.ok_or_else(|| Failure::not_found("the published manifest lists no such piece"))?;
         if held.holders.contains(&self.context.identity.address)
-            && self.pieces.reported.entry((id.run, manifest.stamp)).or_default().await.is_fresh()
+            && self.pieces.reported.entry((id.run, manifest.id)).or_default().await.is_fresh()
         {
             tracing::warn!(piece = %id, %error, "a saved piece is missing or damaged");
             self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moka::future::Cache;
-use tidewarp_checkpoint::{Manifest, Outcome, RunId, Shelf, Stamp};
+use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, PieceStore, RunId};
 use tidewarp_protocol::{Entry, NoAnswer, Record};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Memory {
     /// Wakes all who wait at the same moment, so that they share one read.
     news: watch::Sender<()>,
-    manifests: Cache<(RunId, Stamp), Arc<Manifest>>,
+    manifests: Cache<(RunId, CheckpointId), Arc<Manifest>>,
 }
 
 impl Memory {
@@ -92,28 +92,32 @@ impl Api {
         record.ok_or_else(|| Failure::unsure("the cluster has no record yet"))
     }
 
-    async fn manifest(&self, run: RunId, stamp: Stamp) -> Option<Arc<Manifest>> {
-        let is_wanted = |manifest: &Arc<Manifest>| (manifest.run, manifest.stamp) == (run, stamp);
+    async fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {
+        let is_wanted = |manifest: &Arc<Manifest>| (manifest.run, manifest.id) == (run, id);
         let find = async {
-            if let Some(manifest) = self.manifest_here(run, stamp).await {
+            if let Some(manifest) = self.manifest_here(run, id).await {
                 return Some(manifest);
             }
             let agents =
                 self.coordinator().await.into_iter().chain(self.context.identity.hosts.clone()).collect();
-            let path = format!("/runs/{run}/manifests/{}-{}", stamp.epoch, stamp.sequence);
+            let path = format!("/runs/{run}/manifests/{}-{}", id.epoch, id.sequence);
             self.fetch_from_any(agents, &path, |bytes| postcard::from_bytes(&bytes).ok().filter(is_wanted))
                 .await
         };
-        self.published.manifests.optionally_get_with((run, stamp), find).await
+        self.published.manifests.optionally_get_with((run, id), find).await
     }
 
-    pub(super) async fn manifest_here(&self, run: RunId, stamp: Stamp) -> Option<Arc<Manifest>> {
+    pub(super) async fn manifest_here(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {
         let latest = self.context.agent.published.borrow().clone();
-        if let Some(manifest) = latest.filter(|manifest| (manifest.run, manifest.stamp) == (run, stamp)) {
+        if let Some(manifest) = latest.filter(|manifest| (manifest.run, manifest.id) == (run, id)) {
             return Some(manifest);
         }
         let disk = self.context.disk.clone();
-        tokio::task::spawn_blocking(move || Shelf(&disk).manifest(run, stamp)).await.ok()?.ok().map(Arc::new)
+        tokio::task::spawn_blocking(move || PieceStore(&disk).manifest(run, id))
+            .await
+            .ok()?
+            .ok()
+            .map(Arc::new)
     }
 }
 

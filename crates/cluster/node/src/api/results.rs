@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewarp_checkpoint::{Manifest, Outcome, Part, Stamp};
+use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part};
 use tidewarp_protocol::{Entry, encode};
 use tokio::time::{Instant, timeout_at};
 
@@ -40,15 +40,15 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Json<Val
         }
         published => published?,
     };
-    let outline = &manifest.outline;
-    let tables = outline.tables.iter().zip(&manifest.parts).map(|(table, parts)| {
+    let spec = &manifest.spec;
+    let tables = spec.tables.iter().zip(&manifest.parts).map(|(table, parts)| {
         let rows: u64 = parts.iter().map(|part| part.digest.rows).sum();
         json!({ "name": table.name, "rows": rows, "parts": parts.len() })
     });
     let details = json!({
-        "start": outline.start,
-        "end": outline.end,
-        "time_of_day": outline.time_of_day,
+        "start": spec.start,
+        "end": spec.end,
+        "time_of_day": spec.time_of_day,
         "events_committed": manifest.events_committed,
         "tables": tables.collect::<Value>(),
     });
@@ -56,7 +56,7 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Json<Val
 }
 
 pub(super) fn table_number(manifest: &Manifest, name: &str) -> Result<usize, Failure> {
-    let number = manifest.outline.tables.iter().position(|table| table.name == name);
+    let number = manifest.spec.tables.iter().position(|table| table.name == name);
     number.ok_or_else(|| Failure::not_found(format!("the run has no table `{name}`")))
 }
 
@@ -117,19 +117,19 @@ pub(super) async fn manifest(
 pub(super) async fn manifest_on_disk(
     State(api): Shared,
     Run(run): Run,
-    Path((_, stamp)): Path<(String, String)>,
+    Path((_, id)): Path<(String, String)>,
 ) -> Result<Vec<u8>, Failure> {
-    let manifest = api.manifest_here(run, parse_stamp(&stamp)?).await;
+    let manifest = api.manifest_here(run, parse_stamp(&id)?).await;
     manifest
         .map(|manifest| encode(&*manifest))
         .ok_or_else(|| Failure::not_found("this agent has no such manifest"))
 }
 
-fn parse_stamp(text: &str) -> Result<Stamp, Failure> {
+fn parse_stamp(text: &str) -> Result<CheckpointId, Failure> {
     let parse = |(epoch, sequence): (&str, &str)| {
-        Some(Stamp { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? })
+        Some(CheckpointId { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? })
     };
     text.split_once('-')
         .and_then(parse)
-        .ok_or_else(|| Failure::bad_input("a stamp is written EPOCH-SEQUENCE"))
+        .ok_or_else(|| Failure::bad_input("a checkpoint id is written EPOCH-SEQUENCE"))
 }

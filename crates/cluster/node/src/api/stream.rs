@@ -62,7 +62,7 @@ pub(super) async fn rows(
     let news = api.published.news();
     let published = api.published(run).await?;
     let table = table_number(&published.manifest, &table)?;
-    let schema = tidewarp_rows::schema(&published.manifest.outline.tables[table]);
+    let schema = tidewarp_rows::schema(&published.manifest.spec.tables[table]);
     let ready = [ipc::schema(&schema).map_err(Failure::unsure)?].into();
     let (position, heartbeat) = (start.from, start.heartbeat);
     let mut reader = Reader { api, table, schema, published, news, position, heartbeat, ready, ending: None };

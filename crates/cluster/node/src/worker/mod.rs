@@ -20,7 +20,7 @@ use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Assignment, Host, Rest, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
-use self::channels::{Arrival, Channels};
+use self::channels::{Arrival, PeerSockets};
 use self::host_sample::HostSampler;
 use crate::process::{self, Priority};
 use crate::{framing, net};
@@ -85,7 +85,7 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
     let port = listener.local_addr()?.port();
     let credentials = Credentials::load(&setup.credentials)?;
     let mut channels =
-        Channels::new(poll.registry(), listener, &credentials, assignment.epoch, assignment.worker)?;
+        PeerSockets::new(poll.registry(), listener, &credentials, assignment.epoch, assignment.worker)?;
     let mut host = Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 };
     let mut worker = Worker::new(assignment, catalog, port).map_err(|reason| anyhow!(reason))?;
 
@@ -126,7 +126,7 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
 /// Sends all that the worker has to say, and returns whether that showed a channel to be broken.
 fn dispatch(
     worker: &mut Worker,
-    channels: &mut Channels,
+    channels: &mut PeerSockets,
     agent: &mut AgentLink,
     poll: &Poll,
 ) -> io::Result<bool> {

@@ -7,12 +7,16 @@ use bytes::Bytes;
 use super::hosts::{Host, identity_in, peer_urls};
 use crate::etcd::messages::{AddMember, ListMembers, RemoveMember, Transaction};
 use crate::etcd::{Channel, Endpoint};
-use crate::supervisor::{Change, Claim, Member, Survey};
+use crate::supervisor::{Change, Claim, Member, MemberList};
 use crate::{Error, Result};
 
 const CLAIM_KEY: Bytes = Bytes::from_static(b"/tidewarp/replacement");
 
-pub(super) async fn consult(endpoint: &Endpoint, hosts: &[Host], change: Option<Change>) -> Result<Survey> {
+pub(super) async fn consult(
+    endpoint: &Endpoint,
+    hosts: &[Host],
+    change: Option<Change>,
+) -> Result<MemberList> {
     let channel = endpoint.connect().await?;
     if let Some(change) = change
         && let Err(error) = apply(&channel, hosts, change).await
@@ -28,7 +32,7 @@ pub(super) async fn consult(endpoint: &Endpoint, hosts: &[Host], change: Option<
         let identity = identity.ok_or_else(|| Error::unreachable("a member is not ours"))?;
         Ok(Member { id: member.id, identity, started: !member.client_url.is_empty() })
     });
-    Ok(Survey { claim, members: members.collect::<Result<_>>()? })
+    Ok(MemberList { claim, members: members.collect::<Result<_>>()? })
 }
 
 /// Returns the connection for next time, if the member reached a quorum.

@@ -20,7 +20,7 @@ use tidewarp_credentials::Credentials;
 use tokio::sync::{mpsc, watch};
 
 use crate::etcd::EtcdRegister;
-use crate::supervisor::{Council, HostId};
+use crate::supervisor::{HostId, VoterSet};
 use crate::{Error, Register, Result};
 
 /// Only its owner may enter. It holds the member's keys and its socket for clients.
@@ -59,7 +59,7 @@ impl SupervisionSettings {
 }
 
 struct View {
-    council: Council,
+    council: VoterSet,
     member_pid: Option<u32>,
 }
 

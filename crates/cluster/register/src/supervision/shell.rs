@@ -18,7 +18,7 @@ use super::port::{Caller, Port};
 use super::process::MemberProcess;
 use super::{SupervisionSettings, View};
 use crate::etcd::{Channel, Endpoint};
-use crate::supervisor::{Action, Council, HostId, Identity, Report, Supervisor, Survey, TICK};
+use crate::supervisor::{Action, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet};
 
 const COUNCIL_FILE: &str = "council";
 /// For one exchange with another supervisor or with a member.
@@ -31,7 +31,7 @@ enum Outcome {
     Asked(HostId, Option<Report>),
     Admitted(Option<Box<Caller>>),
     Answered(Option<Report>),
-    Consulted(Identity, Option<Survey>),
+    Consulted(Identity, Option<MemberList>),
     Probed(Identity, Option<Channel>),
 }
 
@@ -52,7 +52,7 @@ impl Shell {
     pub fn new(settings: Arc<SupervisionSettings>, private_folder: File) -> Self {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
         let council = recall(&settings.folder, fingerprint).filter(|council| council.fits(hosts));
-        let council = council.unwrap_or_else(|| Council::first(hosts));
+        let council = council.unwrap_or_else(|| VoterSet::first(hosts));
         let me = settings.me.unwrap_or(hosts);
         let shell = Self {
             supervisor: Supervisor::new(Duration::ZERO, me, hosts, council.clone(), fastrand::u64(..)),
@@ -232,13 +232,13 @@ async fn in_time<T, E: std::fmt::Display>(exchange: impl Future<Output = Result<
         .ok()
 }
 
-fn recall(folder: &Path, fingerprint: u64) -> Option<Council> {
-    let (saved_for, council): (u64, Council) =
+fn recall(folder: &Path, fingerprint: u64) -> Option<VoterSet> {
+    let (saved_for, council): (u64, VoterSet) =
         postcard::from_bytes(&fs::read(folder.join(COUNCIL_FILE)).ok()?).ok()?;
     (saved_for == fingerprint).then_some(council)
 }
 
-fn remember(folder: &Path, fingerprint: u64, council: &Council) -> io::Result<()> {
+fn remember(folder: &Path, fingerprint: u64, council: &VoterSet) -> io::Result<()> {
     let draft = folder.join(COUNCIL_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all(&postcard::to_stdvec(&(fingerprint, council)).map_err(io::Error::other)?)?;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::HostId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Council {
+pub struct VoterSet {
     /// How many declarations led here. The highest wins.
     serial: u64,
     voters: BTreeSet<HostId>,
@@ -15,7 +15,7 @@ pub struct Council {
     awaited: BTreeSet<HostId>,
 }
 
-impl Council {
+impl VoterSet {
     pub fn first(hosts: usize) -> Self {
         Self { serial: 0, voters: choose_voters(&(0..hosts).collect()), awaited: BTreeSet::new() }
     }

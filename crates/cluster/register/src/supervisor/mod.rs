@@ -13,7 +13,7 @@
 //! 4. From that moment no older etcd has a quorum, and without one it cannot gain members.
 //!
 //! None of this rests on time or on a disk; the timers only decide how soon things mend. An
-//! operator's declaration changes the voters, and that does rest on its being true (see [`Council`]).
+//! operator's declaration changes the voters, and that does rest on its being true (see [`VoterSet`]).
 
 mod council;
 mod replacement;
@@ -22,9 +22,9 @@ mod report;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-pub use council::Council;
+pub use council::VoterSet;
 use replacement::Step;
-pub use replacement::{Change, Claim, Member, Survey};
+pub use replacement::{Change, Claim, Member, MemberList};
 pub use report::{HostId, Identity, Report, Standing};
 
 /// How often to call [`Supervisor::handle_tick`].
@@ -60,7 +60,7 @@ pub enum Action {
     /// Kill the member, and wait until it is gone.
     Stop,
     /// Keep this for the next start.
-    Remember(Council),
+    Remember(VoterSet),
 }
 
 enum Phase {
@@ -83,7 +83,7 @@ struct Running {
 pub struct Supervisor {
     me: HostId,
     hosts: usize,
-    council: Council,
+    council: VoterSet,
     phase: Phase,
     /// The latest from each other voter, while it is fresh.
     heard: BTreeMap<HostId, (Duration, Standing)>,
@@ -98,7 +98,7 @@ pub struct Supervisor {
 impl Supervisor {
     /// No member from an earlier life of this host may be running. A machine that is not in the
     /// list passes `hosts` as `me`. `seed` must never repeat.
-    pub fn new(now: Duration, me: HostId, hosts: usize, council: Council, seed: u64) -> Self {
+    pub fn new(now: Duration, me: HostId, hosts: usize, council: VoterSet, seed: u64) -> Self {
         let is_voter = council.voters().contains(&me);
         let others = (0..hosts).filter(|&host| is_voter && host != me);
         Self {
@@ -119,7 +119,7 @@ impl Supervisor {
         self.actions.pop_front()
     }
 
-    pub fn council(&self) -> &Council {
+    pub fn council(&self) -> &VoterSet {
         &self.council
     }
 
@@ -190,7 +190,7 @@ impl Supervisor {
     }
 
     /// `None` if the member that was consulted did not reach a quorum in time.
-    pub fn handle_survey(&mut self, now: Duration, asker: Identity, survey: Option<Survey>) {
+    pub fn handle_survey(&mut self, now: Duration, asker: Identity, survey: Option<MemberList>) {
         let Phase::Joining { identity, via, since, consulting } = &mut self.phase else { return };
         if *identity != asker {
             return;
@@ -304,7 +304,7 @@ impl Supervisor {
         }
     }
 
-    fn adopt(&mut self, now: Duration, council: Council) {
+    fn adopt(&mut self, now: Duration, council: VoterSet) {
         if let Phase::Running(_) = self.phase {
             self.actions.push_back(Action::Stop);
         }

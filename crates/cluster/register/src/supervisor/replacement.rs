@@ -24,7 +24,7 @@ pub struct Claim {
 
 /// A linearizable read of the claim, and the members as of then or later.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Survey {
+pub struct MemberList {
     pub claim: Option<Claim>,
     pub members: Vec<Member>,
 }
@@ -43,7 +43,7 @@ pub(super) enum Step {
     Start,
 }
 
-impl Survey {
+impl MemberList {
     pub(super) fn next_step(&self, me: Identity, patient: bool) -> Step {
         let member_on = |host| self.members.iter().find(|member| member.identity.host == host);
         if self.members.iter().any(|member| member.identity == me) {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Council;
+use super::VoterSet;
 
 /// A position in the list of hosts, which is the same on every machine.
 pub type HostId = usize;
@@ -18,7 +18,7 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub from: HostId,
-    pub council: Council,
+    pub council: VoterSet,
     pub standing: Standing,
 }
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tidewarp_register::supervisor::{Change, Identity, Member, Survey};
+use tidewarp_register::supervisor::{Change, Identity, Member, MemberList};
 
 pub struct Etcd {
     pub founders: Vec<Identity>,
-    pub state: Survey,
+    pub state: MemberList,
     /// Everyone who ever ran as a member of it.
     pub started: BTreeSet<Identity>,
     next_id: u64,
@@ -14,7 +14,7 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn found(number: usize, founders: Vec<Identity>) -> Self {
-        let state = Survey { claim: None, members: Vec::new() };
+        let state = MemberList { claim: None, members: Vec::new() };
         let mut etcd = Self {
             founders: founders.clone(),
             state,

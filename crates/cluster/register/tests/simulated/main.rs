@@ -6,7 +6,7 @@ mod world;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use tidewarp_register::supervisor::{Council, HostId};
+use tidewarp_register::supervisor::{HostId, VoterSet};
 use world::World;
 
 const TIME_TO_MEND: Duration = Duration::from_secs(90);
@@ -79,7 +79,7 @@ fn mend(world: &mut World, living: &[HostId]) {
 }
 
 fn minority_of_voters(world: &mut World) -> Vec<HostId> {
-    let voters = Council::first(world.machines.len()).voters().len();
+    let voters = VoterSet::first(world.machines.len()).voters().len();
     world.random.choose_multiple(0..voters, voters / 2)
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_register::supervisor::{
-    Action, Change, Council, HostId, Identity, Report, Supervisor, Survey, TICK,
+    Action, Change, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet,
 };
 
 use crate::etcd::Etcd;
@@ -13,7 +13,7 @@ use crate::etcd::Etcd;
 pub struct Machine {
     pub supervisor: Option<Supervisor>,
     pub paused: bool,
-    pub disk: Option<Council>,
+    pub disk: Option<VoterSet>,
     /// The running member, and its etcd once it has found one.
     member: Option<(Identity, Option<usize>)>,
 }
@@ -31,9 +31,9 @@ enum Event {
     TakeSurvey {
         asker: Identity,
     },
-    Survey {
+    MemberList {
         asker: Identity,
-        survey: Option<Survey>,
+        survey: Option<MemberList>,
     },
     FetchMembers {
         identity: Identity,
@@ -74,7 +74,7 @@ impl World {
     pub fn boot(&mut self, host: HostId) {
         let (hosts, machine) = (self.machines.len(), &mut self.machines[host]);
         machine.paused = false;
-        let council = machine.disk.clone().unwrap_or_else(|| Council::first(hosts));
+        let council = machine.disk.clone().unwrap_or_else(|| VoterSet::first(hosts));
         machine
             .supervisor
             .get_or_insert_with(|| Supervisor::new(self.now, host, hosts, council, self.random.u64(..)));
@@ -181,10 +181,10 @@ impl World {
                 let etcd = self.serving(host).filter(|_| self.connected(host, asker.host));
                 self.post(
                     asker.host,
-                    Event::Survey { asker, survey: etcd.map(|etcd| self.etcds[etcd].state.clone()) },
+                    Event::MemberList { asker, survey: etcd.map(|etcd| self.etcds[etcd].state.clone()) },
                 );
             }
-            Event::Survey { asker, survey } => {
+            Event::MemberList { asker, survey } => {
                 self.tell(host, |supervisor, now| supervisor.handle_survey(now, asker, survey));
             }
             Event::FetchMembers { identity, expected } => self.fetch_members(identity, &expected),
@@ -241,7 +241,7 @@ impl World {
                 if self.connected(host, via) {
                     self.post(via, Event::TakeSurvey { asker });
                 } else {
-                    self.post(host, Event::Survey { asker, survey: None });
+                    self.post(host, Event::MemberList { asker, survey: None });
                 }
             }
             Action::Start { identity, members, founding } => {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tidewarp_balance::{
-    Balancer, HostSample, Map, Metric, Placement, Planner, TileLoad, WorkerId, WorkerLoad, place,
+    Balancer, HostSample, Metric, Placement, Planner, TileGeometry, TileLoad, WorkerId, WorkerLoad, place,
 };
 use tidewarp_model::hash::mix;
 pub use weather::Weather;
@@ -55,9 +55,9 @@ pub struct Outcome {
     pub planning: Duration,
 }
 
-pub fn square_map(side: usize) -> Map {
+pub fn square_map(side: usize) -> TileGeometry {
     let positions = (0..side * side).map(|tile| [(tile % side) as f32, (tile / side) as f32]).collect();
-    Map { tiles: (side * side) as u32, positions: Some(positions) }
+    TileGeometry { tiles: (side * side) as u32, positions: Some(positions) }
 }
 
 /// Every pair of touching tiles on a square map.
@@ -99,10 +99,10 @@ impl Paper {
     }
 
     pub fn run(&self, placement: Placement, metric: Metric, planner: Planner) -> Outcome {
-        let crew = vec![self.workers_each as u32; self.machines];
+        let topology = vec![self.workers_each as u32; self.machines];
         let map = square_map(self.side);
-        let mut owners = place(&map, &crew, placement);
-        let mut balancer = Balancer::new(map, &crew, metric, planner, u64::MAX);
+        let mut owners = place(&map, &topology, placement);
+        let mut balancer = Balancer::new(map, &topology, metric, planner, u64::MAX);
         let mut moved = vec![0.0; self.workers()];
         let (mut outcome, mut now) = (Outcome::default(), 0.0);
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewarp_model::{LpId, Model, Phase, Time};
 
-use super::{Tile, Workbench};
+use super::{Scratch, Tile};
 use crate::Sweep;
 use crate::cut::Fault;
 use crate::envelope::Envelope;
@@ -33,33 +33,33 @@ impl<M: Model> Tile<M> {
     }
 
     /// Runs the events before the horizon.
-    pub fn visit(&mut self, sweep: Sweep, bench: &mut Workbench<M>) -> Visited {
-        let before = bench.activity;
+    pub fn visit(&mut self, sweep: Sweep, scratch: &mut Scratch<M>) -> Visited {
+        let before = scratch.activity;
         let mut latest = 0;
-        self.pending.take_due(sweep, &mut bench.agenda);
+        self.pending.take_due(sweep, &mut scratch.due_events);
         // A tile has left the cache since its last visit. Asked for together, its lines come during the sort.
-        for event in bench.agenda.events() {
-            self.history.foresee(self.lps.index(event.lp));
-            self.lps.foresee(&bench.model, &self.terrain, event.lp, &{ event.payload });
+        for event in scratch.due_events.events() {
+            self.history.prefetch(self.lps.index(event.lp));
+            self.lps.prefetch(&scratch.model, &self.constants, event.lp, &{ event.payload });
         }
-        bench.agenda.sort();
-        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
-        for _ in 0..bench.agenda.len() + MOST_EXTRA_EVENTS {
-            let Some(&event) = bench.agenda.pop() else { break };
+        scratch.due_events.sort();
+        std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
+        for _ in 0..scratch.due_events.len() + MOST_EXTRA_EVENTS {
+            let Some(&event) = scratch.due_events.pop() else { break };
             let index = self.lps.index(event.lp);
             let is_plain = !event.is_anti()
                 && self.orphans.is_empty()
                 && !self.history.may_be_straggler(index, event.time);
-            if is_plain || self.make_way(event, sweep.horizon, bench) {
+            if is_plain || self.handle_straggler(event, sweep.horizon, scratch) {
                 latest = event.time;
-                self.execute(event, sweep.horizon, bench);
+                self.execute(event, sweep.horizon, scratch);
             }
         }
-        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
-        while let Some(&event) = bench.agenda.pop() {
+        std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
+        while let Some(&event) = scratch.due_events.pop() {
             self.pending.push(event);
         }
-        let after = bench.activity;
+        let after = scratch.activity;
         Visited { latest, executed: after.executed - before.executed, undone: after.undone - before.undone }
     }
 
@@ -80,46 +80,46 @@ impl<M: Model> Tile<M> {
     }
 
     /// Undoes all work at or after a time.
-    pub fn retreat(&mut self, time: Time, bench: &mut Workbench<M>) {
-        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
+    pub fn retreat(&mut self, time: Time, scratch: &mut Scratch<M>) {
+        std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
         for lp in self.lps.ids() {
-            self.roll_back(lp, |done| done.time >= time, 0, bench);
+            self.roll_back(lp, |done| done.time >= time, 0, scratch);
         }
-        std::mem::swap(&mut self.rows, &mut bench.effects.rows);
+        std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
         self.history.forget_from(time);
     }
 
     #[inline]
-    fn execute(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) {
+    fn execute(&mut self, event: Envelope<M::Event>, horizon: Time, scratch: &mut Scratch<M>) {
         let Envelope { time, lp, payload, .. } = event;
         let index = self.lps.index(lp);
         let (state_before, journal_start) = (self.lps.states[index], self.history.journal_end());
-        let memory = self.lps.memory(lp, &self.terrain);
-        memory.run(Phase::Event, time, &mut self.history.journal, &mut bench.effects, |context| {
-            bench.model.handle(context, &payload);
+        let memory = self.lps.memory(lp, &self.constants);
+        memory.run(Phase::Event, time, &mut self.history.journal, &mut scratch.effects, |context| {
+            scratch.model.handle(context, &payload);
         });
-        if let Some(reason) = bench.effects.fault.take() {
+        if let Some(reason) = scratch.effects.fault.take() {
             self.faults.push(Fault { time, lp, reason });
         }
         let mut sent_sum = 0u64;
-        while let Some(sent) = bench.effects.sent.pop() {
+        while let Some(sent) = scratch.effects.sent.pop() {
             let sent = Envelope::new(time, &sent);
             sent_sum = sent_sum.wrapping_add(sent.fingerprint());
-            self.dispatch(sent, horizon, bench);
+            self.dispatch(sent, horizon, scratch);
         }
         self.history.push(index, event, state_before, journal_start, sent_sum);
         self.sums.events += 1;
         self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
         self.sums.sent_fingerprints = self.sums.sent_fingerprints.wrapping_add(sent_sum);
-        bench.activity.executed += 1;
+        scratch.activity.executed += 1;
     }
 
     #[inline(always)]
-    fn dispatch(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) {
+    fn dispatch(&mut self, event: Envelope<M::Event>, horizon: Time, scratch: &mut Scratch<M>) {
         if !self.lps.contains(event.lp) {
-            bench.outgoing.push(event);
+            scratch.outgoing.push(event);
         } else if event.time < horizon {
-            bench.agenda.push(event);
+            scratch.due_events.push(event);
         } else {
             self.pending.push(event);
         }
@@ -127,18 +127,23 @@ impl<M: Model> Tile<M> {
 
     /// Deals with anti-messages and stragglers, and says whether the event is still to be executed.
     #[cold]
-    fn make_way(&mut self, event: Envelope<M::Event>, horizon: Time, bench: &mut Workbench<M>) -> bool {
+    fn handle_straggler(
+        &mut self,
+        event: Envelope<M::Event>,
+        horizon: Time,
+        scratch: &mut Scratch<M>,
+    ) -> bool {
         if let Some(orphan) = self.orphans.iter().rposition(|orphan| orphan.cancels(&event)) {
             self.orphans.swap_remove(orphan);
             return false;
         }
         // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
-        if bench.agenda.peek().is_some_and(|next| event.cancels(next)) {
-            bench.agenda.pop();
+        if scratch.due_events.peek().is_some_and(|next| event.cancels(next)) {
+            scratch.due_events.pop();
             return false;
         }
-        // An anti-message sorts before its event, so that comes back to the agenda too, and finds the orphan.
-        self.roll_back(event.lp, |done| *done > event, horizon, bench);
+        // An anti-message sorts before its event, so that comes back to the due events too, and finds the orphan.
+        self.roll_back(event.lp, |done| *done > event, horizon, scratch);
         if event.is_anti() {
             self.orphans.push(event);
         }
@@ -150,33 +155,33 @@ impl<M: Model> Tile<M> {
         lp: LpId,
         is_wrong: impl Fn(&Envelope<M::Event>) -> bool,
         horizon: Time,
-        bench: &mut Workbench<M>,
+        scratch: &mut Scratch<M>,
     ) {
-        let undone_before = bench.activity.undone;
+        let undone_before = scratch.activity.undone;
         while let Some((done, changes)) = self.history.pop_newest_if(self.lps.index(lp), &is_wrong) {
             self.lps.restore(lp, done.state_before, &self.history.journal, changes);
-            self.revoke_effects(&done, horizon, bench);
+            self.revoke_effects(&done, horizon, scratch);
             self.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
-            self.dispatch(done.event, horizon, bench);
-            bench.activity.undone += 1;
+            self.dispatch(done.event, horizon, scratch);
+            scratch.activity.undone += 1;
         }
-        bench.activity.rollbacks += u64::from(bench.activity.undone > undone_before);
+        scratch.activity.rollbacks += u64::from(scratch.activity.undone > undone_before);
     }
 
     /// Cancels an undone event's messages, rows and fault. They are found by running it once more, which costs
     /// less than recording them for the many events that are never undone.
-    fn revoke_effects(&mut self, done: &Entry<M>, horizon: Time, bench: &mut Workbench<M>) {
+    fn revoke_effects(&mut self, done: &Entry<M>, horizon: Time, scratch: &mut Scratch<M>) {
         let Envelope { time, lp, payload, .. } = done.event;
-        let Workbench { model, outline, effects, spare_journal: journal, row_lengths: lengths, .. } = bench;
+        let Scratch { model, spec, effects, spare_journal: journal, row_lengths: lengths, .. } = scratch;
         lengths.clear();
         lengths.extend(effects.rows.iter().map(Vec::len));
-        let memory = self.lps.memory(lp, &self.terrain);
+        let memory = self.lps.memory(lp, &self.constants);
         memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &payload));
         let changes = Changes { cells: 0..journal.cells.len(), queues: 0..journal.queues.len() };
         self.lps.restore(lp, done.state_before, journal, changes);
         journal.clear();
 
-        for ((rows, table), &length) in effects.rows.iter_mut().zip(&outline.tables).zip(&*lengths) {
+        for ((rows, table), &length) in effects.rows.iter_mut().zip(&spec.tables).zip(&*lengths) {
             let emitted = (rows.len() - length) / table.width();
             rows.truncate(length);
             remove_last_rows(rows, table.width(), lp, emitted);
@@ -184,9 +189,9 @@ impl<M: Model> Tile<M> {
         if effects.fault.take().is_some() {
             self.faults.iter().rposition(|fault| fault.lp == lp).map(|fault| self.faults.remove(fault));
         }
-        while let Some(sent) = bench.effects.sent.pop() {
-            self.dispatch(Envelope::new(time, &sent).anti(), horizon, bench);
-            bench.activity.anti_messages += 1;
+        while let Some(sent) = scratch.effects.sent.pop() {
+            self.dispatch(Envelope::new(time, &sent).anti(), horizon, scratch);
+            scratch.activity.anti_messages += 1;
         }
     }
 }

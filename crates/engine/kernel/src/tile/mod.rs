@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_balance::TileLoad;
-use tidewarp_model::{Effects, Journal, Model, Outline, Phase, TileId, Time};
+use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, TileId, Time};
 
-use crate::agenda::Agenda;
 use crate::codec::Writer;
 use crate::cut::Fault;
+use crate::due_events::DueEvents;
 use crate::envelope::Envelope;
 use crate::history::History;
 use crate::lps::Lps;
@@ -21,7 +21,7 @@ use crate::{Activity, Footprint};
 pub struct Tile<M: Model> {
     pub id: TileId,
     pub pending: Pending<M::Event>,
-    terrain: M::Terrain,
+    constants: M::TileConstants,
     lps: Lps<M>,
     history: History<M>,
     /// Anti-messages that are waiting for their events.
@@ -31,7 +31,7 @@ pub struct Tile<M: Model> {
     faults: Vec<Fault>,
     sums: Sums,
     meter: Meter,
-    /// The bytes of the LPs and the terrain, as of the last collection.
+    /// The bytes of the LPs and the constants, as of the last collection.
     settled_bytes: usize,
 }
 
@@ -66,31 +66,31 @@ struct Meter {
 }
 
 /// What a worker's tiles share, and use one at a time.
-pub struct Workbench<M: Model> {
+pub struct Scratch<M: Model> {
     pub model: Arc<M>,
-    pub outline: Outline,
+    pub spec: ModelSpec,
     /// Events for other tiles, to be delivered after the visit.
     pub outgoing: Vec<Envelope<M::Event>>,
     pub activity: Activity,
     pub writer: Writer,
-    agenda: Agenda<M::Event>,
+    due_events: DueEvents<M::Event>,
     effects: Effects<M>,
     /// For calls into the model that the history has no part in.
     spare_journal: Journal<M>,
     row_lengths: Vec<usize>,
 }
 
-impl<M: Model> Workbench<M> {
+impl<M: Model> Scratch<M> {
     pub fn new(model: Arc<M>) -> Self {
-        let outline = model.outline();
+        let spec = model.spec();
         Self {
-            effects: Effects::new(&outline),
+            effects: Effects::new(&spec),
             model,
-            outline,
+            spec,
             outgoing: Vec::new(),
             activity: Activity::default(),
             writer: Writer::default(),
-            agenda: Agenda::new(),
+            due_events: DueEvents::new(),
             spare_journal: Journal::default(),
             row_lengths: Vec::new(),
         }
@@ -99,33 +99,33 @@ impl<M: Model> Workbench<M> {
 
 impl<M: Model> Tile<M> {
     /// The tile at the start of the run.
-    pub fn create(id: TileId, bench: &mut Workbench<M>) -> Self {
-        let mut tile = Self::blank(id, bench);
-        let Workbench { model, outline, effects, spare_journal, .. } = bench;
+    pub fn create(id: TileId, scratch: &mut Scratch<M>) -> Self {
+        let mut tile = Self::blank(id, scratch);
+        let Scratch { model, spec, effects, spare_journal, .. } = scratch;
         for lp in tile.lps.ids() {
-            let memory = tile.lps.memory(lp, &tile.terrain);
-            memory.run(Phase::Start, outline.start, spare_journal, effects, |context| model.start(context));
-            for event in effects.sent.drain(..).map(|sent| Envelope::new(outline.start, &sent)) {
+            let memory = tile.lps.memory(lp, &tile.constants);
+            memory.run(Phase::Start, spec.start, spare_journal, effects, |context| model.start(context));
+            for event in effects.sent.drain(..).map(|sent| Envelope::new(spec.start, &sent)) {
                 tile.sums.sent_fingerprints = tile.sums.sent_fingerprints.wrapping_add(event.fingerprint());
                 tile.pending.push(event);
             }
-            tile.faults.extend(effects.fault.take().map(|reason| Fault { time: outline.start, lp, reason }));
+            tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
         }
         spare_journal.clear();
         tile
     }
 
-    fn blank(id: TileId, bench: &Workbench<M>) -> Self {
-        let ids = bench.outline.lps_of(id);
-        let terrain = bench.model.terrain(ids.clone());
+    fn blank(id: TileId, scratch: &Scratch<M>) -> Self {
+        let ids = scratch.spec.lps_of(id);
+        let constants = scratch.model.constants(ids.clone());
         Self {
             id,
             pending: Pending::new(),
             history: History::new(ids.len()),
-            lps: Lps::zeroed(&*bench.model, &terrain, ids),
-            terrain,
+            lps: Lps::zeroed(&*scratch.model, &constants, ids),
+            constants,
             orphans: Vec::new(),
-            rows: vec![Vec::new(); bench.outline.tables.len()],
+            rows: vec![Vec::new(); scratch.spec.tables.len()],
             faults: Vec::new(),
             sums: Sums::zeroed(),
             meter: Meter::zeroed(),
@@ -143,7 +143,7 @@ impl<M: Model> Tile<M> {
     pub fn shrink(&mut self, slack: usize) {
         self.history.shrink(slack);
         self.pending.shrink();
-        self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::terrain_bytes(&self.terrain);
+        self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
     }
 
     pub fn footprint(&self) -> Footprint {

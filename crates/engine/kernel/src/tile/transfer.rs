@@ -3,7 +3,7 @@
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Model, Phase, TileId, Time};
 
-use super::{Sums, Tile, Workbench};
+use super::{Scratch, Sums, Tile};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
 use crate::envelope::{Envelope, annihilate};
@@ -22,11 +22,11 @@ struct Past<M: Model> {
 
 impl<M: Model> Tile<M> {
     /// Adds the tile to a cut, and runs on undisturbed.
-    pub fn cut(&mut self, time: Time, bench: &mut Workbench<M>, cut: &mut Cut) {
+    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
         let mut past = self.look_back(time);
         let signed = |event: &Envelope<M::Event>| match event.is_anti() {
             // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
-            _ if event.time < time.min(bench.outline.end) => mix(event.fingerprint()),
+            _ if event.time < time.min(scratch.spec.end) => mix(event.fingerprint()),
             true => event.fingerprint().wrapping_neg(),
             false => event.fingerprint(),
         };
@@ -43,20 +43,20 @@ impl<M: Model> Tile<M> {
                 .min_by_key(|fault| fault.place())
                 .cloned(),
         };
-        for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&bench.outline.tables) {
+        for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&scratch.spec.tables) {
             let mut later = Vec::new();
             for row in rows.chunks_exact(table.width()) {
                 if row[0] < time { &mut *taken } else { &mut later }.extend_from_slice(row);
             }
             *rows = later;
         }
-        if time > bench.outline.end {
-            self.close(&mut past, bench, cut);
+        if time > scratch.spec.end {
+            self.close(&mut past, scratch, cut);
         } else {
-            encode_core(self.id, &past.sums, &past.lps, &past.events, &mut bench.writer);
-            bench.writer.value(&SAVED);
+            encode_core(self.id, &past.sums, &past.lps, &past.events, &mut scratch.writer);
+            scratch.writer.value(&SAVED);
         }
-        cut.tiles.push((self.id, bench.writer.finish()));
+        cut.tiles.push((self.id, scratch.writer.finish()));
     }
 
     fn look_back(&self, time: Time) -> Past<M> {
@@ -74,27 +74,27 @@ impl<M: Model> Tile<M> {
         past
     }
 
-    fn close(&self, past: &mut Past<M>, bench: &mut Workbench<M>, cut: &mut Cut) {
-        let Workbench { model, outline, effects, spare_journal, .. } = bench;
+    fn close(&self, past: &mut Past<M>, scratch: &mut Scratch<M>, cut: &mut Cut) {
+        let Scratch { model, spec, effects, spare_journal, .. } = scratch;
         past.events.sort_unstable_by_key(|&event| (event.lp, event));
         let mut events = past.events.iter().peekable();
         for lp in past.lps.ids() {
             let own = std::iter::from_fn(|| events.next_if(|event| event.lp == lp));
             let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
-            let memory = past.lps.memory(lp, &self.terrain);
-            memory.run(Phase::Close, outline.end, spare_journal, effects, |context| {
+            let memory = past.lps.memory(lp, &self.constants);
+            memory.run(Phase::Close, spec.end, spare_journal, effects, |context| {
                 model.close(context, &unhandled)
             });
-            let fault = effects.fault.take().map(|reason| Fault { time: outline.end, lp, reason });
+            let fault = effects.fault.take().map(|reason| Fault { time: spec.end, lp, reason });
             cut.sums += CutSums { fault, ..CutSums::default() };
         }
         spare_journal.clear();
-        let totals = std::mem::replace(&mut effects.totals, vec![0; outline.totals.len()]);
+        let totals = std::mem::replace(&mut effects.totals, vec![0; spec.totals.len()]);
         cut.sums += CutSums { totals, ..CutSums::default() };
         cut.rows.iter_mut().zip(&mut effects.rows).for_each(|(taken, rows)| taken.append(rows));
     }
 
-    /// Everything but the terrain, which the new owner builds for itself.
+    /// Everything but the constants, which the new owner builds for itself.
     pub fn encode(&self, writer: &mut Writer) -> Vec<u8> {
         encode_core(self.id, &self.sums, &self.lps, self.pending.iter(), writer);
         writer.value(&LIVE);
@@ -112,10 +112,10 @@ impl<M: Model> Tile<M> {
     }
 
     /// Reads a tile that was saved at a cut, or encoded whole.
-    pub fn decode(bytes: &[u8], bench: &Workbench<M>) -> Result<Self, Garbled> {
+    pub fn decode(bytes: &[u8], scratch: &Scratch<M>) -> Result<Self, Garbled> {
         let reader = &mut Reader::open(bytes)?;
-        let id = reader.value().ok().filter(|&id| id < bench.outline.tiles()).ok_or(Garbled)?;
-        let mut tile = Self::blank(id, bench);
+        let id = reader.value().ok().filter(|&id| id < scratch.spec.tiles()).ok_or(Garbled)?;
+        let mut tile = Self::blank(id, scratch);
         tile.sums = reader.value()?;
         tile.lps.decode(reader)?;
         for _ in 0..reader.count()? {

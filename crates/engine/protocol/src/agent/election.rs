@@ -31,12 +31,12 @@ pub struct Election {
     heard_at: Option<Duration>,
     /// The record as it was last seen, and since when it has been so.
     watched: Option<(Bytes, Duration)>,
-    office: Option<Office>,
+    leadership: Option<Leadership>,
     request: Option<Request>,
     next_request: Duration,
 }
 
-struct Office {
+struct Leadership {
     coordinator: Coordinator,
     /// What the register is known to have held last, and when that was found.
     recorded: Record,
@@ -58,7 +58,7 @@ impl Election {
             is_new_leader: false,
             heard_at: None,
             watched: None,
-            office: None,
+            leadership: None,
             request: None,
             next_request: Duration::ZERO,
         }
@@ -73,11 +73,11 @@ impl Election {
     }
 
     pub fn coordinator(&self) -> Option<&Coordinator> {
-        self.office.as_ref().map(|office| &office.coordinator)
+        self.leadership.as_ref().map(|leadership| &leadership.coordinator)
     }
 
     pub fn coordinator_mut(&mut self) -> Option<&mut Coordinator> {
-        self.office.as_mut().map(|office| &mut office.coordinator)
+        self.leadership.as_mut().map(|leadership| &mut leadership.coordinator)
     }
 
     pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
@@ -92,17 +92,18 @@ impl Election {
 
     /// Lets the coordinator act, and writes its record if that has changed or a beat is due.
     pub fn advance(&mut self, now: Duration, outbox: &mut Outbox) {
-        let Some(office) = &mut self.office else { return };
-        office.coordinator.advance(now, &office.recorded, outbox);
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.coordinator.advance(now, &leadership.recorded, outbox);
         if self.request.is_some() || now < self.next_request {
             return;
         }
-        let wanted = office.coordinator.record();
-        let is_beat_due = now >= office.recorded_at + HEARTBEAT && !office.coordinator.is_making_way(now);
-        if is_beat_due || !wanted.agrees_with(&office.recorded) {
-            let record = Record { beat: office.recorded.beat + 1, ..wanted.clone() };
+        let wanted = leadership.coordinator.record();
+        let is_beat_due =
+            now >= leadership.recorded_at + HEARTBEAT && !leadership.coordinator.is_making_way(now);
+        if is_beat_due || !wanted.agrees_with(&leadership.recorded) {
+            let record = Record { beat: leadership.recorded.beat + 1, ..wanted.clone() };
             outbox.push(AgentOutput::SwapRegister {
-                expected: Some(office.recorded.encode()),
+                expected: Some(leadership.recorded.encode()),
                 new: record.encode(),
             });
             self.request = Some(Request::Write(record));
@@ -111,7 +112,7 @@ impl Election {
 
     pub fn take_pulse(&mut self, now: Duration, from: &Address, term: u64, outbox: &mut Outbox) {
         // Terms start again from a low number if etcd is formed afresh, so silence also makes way.
-        let is_credible = match self.office {
+        let is_credible = match self.leadership {
             Some(_) => term > self.term,
             None => term >= self.term || self.is_suspicious(now),
         };
@@ -133,7 +134,7 @@ impl Election {
 
     pub fn take_swap(&mut self, now: Duration, result: Result<Swapped, String>, outbox: &mut Outbox) {
         match (self.request.take(), result) {
-            (Some(Request::Claim(record)), Ok(Swapped::Done)) => self.take_office(now, record, outbox),
+            (Some(Request::Claim(record)), Ok(Swapped::Done)) => self.become_coordinator(now, record, outbox),
             (Some(Request::Claim(_)), Ok(Swapped::Conflict(bytes))) => {
                 self.next_request = now;
                 if bytes.is_some() {
@@ -147,7 +148,11 @@ impl Election {
             (_, Err(reason)) => {
                 tracing::debug!(reason, "the register did not answer");
                 self.next_request = now + RETRY;
-                if self.office.as_ref().is_some_and(|office| now >= office.recorded_at + RESIGNATION) {
+                if self
+                    .leadership
+                    .as_ref()
+                    .is_some_and(|leadership| now >= leadership.recorded_at + RESIGNATION)
+                {
                     self.resign(outbox);
                 }
             }
@@ -187,30 +192,30 @@ impl Election {
         self.request = Some(Request::Claim(claim));
     }
 
-    fn take_office(&mut self, now: Duration, record: Record, outbox: &mut Outbox) {
+    fn become_coordinator(&mut self, now: Duration, record: Record, outbox: &mut Outbox) {
         tracing::info!(term = record.term, "coordinating the cluster");
         let predecessor = self.leader.take();
         self.follow(&record.coordinator, record.term);
         let coordinator = Coordinator::new(now, &self.config, record.clone(), predecessor, outbox);
-        self.office = Some(Office { coordinator, recorded: record, recorded_at: now });
+        self.leadership = Some(Leadership { coordinator, recorded: record, recorded_at: now });
         (self.heard_at, self.watched, self.next_request) = (None, None, now);
     }
 
     /// Takes note of what the register holds. A record of this term is one of this coordinator's own writes,
     /// whose answer was lost.
     fn confirm(&mut self, now: Duration, record: Option<Record>, outbox: &mut Outbox) {
-        let Some(office) = &mut self.office else { return };
+        let Some(leadership) = &mut self.leadership else { return };
         let holder = |record: &Record| (record.term, record.coordinator.clone(), record.incarnation);
-        match record.filter(|record| holder(record) == holder(&office.recorded)) {
-            Some(record) => (office.recorded, office.recorded_at) = (record, now),
+        match record.filter(|record| holder(record) == holder(&leadership.recorded)) {
+            Some(record) => (leadership.recorded, leadership.recorded_at) = (record, now),
             None => self.resign(outbox),
         }
     }
 
     fn resign(&mut self, outbox: &mut Outbox) {
-        if let Some(office) = self.office.take() {
+        if let Some(leadership) = self.leadership.take() {
             tracing::warn!(term = self.term, "no longer coordinating the cluster");
-            office.coordinator.resign(outbox);
+            leadership.coordinator.resign(outbox);
             self.leader = None;
         }
     }

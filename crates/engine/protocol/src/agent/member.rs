@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_balance::WorkerId;
-use tidewarp_checkpoint::{Address, Manifest, RunId, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Manifest, RunId};
 
-use super::chore::{Task, Yield};
-use super::crew::Crew;
+use super::chore::{Task, TaskOutput};
+use super::local_workers::LocalWorkers;
 use super::parts::Parts;
 use crate::outbox::Outbox;
 use crate::round::Tally;
@@ -24,7 +24,7 @@ pub struct Member {
     coordinator: Address,
     /// Its place in the tree. Until it has one, it only hands over what is on its disk.
     place: Option<(Tree, usize)>,
-    crew: Option<Crew>,
+    local_workers: Option<LocalWorkers>,
     tally: Option<Tally>,
     /// The checkpoint being made.
     parts: Option<Parts>,
@@ -43,7 +43,7 @@ impl Member {
             run,
             coordinator,
             place: None,
-            crew: None,
+            local_workers: None,
             tally: None,
             parts: None,
             manifest: None,
@@ -63,7 +63,8 @@ impl Member {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        if let Some(worker) = self.crew.as_ref().and_then(|crew| crew.overdue(now)) {
+        if let Some(worker) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
+        {
             self.complain(format!("worker {worker} does not answer"));
         }
     }
@@ -77,7 +78,7 @@ impl Member {
 
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToAgent, outbox: &mut Outbox) {
         let task = match body {
-            ToAgent::SendManifest(stamp) => Task::ReadManifest { run: self.run, stamp },
+            ToAgent::SendManifest(id) => Task::ReadManifest { run: self.run, id },
             ToAgent::SendScenario(piece) => Task::ReadScenario(piece),
             ToAgent::Copy { piece, to } => Task::ReadPiece { piece, to },
             ToAgent::SendTiles { piece, tiles } => Task::ReadTiles { piece, tiles, to: from.clone() },
@@ -90,8 +91,8 @@ impl Member {
                 return self.pass_up(outbox);
             }
             ToAgent::Tiles(tiles) => {
-                if let Some(crew) = &mut self.crew {
-                    crew.load(now, &tiles, outbox);
+                if let Some(local_workers) = &mut self.local_workers {
+                    local_workers.load(now, &tiles, outbox);
                 }
                 return;
             }
@@ -106,38 +107,42 @@ impl Member {
     }
 
     pub fn hear_worker(&mut self, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
-        let Some(crew) = &mut self.crew else { return };
+        let Some(local_workers) = &mut self.local_workers else { return };
         match notice {
-            Notice::Ready { port } => crew.take_port(worker, port),
+            Notice::Ready { port } => local_workers.take_port(worker, port),
             Notice::Report(report) => {
-                crew.take_answer(worker);
+                local_workers.take_answer(worker);
                 if let Some(tally) = &mut self.tally {
                     tally.add(report);
                 }
             }
-            Notice::Cut(cut) => crew.take_cut(worker, cut),
+            Notice::Cut(cut) => local_workers.take_cut(worker, cut),
             Notice::Trouble(reason) => self.complain(format!("worker {worker} failed: {reason}")),
         }
         self.pass_up(outbox);
     }
 
-    pub fn take_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
+    pub fn take_output(&mut self, outcome: TaskOutput, outbox: &mut Outbox) {
         match outcome {
-            Yield::Nothing | Yield::SpaceFound | Yield::Surveyed(_) => {}
-            Yield::Gathered { stock, .. } => self.tell_coordinator(ToCoordinator::Gathered(stock), outbox),
-            Yield::ForCoordinator(news) => self.tell_coordinator(news, outbox),
-            Yield::ForAgent(to, body) => outbox.tell(&to, self.epoch, body),
-            Yield::Made { piece, bytes, news } => {
+            TaskOutput::Nothing | TaskOutput::SpaceFound | TaskOutput::Surveyed(_) => {}
+            TaskOutput::Gathered { inventory, .. } => {
+                self.tell_coordinator(ToCoordinator::Gathered(inventory), outbox)
+            }
+            TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
+            TaskOutput::ForAgent(to, body) => outbox.tell(&to, self.epoch, body),
+            TaskOutput::Made { piece, bytes, news } => {
                 for holder in self.place.iter().flat_map(|(tree, rank)| tree.copyset(*rank)) {
                     outbox.tell(holder, self.epoch, ToAgent::Keep { piece, bytes: bytes.clone() });
                 }
                 self.tell_coordinator(news, outbox);
             }
-            Yield::ManifestKept { stamp, .. } => {
-                self.tell_coordinator(ToCoordinator::ManifestKept(stamp), outbox)
+            TaskOutput::ManifestKept { id, .. } => {
+                self.tell_coordinator(ToCoordinator::ManifestKept(id), outbox)
             }
-            Yield::DiskFault { reason, .. } => self.complain(format!("its disk refused a write: {reason}")),
-            Yield::Trouble(reason) => self.complain(reason),
+            TaskOutput::DiskFault { reason, .. } => {
+                self.complain(format!("its disk refused a write: {reason}"))
+            }
+            TaskOutput::Trouble(reason) => self.complain(reason),
         }
     }
 
@@ -150,7 +155,8 @@ impl Member {
         outbox.broadcast(tree.children(Some(rank)), self.epoch, &broadcast);
         match broadcast {
             Broadcast::Begin { work, .. } => {
-                self.crew = work.map(|work| Crew::new(now, self.epoch, &tree, rank, work, outbox));
+                self.local_workers =
+                    work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
             }
             Broadcast::Go { ports } => outbox.push(AgentOutput::Order(Order::Go { ports })),
             Broadcast::Poll(poll) => self.poll(now, poll, tree.children(Some(rank)).len(), outbox),
@@ -163,14 +169,14 @@ impl Member {
                 outbox.push(Task::KeepManifest(manifest.clone()).for_epoch(self.epoch));
                 self.manifest = Some(manifest);
             }
-            Broadcast::Published(stamp) => {
-                if let Some(manifest) = self.manifest.take_if(|manifest| manifest.stamp == stamp) {
+            Broadcast::Published(id) => {
+                if let Some(manifest) = self.manifest.take_if(|manifest| manifest.id == id) {
                     outbox.push(AgentOutput::Published(manifest.clone()));
                     outbox.push(Task::Tidy(manifest).for_epoch(self.epoch));
                 }
             }
             Broadcast::Dismiss => {
-                self.crew = None;
+                self.local_workers = None;
                 outbox.push(AgentOutput::StopWorkers);
             }
         }
@@ -178,19 +184,21 @@ impl Member {
     }
 
     fn poll(&mut self, now: Duration, poll: Arc<Poll>, children: usize, outbox: &mut Outbox) {
-        let Some(crew) = &mut self.crew else { return };
-        self.tally = Some(Tally::new(poll.round, children + crew.workers()));
+        let Some(local_workers) = &mut self.local_workers else { return };
+        self.tally = Some(Tally::new(poll.round, children + local_workers.workers()));
         if let Some(sequence) = poll.cut {
-            self.parts = Some(Parts::new(self.run, Stamp { epoch: self.epoch, sequence }));
+            self.parts = Some(Parts::new(self.run, CheckpointId { epoch: self.epoch, sequence }));
         }
-        crew.poll(now, poll, outbox);
+        local_workers.poll(now, poll, outbox);
     }
 
     /// Sends on whatever the machine's workers and the subtree have completed.
     fn pass_up(&mut self, outbox: &mut Outbox) {
-        let (Some(crew), Some((tree, rank))) = (&mut self.crew, &self.place) else { return };
-        let ready = crew.take_ports().map(|ports| ToCoordinator::Ready { ports });
-        let cuts = crew.take_cuts().zip(self.parts.as_mut());
+        let (Some(local_workers), Some((tree, rank))) = (&mut self.local_workers, &self.place) else {
+            return;
+        };
+        let ready = local_workers.take_ports().map(|ports| ToCoordinator::Ready { ports });
+        let cuts = local_workers.take_cuts().zip(self.parts.as_mut());
         let cut = cuts.map(|(cuts, parts)| ToCoordinator::Cut(parts.take_cuts(cuts, outbox)));
         let mut report = Tally::take_if_complete(&mut self.tally);
         if let Some(report) = &mut report {

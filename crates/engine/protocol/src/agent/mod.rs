@@ -1,9 +1,9 @@
 //! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
 
 mod chore;
-mod crew;
 mod damage;
 mod election;
+mod local_workers;
 mod member;
 mod parts;
 mod prober;
@@ -12,21 +12,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chore::Yield;
-pub use chore::{Chore, ChoreResult};
-pub(crate) use chore::{Survey, Task};
+use chore::TaskOutput;
+pub use chore::{BlockingTask, TaskResult};
+pub(crate) use chore::{ModelInfo, Task};
 use damage::Damage;
 use election::Election;
 use member::Member;
 use prober::Prober;
 use tidewarp_balance::WorkerId;
-use tidewarp_checkpoint::{Address, Contents, PieceId, RunId, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Contents, PieceId, RunId};
 
 use crate::outbox::Outbox;
 use crate::record::REMEMBERED_RUNS;
 use crate::{
-    AgentOutput, Command, Entry, Hello, Message, NoAnswer, Notice, Overview, Record, Refusal, TileMap,
-    TimelineRow, ToCoordinator,
+    AgentHeartbeat, AgentOutput, Command, Entry, Message, NoAnswer, Notice, Overview, Record, Refusal,
+    TileMap, TimelineRow, ToCoordinator,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -65,7 +65,7 @@ pub enum AgentInput {
         worker: WorkerId,
         reason: String,
     },
-    ChoreDone(ChoreResult),
+    TaskDone(TaskResult),
     RegisterRead(Result<Option<Bytes>, String>),
     /// After an error, the swap may or may not have happened, or may yet.
     RegisterSwapped(Result<Swapped, String>),
@@ -104,7 +104,7 @@ pub struct Agent {
     /// The highest epoch that it has ever taken part in.
     epoch: u64,
     member: Option<Member>,
-    newest_manifests: BTreeMap<RunId, Stamp>,
+    newest_manifests: BTreeMap<RunId, CheckpointId>,
     disk_fault: Option<DiskFault>,
     disk_faults: u32,
     damage: Damage,
@@ -178,7 +178,7 @@ impl Agent {
                     member.hear_worker(worker, Notice::Trouble(format!("it exited: {reason}")), outbox);
                 }
             }
-            AgentInput::ChoreDone(result) => self.take_result(now, result),
+            AgentInput::TaskDone(result) => self.take_result(now, result),
             AgentInput::RegisterRead(result) => self.election.take_read(now, result, outbox),
             AgentInput::RegisterSwapped(result) => self.election.take_swap(now, result, outbox),
             AgentInput::Command { request, command } => match self.election.coordinator_mut() {
@@ -211,8 +211,9 @@ impl Agent {
     /// What a client may be told of all the runs. A fresh record may lack some, and a list without them would take
     /// back what was said before.
     pub fn all_published(&self, record: &Record) -> Result<Vec<Entry>, NoAnswer> {
-        let unentered =
-            |(&run, &newest): (&RunId, &Stamp)| record.entry(run).is_none() && record.is_behind(run, newest);
+        let unentered = |(&run, &newest): (&RunId, &CheckpointId)| {
+            record.entry(run).is_none() && record.is_behind(run, newest)
+        };
         if self.newest_manifests.iter().any(unentered) {
             return Err(NoAnswer::Unsure(
                 "this agent's disk has a run that the cluster's record lacks".into(),
@@ -223,15 +224,15 @@ impl Agent {
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.
     pub fn overview(&self) -> Option<Overview> {
-        self.election.coordinator()?.log().overview()
+        self.election.coordinator()?.telemetry().overview()
     }
 
     pub fn tile_map(&self) -> Option<TileMap> {
-        self.election.coordinator()?.log().tile_map()
+        self.election.coordinator()?.telemetry().tile_map()
     }
 
     pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {
-        self.election.coordinator().map_or(&[], |coordinator| coordinator.log().timeline(run, from_row))
+        self.election.coordinator().map_or(&[], |coordinator| coordinator.telemetry().timeline(run, from_row))
     }
 
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.
@@ -251,10 +252,10 @@ impl Agent {
     fn say_hello(&mut self, now: Duration) {
         self.next_hello = now + HEARTBEAT;
         let Some(leader) = self.election.leader() else { return };
-        let mut manifests: Vec<_> = self.newest_manifests.iter().map(|(&run, &stamp)| (run, stamp)).collect();
-        manifests.sort_by_key(|&(_, stamp)| std::cmp::Reverse(stamp));
+        let mut manifests: Vec<_> = self.newest_manifests.iter().map(|(&run, &id)| (run, id)).collect();
+        manifests.sort_by_key(|&(_, id)| std::cmp::Reverse(id));
         manifests.truncate(REMEMBERED_RUNS);
-        let hello = Hello {
+        let hello = AgentHeartbeat {
             incarnation: self.config.incarnation,
             build: self.config.build,
             cores: self.config.cores,
@@ -264,13 +265,13 @@ impl Agent {
             damage: self.damage.report,
             trouble: self.member.as_ref().and_then(|member| member.trouble_for(leader)),
         };
-        self.outbox.send(leader, Message::Hello(hello));
+        self.outbox.send(leader, Message::AgentHeartbeat(hello));
     }
 
     fn receive(&mut self, now: Duration, from: &Address, message: Message) {
         let outbox = &mut self.outbox;
         match message {
-            Message::Pulse { term } => self.election.take_pulse(now, from, term, outbox),
+            Message::LeaderHeartbeat { term } => self.election.take_pulse(now, from, term, outbox),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
             Message::Probe { probe, timeout, machines } => {
@@ -286,7 +287,7 @@ impl Agent {
                     member.receive(now, from, body, outbox);
                 }
             }
-            Message::Hello(_) | Message::Probed { .. } | Message::ToCoordinator { .. } => {
+            Message::AgentHeartbeat(_) | Message::Probed { .. } | Message::ToCoordinator { .. } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.receive(now, from, message, outbox);
                 }
@@ -295,38 +296,38 @@ impl Agent {
     }
 
     /// What a chore shows of the disk holds in any epoch. The rest matters only in the chore's own.
-    fn take_result(&mut self, now: Duration, ChoreResult { epoch, mut outcome }: ChoreResult) {
+    fn take_result(&mut self, now: Duration, TaskResult { epoch, mut outcome }: TaskResult) {
         match &mut outcome {
-            Yield::Gathered { run, stock } => {
-                // Taking stock leaves out damaged manifests, so the newest may be older than was thought.
+            TaskOutput::Gathered { run, inventory } => {
+                // Taking inventory leaves out damaged manifests, so the newest may be older than was thought.
                 if epoch == self.epoch {
-                    self.damage.take_stock(*run, &stock.pieces);
+                    self.damage.take_stock(*run, &inventory.pieces);
                     self.newest_manifests.remove(run);
-                    self.newest_manifests.extend(stock.manifests.iter().max().map(|&stamp| (*run, stamp)));
+                    self.newest_manifests.extend(inventory.manifests.iter().max().map(|&id| (*run, id)));
                 }
-                if let Some(reason) = stock.disk_fault.clone() {
+                if let Some(reason) = inventory.disk_fault.clone() {
                     self.note_disk_fault(now, reason, 0);
                 }
-                stock.disk_fault = self.disk_fault.as_ref().map(|fault| fault.reason.clone());
+                inventory.disk_fault = self.disk_fault.as_ref().map(|fault| fault.reason.clone());
             }
-            Yield::ForCoordinator(ToCoordinator::Kept(piece)) => self.damage.note_kept(*piece),
-            Yield::ManifestKept { run, stamp } => {
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => self.damage.note_kept(*piece),
+            TaskOutput::ManifestKept { run, id } => {
                 let newest = self.newest_manifests.entry(*run).or_default();
-                *newest = (*stamp).max(*newest);
+                *newest = (*id).max(*newest);
             }
-            Yield::DiskFault { reason, bytes } => self.note_disk_fault(now, reason.clone(), *bytes),
-            Yield::SpaceFound => self.disk_fault = None,
+            TaskOutput::DiskFault { reason, bytes } => self.note_disk_fault(now, reason.clone(), *bytes),
+            TaskOutput::SpaceFound => self.disk_fault = None,
             _ => {}
         }
         match outcome {
-            Yield::Surveyed(survey) => {
+            TaskOutput::Surveyed(survey) => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.take_survey(epoch, survey);
                 }
             }
             outcome => {
                 if let Some(member) = self.member.as_mut().filter(|member| member.epoch == epoch) {
-                    member.take_yield(outcome, &mut self.outbox);
+                    member.take_output(outcome, &mut self.outbox);
                 }
             }
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewarp_checkpoint::{RunId, Stamp};
+use tidewarp_checkpoint::{CheckpointId, RunId};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::Table;
 use tidewarp_rows::Block;
@@ -17,7 +17,7 @@ use crate::{MachineCut, PartOrder, ToAgent, WorkerCut};
 
 pub struct Parts {
     run: RunId,
-    stamp: Stamp,
+    id: CheckpointId,
     /// The machine's own rows: by worker, then by table.
     rows: Vec<Vec<Vec<Block>>>,
     /// Rows from all machines for the parts to be made here, by order. They may come before the orders do.
@@ -29,10 +29,10 @@ pub struct Parts {
 }
 
 impl Parts {
-    pub fn new(run: RunId, stamp: Stamp) -> Self {
+    pub fn new(run: RunId, id: CheckpointId) -> Self {
         Self {
             run,
-            stamp,
+            id,
             rows: Vec::new(),
             sources: BTreeMap::new(),
             senders: 0,
@@ -56,7 +56,7 @@ impl Parts {
             tiles.extend(cut.tiles);
             self.rows.push(cut.rows);
         }
-        outbox.push(Task::MakeState { run: self.run, born: self.stamp, tiles }.for_epoch(self.stamp.epoch));
+        outbox.push(Task::MakeState { run: self.run, born: self.id, tiles }.for_epoch(self.id.epoch));
         summary
     }
 
@@ -82,7 +82,7 @@ impl Parts {
                 .push((number, rows.iter().map(overlapping).collect()));
         }
         for (maker, slices) in slices_by_maker {
-            outbox.tell(&tree.members[maker as usize], self.stamp.epoch, ToAgent::Rows { slices });
+            outbox.tell(&tree.members[maker as usize], self.id.epoch, ToAgent::Rows { slices });
         }
         let own = (0..).zip(orders).filter(|(_, order)| order.maker as usize == rank);
         let own = own.map(|(number, order)| (number, tables[order.table as usize].clone(), order.clone()));
@@ -104,8 +104,8 @@ impl Parts {
         }
         for (order, table, PartOrder { keys, .. }) in self.orders.drain(..) {
             let sources = self.sources.remove(&order).unwrap_or_default();
-            let task = Task::MakePart { run: self.run, born: self.stamp, order, table, keys, sources };
-            outbox.push(task.for_epoch(self.stamp.epoch));
+            let task = Task::MakePart { run: self.run, born: self.id, order, table, keys, sources };
+            outbox.push(task.for_epoch(self.id.epoch));
         }
     }
 }

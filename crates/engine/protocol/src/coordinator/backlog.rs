@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{RunId, Stamp};
+use tidewarp_checkpoint::{CheckpointId, RunId};
 
 use super::job::{Intent, Job};
 use super::roster::Roster;
@@ -50,7 +50,7 @@ impl Backlog {
 
     fn next_run(&mut self, record: &Record, roster: &Roster) -> Option<RunId> {
         let untried = unrecorded(record, roster).filter(|(run, _)| !self.tried.contains(run));
-        if let Some((run, _)) = untried.max_by_key(|&(_, stamp)| stamp) {
+        if let Some((run, _)) = untried.max_by_key(|&(_, id)| id) {
             self.tried.insert(run);
             return Some(run);
         }
@@ -62,6 +62,6 @@ impl Backlog {
     }
 }
 
-fn unrecorded(record: &Record, roster: &Roster) -> impl Iterator<Item = (RunId, Stamp)> {
-    roster.manifests().filter(|&(run, stamp)| record.is_behind(run, stamp))
+fn unrecorded(record: &Record, roster: &Roster) -> impl Iterator<Item = (RunId, CheckpointId)> {
+    roster.manifests().filter(|&(run, id)| record.is_behind(run, id))
 }

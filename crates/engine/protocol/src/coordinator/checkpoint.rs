@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceId, Snapshot, Stamp, StatePiece};
+use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part, PieceId, Snapshot, StatePiece};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::Time;
 use tidewarp_rows::{Key, RowDigest};
@@ -72,8 +72,8 @@ impl Checkpoint {
                 ranges.into_iter().zip(makers).map(|((table, keys), maker)| PartOrder { table, keys, maker });
             let orders: Vec<_> = orders.collect();
             let assemble =
-                Broadcast::Assemble { tables: last.outline.tables[..].into(), orders: orders[..].into() };
-            outbox.broadcast(tree.children(None), last.stamp.epoch, &assemble);
+                Broadcast::Assemble { tables: last.spec.tables[..].into(), orders: orders[..].into() };
+            outbox.broadcast(tree.children(None), last.id.epoch, &assemble);
             self.plan = Some((sums, orders));
         }
         let is_made =
@@ -86,7 +86,7 @@ impl Checkpoint {
         self.cuts.values().for_each(|cut| sums += cut.sums.clone());
         let mut tiles: Vec<_> = self.cuts.values().flat_map(|cut| cut.tiles_by_worker.concat()).collect();
         tiles.sort_unstable();
-        if !sums.pass_audit() || !tiles.into_iter().eq(0..last.outline.tiles()) {
+        if !sums.pass_audit() || !tiles.into_iter().eq(0..last.spec.tiles()) {
             let reason = format!("AUDIT FAILED at {}: an event or a tile was lost or doubled", self.time);
             tracing::error!(reason);
             return Err(Setback::Trouble(reason));
@@ -106,7 +106,7 @@ impl Checkpoint {
     /// Divides each table's new rows at the first keys of blocks, so that no part is empty.
     fn new_ranges(&self, last: &Manifest) -> Vec<(u32, Range<Key>)> {
         let mut ranges = Vec::new();
-        for table in 0..last.outline.tables.len() {
+        for table in 0..last.spec.tables.len() {
             let mut samples: Vec<_> =
                 self.cuts.values().flat_map(|cut| cut.samples.get(table)).flatten().collect();
             samples.sort_unstable();
@@ -142,8 +142,7 @@ impl Checkpoint {
         orders: Vec<PartOrder>,
     ) -> Result<Manifest, Setback> {
         let mut manifest = last.clone();
-        (manifest.parent, manifest.stamp) =
-            (Some(last.stamp), Stamp { sequence: self.sequence, ..last.stamp });
+        (manifest.parent, manifest.id) = (Some(last.id), CheckpointId { sequence: self.sequence, ..last.id });
         for (order, &(piece, bytes, digest)) in orders.into_iter().zip(self.made.values()) {
             let (parts, part) = (
                 &mut manifest.parts[order.table as usize],
@@ -160,7 +159,7 @@ impl Checkpoint {
                 }
             }
         }
-        let is_last = self.time > manifest.outline.end;
+        let is_last = self.time > manifest.spec.end;
         let states =
             std::mem::take(&mut self.cuts).into_iter().filter(|_| !is_last).map(|(rank, cut)| StatePiece {
                 piece: self.states[&rank].into(),

@@ -11,7 +11,7 @@ use super::Desk;
 use super::checkpoint::Checkpoint;
 use super::job::Setback;
 use super::publication::{Copies, Publication};
-use super::restatement::Restatement;
+use super::restatement::EpochPlan;
 use super::rounds::Rounds;
 use crate::tree::Tree;
 use crate::{Broadcast, Message, ToAgent, ToCoordinator};
@@ -53,20 +53,20 @@ pub struct Epoch {
 
 impl Epoch {
     pub(super) fn begin(
-        restatement: Restatement,
+        restatement: EpochPlan,
         is_recovery: bool,
         slow_failures: u32,
         desk: &mut Desk,
     ) -> Self {
-        let Restatement { manifest, tree, map, holders, scenario_piece, mut work } = restatement;
-        let (number, now) = (manifest.stamp.epoch, desk.now);
+        let EpochPlan { manifest, tree, map, holders, scenario_piece, mut work } = restatement;
+        let (number, now) = (manifest.id.epoch, desk.now);
         // A silence may be that of a slow model, so each failure in a row that could have been one allows longer.
         let worker_timeout = manifest.settings.worker_timeout * (1 + slow_failures.min(8));
         let mut rounds = None;
         if let Some(work) = &mut work {
             work.settings.worker_timeout = worker_timeout;
-            desk.log.begin_epoch(now, &manifest, &tree, work, &map, is_recovery);
-            rounds = Some(Rounds::new(now, &manifest.outline, work, map));
+            desk.telemetry.begin_epoch(now, &manifest, &tree, work, &map, is_recovery);
+            rounds = Some(Rounds::new(now, &manifest.spec, work, map));
         }
         let begin = Broadcast::Begin {
             members: tree.members.clone(),
@@ -131,8 +131,8 @@ impl Epoch {
             }
             ToCoordinator::Ready { ports } if let Some(all) = &mut self.ports => _ = all.insert(rank, ports),
             ToCoordinator::Kept(piece) => self.copies.add(piece, from),
-            ToCoordinator::ManifestKept(stamp) if let Some(publication) = &mut self.publication => {
-                publication.take_receipt(rank, stamp)
+            ToCoordinator::ManifestKept(id) if let Some(publication) = &mut self.publication => {
+                publication.take_receipt(rank, id)
             }
             news if let Some(checkpoint) = &mut self.checkpoint => checkpoint.receive(rank, news),
             _ => {}
@@ -162,7 +162,7 @@ impl Epoch {
         }
         if let Some(ports) = self.ports.take_if(|ports| ports.len() == self.tree.members.len()) {
             self.broadcast(&Broadcast::Go { ports: ports.into_values().flatten().collect() }, desk);
-            desk.log.note_ready(desk.now);
+            desk.telemetry.note_ready(desk.now);
         }
         if let Some(checkpoint) = &mut self.checkpoint
             && let Some(manifest) =
@@ -174,10 +174,10 @@ impl Epoch {
             && let Some(manifest) = publication.advance(&self.tree, &mut self.copies, desk)
         {
             (self.publication, self.manifest) = (None, manifest.clone());
-            self.broadcast(&Broadcast::Published(manifest.stamp), desk);
+            self.broadcast(&Broadcast::Published(manifest.id), desk);
             if manifest.outcome != Outcome::Running {
                 self.broadcast(&Broadcast::Dismiss, desk);
-            } else if manifest.stamp.sequence > 0 {
+            } else if manifest.id.sequence > 0 {
                 self.joining = self.newcomer.take();
             }
             return Ok(Some(manifest));
@@ -196,7 +196,7 @@ impl Epoch {
             return Ok(());
         }
         let manifest = &self.manifest;
-        let closing_time = manifest.outline.end + 1;
+        let closing_time = manifest.spec.end + 1;
         // The time of the next cut is fixed while recomputing, and at the end. GVT waits there for it.
         let fixed = manifest.cuts.iter().copied().find(|&cut| cut > manifest.snapshot.time);
         let gvt: Time = rounds.gvt().min(fixed.unwrap_or(closing_time));
@@ -210,7 +210,7 @@ impl Epoch {
             }
         };
         let is_due = is_wanted && !is_saving && gvt > manifest.snapshot.time;
-        let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.stamp.sequence + 1);
+        let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {
             self.checkpoint = Some(Checkpoint::new(sequence, gvt));
             (self.next_cut, self.heard_at) = (desk.now + manifest.settings.checkpoint_interval, desk.now);
@@ -237,7 +237,7 @@ impl Epoch {
         let waits =
             [awaits_members.then_some(self.heard_at), self.rounds.as_ref().and_then(Rounds::waiting_since)];
         let stall = waits.into_iter().flatten().min().map_or(Duration::ZERO, |since| desk.now - since);
-        let timeouts = if self.borrows && self.manifest.stamp.sequence == 0 { 1 } else { ENDLESS_STALL };
+        let timeouts = if self.borrows && self.manifest.id.sequence == 0 { 1 } else { ENDLESS_STALL };
         if stall > timeouts * self.worker_timeout {
             return Err(Setback::Trouble(format!("nothing moved for {} s", stall.as_secs())));
         }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Held, Manifest, Outcome, RunId, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Manifest, Outcome, PieceRef, RunId};
 use tidewarp_model::Scenario;
 use tidewarp_model::hash::mix;
 
 use super::Desk;
 use super::job::{Base, Intent, Setback};
-use crate::agent::{Survey, Task};
-use crate::{Doubt, Entry, Message, Record, Stock, ToAgent, ToCoordinator};
+use crate::agent::{ModelInfo, Task};
+use crate::{Doubt, Entry, Inventory, Message, Record, ToAgent, ToCoordinator};
 
 /// A machine is left out if it has not joined the epoch by the first of these after the probe's timeout, or read its
 /// files by the second.
@@ -19,7 +19,7 @@ const JOINING_TIME: Duration = Duration::from_millis(1500);
 const READING_TIME: Duration = Duration::from_secs(120);
 const FETCHING_TIME: Duration = Duration::from_secs(20);
 
-pub struct Gathering {
+pub struct Recovery {
     epoch: u64,
     run: RunId,
     probe: u64,
@@ -31,20 +31,20 @@ pub struct Gathering {
     step: Option<(Step, Duration)>,
     manifest: Option<Arc<Manifest>>,
     scenario: Option<Scenario>,
-    survey: Option<Result<Survey, String>>,
+    survey: Option<Result<ModelInfo, String>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
     Manifest,
     Scenario,
-    Survey,
+    ModelInfo,
 }
 
 pub struct Candidate {
     pub address: Address,
     pub cores: u32,
-    pub stock: Option<Stock>,
+    pub inventory: Option<Inventory>,
     incarnation: u64,
     unreachable: Option<BTreeSet<Address>>,
 }
@@ -52,16 +52,16 @@ pub struct Candidate {
 pub struct Gathered {
     pub epoch: u64,
     pub run: RunId,
-    /// They have all taken stock, and can all reach each other.
+    /// They have all taken inventory, and can all reach each other.
     pub machines: Vec<Candidate>,
     /// `None` for a new run.
     pub manifest: Option<Arc<Manifest>>,
     /// Without it the run must stop, but its manifest still says what it has published.
-    pub model: Result<(Scenario, Survey), Setback>,
+    pub model: Result<(Scenario, ModelInfo), Setback>,
 }
 
-impl Gathering {
-    pub(super) fn new(epoch: u64, run: RunId, model: Option<(Scenario, Survey)>, desk: &mut Desk) -> Self {
+impl Recovery {
+    pub(super) fn new(epoch: u64, run: RunId, model: Option<(Scenario, ModelInfo)>, desk: &mut Desk) -> Self {
         let (probe, timeout) = (desk.roster.new_probe(), desk.roster.timeout());
         let alive = desk.roster.alive();
         let machines: Vec<Address> = alive.iter().map(|&(address, _)| address.clone()).collect();
@@ -70,7 +70,7 @@ impl Gathering {
             desk.outbox.send(address, Message::Gather { epoch, run });
             desk.outbox.send(address, Message::Probe { probe, timeout, machines: machines.clone() });
             let (address, cores, incarnation) = (address.clone(), hello.cores, hello.incarnation);
-            candidates.push(Candidate { address, cores, incarnation, stock: None, unreachable: None });
+            candidates.push(Candidate { address, cores, incarnation, inventory: None, unreachable: None });
         }
         let (scenario, survey) = model.map(|(scenario, survey)| (scenario, Ok(survey))).unzip();
         Self {
@@ -89,8 +89,8 @@ impl Gathering {
 
     pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
         match body {
-            ToCoordinator::Gathered(stock) if let Some(candidate) = self.candidate(from) => {
-                candidate.stock = Some(stock)
+            ToCoordinator::Gathered(inventory) if let Some(candidate) = self.candidate(from) => {
+                candidate.inventory = Some(inventory)
             }
             ToCoordinator::Manifest(manifest) => self.manifest = Some(manifest),
             ToCoordinator::Scenario(scenario) => self.scenario = Some(scenario),
@@ -106,7 +106,7 @@ impl Gathering {
         }
     }
 
-    pub fn take_survey(&mut self, survey: Result<Survey, String>) {
+    pub fn take_survey(&mut self, survey: Result<ModelInfo, String>) {
         self.survey = Some(survey);
     }
 
@@ -120,7 +120,7 @@ impl Gathering {
             return self.fetch_manifest(published, desk).map(|()| None);
         }
         // A submission may be a repeat, of a run that only the disks remember.
-        let is_new = desk.record.entry(self.run).is_none() && self.stamps().next().is_none();
+        let is_new = desk.record.entry(self.run).is_none() && self.ids().next().is_none();
         let submission = intent.submission.as_ref().filter(|_| is_new);
         if self.scenario.is_none() {
             self.scenario = submission.cloned();
@@ -128,7 +128,7 @@ impl Gathering {
         let next = match (&self.manifest, &self.scenario, &self.survey) {
             (None, ..) if submission.is_none() => Step::Manifest,
             (_, None, _) => Step::Scenario,
-            (_, Some(_), None) => Step::Survey,
+            (_, Some(_), None) => Step::ModelInfo,
             (_, Some(scenario), Some(survey)) => {
                 let model = survey.clone().map(|survey| (scenario.clone(), survey));
                 return Ok(Some(self.conclude(model.map_err(Setback::Fatal))));
@@ -146,14 +146,18 @@ impl Gathering {
         }
     }
 
-    fn conclude(&mut self, model: Result<(Scenario, Survey), Setback>) -> Gathered {
+    fn conclude(&mut self, model: Result<(Scenario, ModelInfo), Setback>) -> Gathered {
         let (machines, manifest) = (std::mem::take(&mut self.candidates), self.manifest.clone());
         Gathered { epoch: self.epoch, run: self.run, machines, manifest, model }
     }
 
     /// Of all the manifests that were found.
-    fn stamps(&self) -> impl Iterator<Item = Stamp> {
-        self.candidates.iter().flat_map(|it| &it.stock).flat_map(|stock| &stock.manifests).copied()
+    fn ids(&self) -> impl Iterator<Item = CheckpointId> {
+        self.candidates
+            .iter()
+            .flat_map(|it| &it.inventory)
+            .flat_map(|inventory| &inventory.manifests)
+            .copied()
     }
 
     fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {
@@ -199,16 +203,16 @@ impl Gathering {
     fn begin_step(&mut self, step: Step, desk: &mut Desk) -> Result<(), Setback> {
         self.step = Some((step, desk.now));
         match (step, &self.manifest, &self.scenario) {
-            (Step::Survey, _, Some(scenario)) => {
-                desk.outbox.push(Task::Survey(scenario.clone()).for_epoch(self.epoch))
+            (Step::ModelInfo, _, Some(scenario)) => {
+                desk.outbox.push(Task::ModelInfo(scenario.clone()).for_epoch(self.epoch))
             }
             (Step::Scenario, Some(manifest), _) => {
                 let piece = manifest.scenario.id;
-                let holder = self.holder(|stock| stock.pieces.contains(&piece), "the scenario")?;
+                let holder = self.holder(|inventory| inventory.pieces.contains(&piece), "the scenario")?;
                 desk.outbox.tell(holder, self.epoch, ToAgent::SendScenario(piece));
             }
             _ => {
-                let unrecorded = self.stamps().filter(|&stamp| desk.record.is_behind(self.run, stamp)).max();
+                let unrecorded = self.ids().filter(|&id| desk.record.is_behind(self.run, id)).max();
                 let published = desk.record.entry(self.run).map(|entry| entry.manifest);
                 self.fetch_manifest(unrecorded.or(published).unwrap_or_default(), desk)?;
             }
@@ -216,36 +220,38 @@ impl Gathering {
         Ok(())
     }
 
-    fn fetch_manifest(&self, stamp: Stamp, desk: &mut Desk) -> Result<(), Setback> {
-        let holder = self.holder(|stock| stock.manifests.contains(&stamp), "the last manifest")?;
-        desk.outbox.tell(holder, self.epoch, ToAgent::SendManifest(stamp));
+    fn fetch_manifest(&self, id: CheckpointId, desk: &mut Desk) -> Result<(), Setback> {
+        let holder = self.holder(|inventory| inventory.manifests.contains(&id), "the last manifest")?;
+        desk.outbox.tell(holder, self.epoch, ToAgent::SendManifest(id));
         Ok(())
     }
 
     /// The published manifest, if the one that was fetched never got that far, and has lost a piece or is the work of
     /// a coordinator from before etcd was formed afresh.
-    fn fallback(&self, desk: &Desk) -> Option<Stamp> {
+    fn fallback(&self, desk: &Desk) -> Option<CheckpointId> {
         let Entry { manifest: published, gvt, .. } = *desk.record.entry(self.run)?;
-        let manifest = self.manifest.as_ref().filter(|manifest| manifest.stamp != published)?;
-        let stocks = self.candidates.iter().flat_map(|candidate| &candidate.stock);
-        let held: BTreeSet<_> = stocks.flat_map(|stock| &stock.pieces).collect();
+        let manifest = self.manifest.as_ref().filter(|manifest| manifest.id != published)?;
+        let stocks = self.candidates.iter().flat_map(|candidate| &candidate.inventory);
+        let held: BTreeSet<_> = stocks.flat_map(|inventory| &inventory.pieces).collect();
         let is_usable = manifest.gvt >= gvt && manifest.pieces().all(|piece| held.contains(&piece.id));
-        (!is_usable && self.stamps().any(|stamp| stamp == published)).then_some(published)
+        (!is_usable && self.ids().any(|id| id == published)).then_some(published)
     }
 
     fn await_step(&self, step: Step, since: Duration, desk: &Desk) -> Result<(), Setback> {
         let has_gone = |it: &Candidate| {
             desk.roster.hello(&it.address).is_none_or(|now| now.incarnation != it.incarnation)
         };
-        if step != Step::Survey && (desk.now > since + FETCHING_TIME || self.candidates.iter().any(has_gone))
+        if step != Step::ModelInfo
+            && (desk.now > since + FETCHING_TIME || self.candidates.iter().any(has_gone))
         {
             return Err(Setback::Trouble("the last checkpoint could not be fetched".into()));
         }
         Ok(())
     }
 
-    fn holder(&self, holds: impl Fn(&Stock) -> bool, what: &str) -> Result<&Address, Setback> {
-        let holder = self.candidates.iter().find(|candidate| candidate.stock.as_ref().is_some_and(&holds));
+    fn holder(&self, holds: impl Fn(&Inventory) -> bool, what: &str) -> Result<&Address, Setback> {
+        let holder =
+            self.candidates.iter().find(|candidate| candidate.inventory.as_ref().is_some_and(&holds));
         holder
             .map(|holder| &holder.address)
             .ok_or_else(|| Setback::Missing(format!("no copy is left of {what}")))
@@ -254,12 +260,12 @@ impl Gathering {
 
 impl Candidate {
     fn has_answered(&self) -> bool {
-        self.stock.is_some() && self.unreachable.is_some()
+        self.inventory.is_some() && self.unreachable.is_some()
     }
 
     /// A machine whose disk takes no writes is not a member, but still hands over what it holds.
     pub fn is_writable(&self) -> bool {
-        self.stock.as_ref().is_some_and(|stock| stock.disk_fault.is_none())
+        self.inventory.as_ref().is_some_and(|inventory| inventory.disk_fault.is_none())
     }
 }
 
@@ -277,18 +283,18 @@ impl Gathered {
         let absent: BTreeSet<&Address> =
             desk.roster.known().chain(&manifest.scenario.holders).filter(is_absent).collect();
         // A machine with an empty disk may have gone on with them, and forgotten.
-        let is_blank = |it: &&Candidate| it.stock.iter().all(|stock| stock.manifests.is_empty());
+        let is_blank = |it: &&Candidate| it.inventory.iter().all(|inventory| inventory.manifests.is_empty());
         let blank = self.machines.iter().filter(is_blank).map(|machine| &machine.address);
         let suspects: BTreeSet<&Address> = blank.chain(absent.iter().copied()).collect();
         let copies = manifest.settings.copies as usize;
         // A restatement names only its own epoch's members as holders, and may never have been published. Those that
         // it left out may hold the same pieces.
-        let hides_holders = manifest.stamp.sequence == 0 && manifest.outcome == Outcome::Running;
-        let is_theirs = |piece: &Held| piece.holders.iter().any(|holder| suspects.contains(holder));
+        let hides_holders = manifest.id.sequence == 0 && manifest.outcome == Outcome::Running;
+        let is_theirs = |piece: &PieceRef| piece.holders.iter().any(|holder| suspects.contains(holder));
         let could_go_on = suspects.len() >= copies && (hides_holders || manifest.pieces().all(is_theirs));
         let has_later = |&address: &&Address| {
             let mut manifests = desk.roster.hello(address).into_iter().flat_map(|hello| &hello.manifests);
-            manifests.any(|&(run, stamp)| run == self.run && stamp > manifest.stamp)
+            manifests.any(|&(run, id)| run == self.run && id > manifest.id)
         };
         // An old disk cannot be told from a current one, so too few machines to go on are too few to be believed.
         // How many it takes to go on is for a resume to say.
@@ -305,12 +311,12 @@ impl Gathered {
             _ if intent.resume => Outcome::Running,
             // A stop reaches the record before it reaches any disk.
             Some(stopped @ Outcome::Stopped { .. }) => stopped.clone(),
-            Some(outcome) if !record.is_behind(self.run, manifest.stamp) => outcome.clone(),
+            Some(outcome) if !record.is_behind(self.run, manifest.id) => outcome.clone(),
             _ => manifest.outcome.clone(),
         };
-        let stocks = self.machines.iter().flat_map(|machine| &machine.stock);
-        let copies = stocks.filter(|stock| stock.manifests.contains(&manifest.stamp)).count();
+        let stocks = self.machines.iter().flat_map(|machine| &machine.inventory);
+        let copies = stocks.filter(|inventory| inventory.manifests.contains(&manifest.id)).count();
         let is_saved = copies >= manifest.settings.copies as usize;
-        Some(Base { stamp: manifest.stamp, gvt: manifest.gvt, outcome, is_saved })
+        Some(Base { id: manifest.id, gvt: manifest.gvt, outcome, is_saved })
     }
 }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Outcome, RunId, Settings, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Outcome, RunId, Settings};
 use tidewarp_model::{Scenario, Time};
 
 use super::Desk;
 use super::epoch::Epoch;
-use super::gathering::Gathering;
+use super::gathering::Recovery;
 use super::restatement::restate;
-use crate::agent::Survey;
+use crate::agent::ModelInfo;
 use crate::{Broadcast, Entry, Refusal, ToAgent, ToCoordinator};
 
 /// The run stops after this many epochs in a row have saved nothing, if they have also used up its patience twice.
@@ -50,7 +50,7 @@ pub enum Setback {
 
 /// The newest checkpoint that the job has seen, and what the run's outcome was taken to be.
 pub struct Base {
-    pub stamp: Stamp,
+    pub id: CheckpointId,
     pub gvt: Time,
     pub outcome: Outcome,
     /// Whether enough machines have its manifest for it to be published as it is.
@@ -64,7 +64,7 @@ enum Stage {
     },
     /// Waiting for the register to hold the epoch, which fences off every earlier coordinator.
     Claiming,
-    Gathering(Gathering),
+    Recovery(Recovery),
     Running(Epoch),
 }
 
@@ -78,7 +78,7 @@ pub struct Job {
     base: Option<Base>,
     settings: Settings,
     /// Kept from one epoch to the next, since building a model may be slow.
-    model: Option<(Scenario, Survey)>,
+    model: Option<(Scenario, ModelInfo)>,
     interruption: Option<String>,
     progress_at: Duration,
     /// Epochs since then that may have failed only because a worker was slow.
@@ -129,7 +129,7 @@ impl Job {
         self.intent == *intent || (is_running && changes_nothing)
     }
 
-    /// Whether it has begun to take stock of the run's pieces since the last call.
+    /// Whether it has begun to take inventory of the run's pieces since the last call.
     pub fn take_fresh_start(&mut self) -> bool {
         std::mem::take(&mut self.is_fresh_start)
     }
@@ -148,7 +148,7 @@ impl Job {
 
     pub fn receive(&mut self, now: Duration, from: &Address, epoch: u64, body: ToCoordinator) {
         match &mut self.stage {
-            Stage::Gathering(gathering) if epoch == self.epoch => gathering.receive(from, body),
+            Stage::Recovery(gathering) if epoch == self.epoch => gathering.receive(from, body),
             Stage::Running(running) if epoch == self.epoch => running.receive(now, from, body),
             _ => {}
         }
@@ -156,15 +156,15 @@ impl Job {
 
     pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: Vec<Address>) {
         match &mut self.stage {
-            Stage::Gathering(gathering) => gathering.take_probe(from, probe, unreachable),
+            Stage::Recovery(gathering) => gathering.take_probe(from, probe, unreachable),
             Stage::Running(epoch) => epoch.take_probe(from, probe, &unreachable),
             _ => {}
         }
     }
 
-    pub fn take_survey(&mut self, epoch: u64, survey: Result<Survey, String>) {
+    pub fn take_survey(&mut self, epoch: u64, survey: Result<ModelInfo, String>) {
         match &mut self.stage {
-            Stage::Gathering(gathering) if epoch == self.epoch => gathering.take_survey(survey),
+            Stage::Recovery(gathering) if epoch == self.epoch => gathering.take_survey(survey),
             _ => {}
         }
     }
@@ -198,7 +198,7 @@ impl Job {
             }
             Setback::Fatal(reason) => (reason, None),
         };
-        desk.log.note(now, self.run, format!("epoch {} ended: {reason}", self.epoch));
+        desk.telemetry.note(now, self.run, format!("epoch {} ended: {reason}", self.epoch));
         let Some(rest) = rest else { return Some(Err(self.stop(setback, desk))) };
         self.is_recovering |=
             !matches!(setback, Setback::Regroup(_)) && matches!(self.stage, Stage::Running(_));
@@ -241,12 +241,12 @@ impl Job {
 
     fn record_outcome(&self, outcome: Outcome, desk: &mut Desk) {
         let old = desk.record.entry(self.run);
-        let found = self.publishable_base(desk).map(|base| (base.stamp, base.gvt));
+        let found = self.publishable_base(desk).map(|base| (base.id, base.gvt));
         let Some((manifest, gvt)) = found.max(old.map(|old| (old.manifest, old.gvt))) else { return };
         let settled = match (&self.base, old) {
             // The job has not read the disks, so it cannot say that what is on them is superseded.
             (None, Some(old)) => old.settled,
-            _ => Stamp { epoch: self.epoch, sequence: u32::MAX },
+            _ => CheckpointId { epoch: self.epoch, sequence: u32::MAX },
         };
         desk.record.enter(Entry { run: self.run, outcome, gvt, manifest, settled });
     }
@@ -287,10 +287,10 @@ impl Job {
             }
             Stage::Claiming if desk.recorded.epoch == self.epoch => {
                 self.is_fresh_start = true;
-                self.stage = Stage::Gathering(Gathering::new(self.epoch, self.run, self.model.clone(), desk));
+                self.stage = Stage::Recovery(Recovery::new(self.epoch, self.run, self.model.clone(), desk));
             }
             Stage::Claiming => {}
-            Stage::Gathering(gathering) => {
+            Stage::Recovery(gathering) => {
                 let Some(gathered) = gathering.advance(&self.intent, desk)? else { return Ok(false) };
                 if let Some(doubt) = gathered.doubt(&self.intent, desk) {
                     (self.base, desk.record.doubt) = (None, Some(doubt.clone()));
@@ -312,16 +312,16 @@ impl Job {
                 if let Some(manifest) = epoch.advance(is_review_due, desk)? {
                     self.intent = Intent::NONE;
                     self.base = Some(Base {
-                        stamp: manifest.stamp,
+                        id: manifest.id,
                         gvt: manifest.gvt,
                         outcome: manifest.outcome.clone(),
                         is_saved: true,
                     });
                     let is_done = manifest.outcome != Outcome::Running;
-                    if manifest.stamp.sequence > 0 || is_done {
+                    if manifest.id.sequence > 0 || is_done {
                         (self.progress_at, self.slow_failures, desk.roster.failures) = (desk.now, 0, 0);
                     }
-                    self.has_new_checkpoint |= manifest.stamp.sequence > 0;
+                    self.has_new_checkpoint |= manifest.id.sequence > 0;
                     self.is_in_haste = false;
                     return Ok(is_done);
                 }

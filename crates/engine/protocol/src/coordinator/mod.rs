@@ -11,22 +11,22 @@ mod epoch;
 mod gathering;
 mod gvt;
 mod job;
-mod log;
 mod pace;
 mod publication;
 mod restatement;
 mod roster;
 mod rounds;
+mod telemetry;
 
 use std::time::Duration;
 
 use backlog::Backlog;
 use job::{Intent, Job, Setback};
-use log::Log;
 use roster::Roster;
+use telemetry::Telemetry;
 use tidewarp_checkpoint::{Address, RunId};
 
-use crate::agent::Survey;
+use crate::agent::ModelInfo;
 use crate::outbox::Outbox;
 use crate::{AgentConfig, AgentOutput, Command, Doubt, Message, Record, Refusal};
 
@@ -34,7 +34,7 @@ pub(crate) struct Coordinator {
     /// What it wants the register to hold.
     record: Record,
     roster: Roster,
-    log: Log,
+    telemetry: Telemetry,
     job: Option<Job>,
     backlog: Backlog,
     /// Commands that wait for the job to carry out its intent, and answers that wait for the register.
@@ -51,7 +51,7 @@ struct Desk<'a> {
     /// What the register is known to hold.
     recorded: &'a Record,
     roster: &'a mut Roster,
-    log: &'a mut Log,
+    telemetry: &'a mut Telemetry,
     outbox: &'a mut Outbox,
 }
 
@@ -63,11 +63,14 @@ impl Coordinator {
         predecessor: Option<Address>,
         outbox: &mut Outbox,
     ) -> Self {
-        config.hosts.iter().for_each(|host| outbox.send(host, Message::Pulse { term: record.term }));
+        config
+            .hosts
+            .iter()
+            .for_each(|host| outbox.send(host, Message::LeaderHeartbeat { term: record.term }));
         Self {
             record,
             roster: Roster::new(now, config, predecessor),
-            log: Log::default(),
+            telemetry: Telemetry::default(),
             job: None,
             backlog: Backlog::default(),
             requests: Vec::new(),
@@ -80,8 +83,8 @@ impl Coordinator {
         &self.record
     }
 
-    pub fn log(&self) -> &Log {
-        &self.log
+    pub fn telemetry(&self) -> &Telemetry {
+        &self.telemetry
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
@@ -105,8 +108,8 @@ impl Coordinator {
 
     pub fn receive(&mut self, now: Duration, from: &Address, message: Message, outbox: &mut Outbox) {
         match (message, &mut self.job) {
-            (Message::Hello(hello), job) => {
-                outbox.send(from, Message::Pulse { term: self.record.term });
+            (Message::AgentHeartbeat(hello), job) => {
+                outbox.send(from, Message::LeaderHeartbeat { term: self.record.term });
                 self.is_review_due |= hello.trouble.is_some();
                 match (self.roster.hear(now, from, hello), job) {
                     (Some(run), Some(job)) if job.run == run => {
@@ -127,7 +130,7 @@ impl Coordinator {
         }
     }
 
-    pub fn take_survey(&mut self, epoch: u64, survey: Result<Survey, String>) {
+    pub fn take_survey(&mut self, epoch: u64, survey: Result<ModelInfo, String>) {
         if let Some(job) = &mut self.job {
             job.take_survey(epoch, survey);
         }
@@ -170,11 +173,12 @@ impl Coordinator {
         }
         if is_review_due && self.job.is_none() {
             self.job = self.backlog.next_job(now, &self.record, &self.roster);
-            self.log.take_up(now);
+            self.telemetry.take_up(now);
         }
         if let Some(job) = &mut self.job {
-            let Self { record, roster, log, .. } = self;
-            let ending = job.advance(is_review_due, &mut Desk { now, record, recorded, roster, log, outbox });
+            let Self { record, roster, telemetry, .. } = self;
+            let ending =
+                job.advance(is_review_due, &mut Desk { now, record, recorded, roster, telemetry, outbox });
             if job.take_fresh_start() {
                 self.backlog.unchecked.remove(&job.run);
             }
@@ -191,7 +195,7 @@ impl Coordinator {
             && job.take_checkpoint()
             && self.backlog.must_step_aside(now, job.run, &self.record, &self.roster)
         {
-            self.log.note(now, job.run, "it steps aside while earlier runs are repaired".into());
+            self.telemetry.note(now, job.run, "it steps aside while earlier runs are repaired".into());
             (self.job, self.is_review_due) = (None, true);
         }
         if !self.answers.is_empty() && self.record.runs == recorded.runs {
@@ -212,8 +216,7 @@ impl Coordinator {
     }
 
     fn review_doubt(&mut self, now: Duration) {
-        let is_unentered =
-            |(run, stamp)| self.record.entry(run).is_none() && self.record.is_behind(run, stamp);
+        let is_unentered = |(run, id)| self.record.entry(run).is_none() && self.record.is_behind(run, id);
         if self.roster.manifests().any(is_unentered) {
             self.record.doubt.get_or_insert(Doubt::NotCaughtUp);
         } else if self.record.doubt.is_some() && self.roster.has_settled(now) {
@@ -232,7 +235,7 @@ impl Coordinator {
             return Err(Refusal::Busy(other));
         }
         if !self.job.as_ref().is_some_and(|job| job.run == run && job.already_does(&intent)) {
-            self.log.take_up(now);
+            self.telemetry.take_up(now);
             self.backlog
                 .unchecked
                 .extend(self.job.replace(Job::new(now, run, intent)).map(|displaced| displaced.run));
@@ -259,9 +262,9 @@ impl Coordinator {
         if own.is_some() {
             self.answer_requests(Err(Refusal::Stopped(reason.clone())));
         }
-        let Self { record, roster, log, .. } = self;
+        let Self { record, roster, telemetry, .. } = self;
         let recorded = &record.clone();
-        let desk = &mut Desk { now, record, recorded, roster, log, outbox };
+        let desk = &mut Desk { now, record, recorded, roster, telemetry, outbox };
         own.unwrap_or_else(|| Job::new(now, run, Intent::NONE)).stop(Setback::Fatal(reason), desk);
         // Restating the run puts the stop on the disks, where it outlives etcd.
         self.backlog.unchecked.insert(run);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
-use tidewarp_model::{Outline, Time};
+use tidewarp_model::{ModelSpec, Time};
 
 use crate::Pace;
 
@@ -43,12 +43,12 @@ pub struct PaceController {
 }
 
 impl PaceController {
-    pub fn new(now: Duration, outline: &Outline, settings: &Settings, workers: u32) -> Self {
-        let fixed = settings.step.or((settings.pacing == Pacing::LockStep).then_some(outline.lookahead));
+    pub fn new(now: Duration, spec: &ModelSpec, settings: &Settings, workers: u32) -> Self {
+        let fixed = settings.step.or((settings.pacing == Pacing::LockStep).then_some(spec.lookahead));
         Self {
-            step: fixed.unwrap_or(outline.typical_delay).max(1) as f64,
+            step: fixed.unwrap_or(spec.typical_delay).max(1) as f64,
             is_fixed: fixed.is_some(),
-            typical_delay: outline.typical_delay.max(1) as f64,
+            typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers.into(),
             lead: settings.lead.into(),
             steps_per_round: 0.0,

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Address, Manifest, PieceId, PieceKind, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceId, PieceKind};
 
 use super::Desk;
 use crate::outbox::Outbox;
@@ -54,7 +54,7 @@ impl Copies {
             for (to, source) in
                 choices.take(wanted(piece, tree).saturating_sub(holders.len())).zip(sources.iter().cycle())
             {
-                outbox.tell(source, manifest.stamp.epoch, ToAgent::Copy { piece, to: to.clone() });
+                outbox.tell(source, manifest.id.epoch, ToAgent::Copy { piece, to: to.clone() });
             }
         }
     }
@@ -103,9 +103,9 @@ impl Publication {
         !matches!(self.step, Step::Record)
     }
 
-    pub fn take_receipt(&mut self, rank: usize, stamp: Stamp) {
+    pub fn take_receipt(&mut self, rank: usize, id: CheckpointId) {
         if let Step::Manifest(receipts) = &mut self.step
-            && stamp == self.manifest.stamp
+            && id == self.manifest.id
         {
             receipts.insert(rank);
         }
@@ -118,7 +118,7 @@ impl Publication {
         copies: &mut Copies,
         desk: &mut Desk,
     ) -> Option<Arc<Manifest>> {
-        let Manifest { run, stamp, gvt, .. } = *self.manifest;
+        let Manifest { run, id, gvt, .. } = *self.manifest;
         match &mut self.step {
             Step::Pieces(short) => {
                 while short.pop_if(|piece| copies.are_enough(*piece, tree)).is_some() {}
@@ -128,10 +128,10 @@ impl Publication {
             }
             Step::Manifest(receipts) if receipts.len() == tree.members.len() => {
                 let outcome = self.manifest.outcome.clone();
-                desk.record.enter(Entry { run, outcome, gvt, manifest: stamp, settled: stamp });
+                desk.record.enter(Entry { run, outcome, gvt, manifest: id, settled: id });
                 self.step = Step::Record;
             }
-            Step::Record if desk.recorded.entry(run).is_some_and(|entry| entry.manifest == stamp) => {
+            Step::Record if desk.recorded.entry(run).is_some_and(|entry| entry.manifest == id) => {
                 return Some(self.manifest.clone());
             }
             Step::Manifest(_) | Step::Record => {}
@@ -150,8 +150,8 @@ impl Publication {
             }
         }
         copies.holders = listed;
-        desk.log.sign(desk.now, manifest);
-        let epoch = manifest.stamp.epoch;
+        desk.telemetry.sign(desk.now, manifest);
+        let epoch = manifest.id.epoch;
         desk.outbox.broadcast(tree.children(None), epoch, &Broadcast::Manifest(self.manifest.clone()));
         self.step = Step::Manifest(BTreeSet::new());
     }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewarp_balance::{Map, WorkerId};
+use tidewarp_balance::{TileGeometry, WorkerId};
 use tidewarp_checkpoint::{
-    Address, Held, Manifest, Outcome, PieceId, PieceKind, RunId, Settings, Snapshot, Stamp, Statistics,
+    Address, CheckpointId, Manifest, Outcome, PieceId, PieceKind, PieceRef, RunId, Settings, Snapshot,
+    Statistics,
 };
-use tidewarp_model::{Outline, Scenario};
+use tidewarp_model::{ModelSpec, Scenario};
 
 use super::Desk;
 use super::gathering::{Candidate, Gathered};
@@ -18,10 +19,10 @@ use crate::{Source, Work, encode};
 /// A reason names at most this many pieces.
 const NAMED_PIECES: usize = 12;
 
-pub struct Restatement {
+pub struct EpochPlan {
     pub manifest: Manifest,
     pub tree: Tree,
-    pub map: Map,
+    pub map: TileGeometry,
     /// The members that hold each piece, or failing that one other machine.
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// A new run's scenario, which nobody holds yet.
@@ -36,14 +37,14 @@ pub(super) fn restate(
     settings: Settings,
     recompute: bool,
     desk: &Desk,
-) -> Result<Restatement, Setback> {
+) -> Result<EpochPlan, Setback> {
     let (scenario, survey) = gathered.model.clone()?;
-    let stamp = Stamp { epoch: gathered.epoch, sequence: 0 };
+    let id = CheckpointId { epoch: gathered.epoch, sequence: 0 };
     let members: Vec<&Candidate> = gathered.machines.iter().filter(|machine| machine.is_writable()).collect();
     let holders = holders(&gathered.machines);
     let (mut manifest, scenario_piece) = match &gathered.manifest {
-        Some(base) => (Manifest { stamp, parent: Some(base.stamp), ..(**base).clone() }, None),
-        None => first_manifest(gathered.run, &scenario, &survey.outline, stamp, desk.roster.build),
+        Some(base) => (Manifest { id, parent: Some(base.id), ..(**base).clone() }, None),
+        None => first_manifest(gathered.run, &scenario, &survey.spec, id, desk.roster.build),
     };
     if desk.record.entry(manifest.run).is_some_and(|entry| entry.gvt > manifest.gvt) {
         return Err(Setback::Fatal("the disks and etcd disagree about the last checkpoint".into()));
@@ -65,7 +66,7 @@ pub(super) fn restate(
     let work = (manifest.outcome == Outcome::Running)
         .then(|| share_out(scenario, &survey.map, &manifest, &members, &holders));
     let tree = Tree { members: members.iter().map(|member| member.address.clone()).collect(), copies };
-    Ok(Restatement { manifest, tree, map: survey.map, holders, scenario_piece, work })
+    Ok(EpochPlan { manifest, tree, map: survey.map, holders, scenario_piece, work })
 }
 
 /// Nobody watches a machine that is not a member, so it is asked only for pieces that no member has.
@@ -73,7 +74,7 @@ fn holders(machines: &[Candidate]) -> BTreeMap<PieceId, Vec<Address>> {
     let mut holders = BTreeMap::<_, Vec<_>>::new();
     let (members, others): (Vec<_>, Vec<_>) = machines.iter().partition(|machine| machine.is_writable());
     for machine in members.into_iter().chain(others) {
-        for &piece in machine.stock.iter().flat_map(|stock| &stock.pieces) {
+        for &piece in machine.inventory.iter().flat_map(|inventory| &inventory.pieces) {
             let known = holders.entry(piece).or_default();
             if machine.is_writable() || known.is_empty() {
                 known.push(machine.address.clone());
@@ -86,25 +87,25 @@ fn holders(machines: &[Candidate]) -> BTreeMap<PieceId, Vec<Address>> {
 fn first_manifest(
     run: RunId,
     scenario: &Scenario,
-    outline: &Outline,
-    stamp: Stamp,
+    spec: &ModelSpec,
+    id: CheckpointId,
     build: u64,
 ) -> (Manifest, Option<Bytes>) {
     let scenario = Bytes::from(encode(scenario));
     let manifest = Manifest {
         run,
-        stamp,
+        id,
         parent: None,
         build,
-        scenario: PieceId::of(run, stamp, PieceKind::Scenario, &scenario).into(),
-        outline: outline.clone(),
+        scenario: PieceId::of(run, id, PieceKind::Scenario, &scenario).into(),
+        spec: spec.clone(),
         settings: Settings::default(),
         machines_planned: 0,
         outcome: Outcome::Running,
-        gvt: outline.start,
+        gvt: spec.start,
         cuts: Vec::new(),
-        snapshot: Snapshot { time: outline.start, pieces: Vec::new() },
-        parts: vec![Vec::new(); outline.tables.len()],
+        snapshot: Snapshot { time: spec.start, pieces: Vec::new() },
+        parts: vec![Vec::new(); spec.tables.len()],
         events_committed: 0,
         event_digest: 0,
         totals: Vec::new(),
@@ -124,8 +125,8 @@ fn check_pieces(
     let parts = manifest.parts.iter().flatten().filter(|part| part.keys.start.time < manifest.snapshot.time);
     let state = manifest.snapshot.pieces.iter().map(|state| &state.piece);
     let needed = state.chain(parts.map(|part| &part.piece)).chain([&manifest.scenario]);
-    let missing: Vec<&Held> = needed.filter(|piece| !holders.contains_key(&piece.id)).collect();
-    let is_complete = manifest.snapshot.time > manifest.outline.end;
+    let missing: Vec<&PieceRef> = needed.filter(|piece| !holders.contains_key(&piece.id)).collect();
+    let is_complete = manifest.snapshot.time > manifest.spec.end;
     let is_foreign = manifest.build != build && !is_complete;
     let is_stopped = matches!(manifest.outcome, Outcome::Stopped { .. });
 
@@ -134,7 +135,7 @@ fn check_pieces(
     } else if is_stopped || (missing.is_empty() && !is_foreign) {
         // It stays as it is.
     } else if recompute && holders.contains_key(&manifest.scenario.id) {
-        manifest.snapshot = Snapshot { time: manifest.outline.start, pieces: Vec::new() };
+        manifest.snapshot = Snapshot { time: manifest.spec.start, pieces: Vec::new() };
         manifest.build = build;
     } else if missing.is_empty() {
         return Err(Setback::Fatal(
@@ -146,7 +147,7 @@ fn check_pieces(
     Ok(())
 }
 
-fn describe(missing: &[&Held]) -> String {
+fn describe(missing: &[&PieceRef]) -> String {
     let machines: BTreeSet<&str> =
         missing.iter().flat_map(|piece| &piece.holders).map(|holder| &**holder).collect();
     let mut names: Vec<_> = missing.iter().take(NAMED_PIECES).map(|piece| piece.id.to_string()).collect();
@@ -161,7 +162,7 @@ fn describe(missing: &[&Held]) -> String {
 
 fn share_out(
     scenario: Scenario,
-    map: &Map,
+    map: &TileGeometry,
     manifest: &Manifest,
     members: &[&Candidate],
     holders: &BTreeMap<PieceId, Vec<Address>>,

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, RunId, Stamp};
+use tidewarp_checkpoint::{Address, CheckpointId, RunId};
 use tidewarp_model::hash::mix;
 
-use crate::{AgentConfig, Hello, Record};
+use crate::{AgentConfig, AgentHeartbeat, Record};
 
 /// A machine is taken for lost after this long without a heartbeat, or an answer to a probe.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -43,7 +43,7 @@ pub struct Roster {
 }
 
 struct Machine {
-    hello: Hello,
+    hello: AgentHeartbeat,
     heard_at: Duration,
     is_alive: bool,
 }
@@ -67,7 +67,7 @@ impl Roster {
     }
 
     /// Gives the run in which the machine has just found damage, if it has.
-    pub fn hear(&mut self, now: Duration, from: &Address, hello: Hello) -> Option<RunId> {
+    pub fn hear(&mut self, now: Duration, from: &Address, hello: AgentHeartbeat) -> Option<RunId> {
         let (incarnation, damage, is_writable) =
             (hello.incarnation, hello.damage, hello.disk_fault.is_none());
         let old = self.machines.insert(from.clone(), Machine { hello, heard_at: now, is_alive: true });
@@ -131,13 +131,13 @@ impl Roster {
     }
 
     /// The last heartbeat of a machine that is alive and runs the same program.
-    pub fn hello(&self, machine: &Address) -> Option<&Hello> {
+    pub fn hello(&self, machine: &Address) -> Option<&AgentHeartbeat> {
         let machine = self.machines.get(machine).filter(|machine| machine.is_alive)?;
         Some(&machine.hello).filter(|hello| hello.build == self.build)
     }
 
     /// In the order of the list of hosts, and then by name, so that copysets change as little as they can.
-    pub fn alive(&self) -> Vec<(&Address, &Hello)> {
+    pub fn alive(&self) -> Vec<(&Address, &AgentHeartbeat)> {
         self.known().filter_map(|machine| Some((machine, self.hello(machine)?))).collect()
     }
 
@@ -174,7 +174,7 @@ impl Roster {
     }
 
     /// The newest manifests that living machines have.
-    pub fn manifests(&self) -> impl Iterator<Item = (RunId, Stamp)> {
+    pub fn manifests(&self) -> impl Iterator<Item = (RunId, CheckpointId)> {
         self.machines
             .keys()
             .filter_map(|machine| self.hello(machine))

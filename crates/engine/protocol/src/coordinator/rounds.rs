@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::{Balancer, Map, Move, WorkerId, WorkerLoad};
+use tidewarp_balance::{Balancer, Move, TileGeometry, WorkerId, WorkerLoad};
 use tidewarp_checkpoint::Settings;
 use tidewarp_model::hash::mix;
-use tidewarp_model::{Outline, Time};
+use tidewarp_model::{ModelSpec, Time};
 
 use super::Desk;
 use super::gvt::Gvt;
@@ -48,7 +48,7 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(now: Duration, outline: &Outline, work: &Work, map: Map) -> Self {
+    pub fn new(now: Duration, spec: &ModelSpec, work: &Work, map: TileGeometry) -> Self {
         let (settings, workers) = (&work.settings, work.workers_per_machine.iter().sum());
         Self {
             round: 0,
@@ -56,10 +56,10 @@ impl Rounds {
             polled_at: now,
             next_poll: Some(now),
             gvt: Gvt::new(work.gvt),
-            end: outline.end,
+            end: spec.end,
             is_closed: false,
             still_rounds: 0,
-            pace: PaceController::new(now, outline, settings, workers),
+            pace: PaceController::new(now, spec, settings, workers),
             wants_cut: false,
             is_everyone_home: true,
             settings: settings.clone(),
@@ -145,7 +145,7 @@ impl Rounds {
         self.pace.observe(desk.now, report.counters, span);
         self.wants_cut = report.wants_cut;
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
-        desk.log.note_round(desk.now - self.polled_at, self.gvt(), pace.step, report.counters);
+        desk.telemetry.note_round(desk.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
         let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers).min(GREATEST_INTERVAL);
         let is_awaited =
@@ -154,7 +154,7 @@ impl Rounds {
             (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
 
         if !report.measurements.is_empty() {
-            desk.log.note_measurements(desk.now, &report.measurements, &self.owners);
+            desk.telemetry.note_measurements(desk.now, &report.measurements, &self.owners);
             self.plan_moves(report.measurements, desk)?;
         }
         if self.settings.churn > 0.0 && desk.now >= self.churned_at + self.settings.churn_interval {

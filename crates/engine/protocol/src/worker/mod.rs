@@ -1,8 +1,8 @@
 //! A worker: one kernel, paced by its neighbours, and answering its agent's polls. It lives for one epoch.
 
 mod budget;
-mod channels;
 mod interface;
+mod ledger;
 mod pacer;
 
 use std::collections::VecDeque;
@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use budget::Budget;
-use channels::Channels;
-pub use channels::Frame;
 pub use interface::{Assignment, Host, Notice, Order, Rest, WorkerCut, WorkerOutput};
+pub use ledger::Frame;
+use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
 use tidewarp_balance::{WorkerId, WorkerLoad};
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
-use tidewarp_model::{Outline, Time};
+use tidewarp_model::{ModelSpec, Time};
 
 use crate::{Measurement, Poll};
 
@@ -28,9 +28,9 @@ const WATCHFUL_SLICE: Duration = Duration::from_micros(200);
 
 pub struct Worker {
     id: WorkerId,
-    outline: Outline,
+    spec: ModelSpec,
     kernel: Box<dyn Kernel>,
-    channels: Channels,
+    ledger: FrameLedger,
     pacer: Pacer,
     budget: Budget,
     machine_of_worker: Vec<Address>,
@@ -54,7 +54,7 @@ impl Worker {
     pub fn new(assignment: Assignment, catalog: &Catalog, port: u16) -> Result<Self, String> {
         let Assignment { epoch, worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
-        let outline = simulation.outline();
+        let spec = simulation.spec();
         let own: Vec<_> =
             (0..).zip(&owners).filter(|(_, owner)| **owner == id).map(|(tile, _)| tile).collect();
         let mut kernel = simulation.kernel(id, owners);
@@ -75,10 +75,10 @@ impl Worker {
         Ok(Self {
             id,
             kernel,
-            channels: Channels::new(epoch, settings.pacing),
-            pacer: Pacer::new(&settings, gvt, outline.end),
+            ledger: FrameLedger::new(epoch, settings.pacing),
+            pacer: Pacer::new(&settings, gvt, spec.end),
             budget: Budget::new(&settings, &scenario),
-            outline,
+            spec,
             machine_of_worker: machines
                 .flat_map(|(machine, workers)| vec![machine; workers as usize])
                 .collect(),
@@ -124,7 +124,7 @@ impl Worker {
 
     /// Simulates for about a millisecond, and says when to call again.
     pub fn work(&mut self, host: &mut impl Host) -> Rest {
-        if self.failed || self.channels.round() == 0 {
+        if self.failed || self.ledger.round() == 0 {
             return Rest::UntilInput;
         }
         let began = host.now();
@@ -133,7 +133,7 @@ impl Worker {
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
         let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= memory_limit) {
             Some(sweep) => sweep,
-            None => match self.pacer.decide(&*self.kernel, &self.channels, memory_limit, began) {
+            None => match self.pacer.decide(&*self.kernel, &self.ledger, memory_limit, began) {
                 Decision::Run(sweep) => sweep,
                 Decision::Wait { hold, until } => {
                     self.waiting = Some((hold, began));
@@ -154,18 +154,18 @@ impl Worker {
         self.pacer.note_work(took, finished);
         if finished || (is_repair && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
-            self.channels.flush(batches, clock, sweep.step, &mut self.outputs);
+            self.ledger.flush(batches, clock, sweep.step, &mut self.outputs);
         }
         self.sweep = (!finished).then_some(sweep);
         Rest::None
     }
 
     fn take_in(&mut self, from: WorkerId, bytes: &[u8]) -> Result<(), &'static str> {
-        let Some(frame) = self.channels.accept(from, bytes)? else { return Ok(()) };
+        let Some(frame) = self.ledger.accept(from, bytes)? else { return Ok(()) };
         frame.tiles.iter().try_for_each(|tile| self.kernel.adopt(tile)).map_err(|_| "has a garbled tile")?;
         self.kernel.receive(frame.events).map_err(|_| "has garbled events")?;
         // A sender that is a round ahead knows the owners better, and the next poll will settle the matter.
-        if !frame.tiles.is_empty() && frame.colour <= self.channels.round() {
+        if !frame.tiles.is_empty() && frame.colour <= self.ledger.round() {
             self.ship_tiles();
         }
         Ok(())
@@ -186,11 +186,11 @@ impl Worker {
         // Tiles leave under the new colour, so the report counts them first.
         let earliest =
             self.kernel.next_time().min(self.kernel.earliest_unsent()).min(self.kernel.earliest_held());
-        let mut report = self.channels.begin_round(poll.round);
+        let mut report = self.ledger.begin_round(poll.round);
         let measurement = poll.measure.then(|| self.measure(poll.gvt, host));
         let measured_at = host.now();
         poll.moves.iter().for_each(|shift| self.kernel.assign(shift.tile, shift.to));
-        if !poll.moves.is_empty() || self.channels.take_early_tiles() {
+        if !poll.moves.is_empty() || self.ledger.take_early_tiles() {
             self.ship_tiles();
         }
         self.counters.cutting_ns += nanoseconds(cut_at - began);
@@ -208,7 +208,7 @@ impl Worker {
 
     fn cut(&mut self, time: Time) {
         let cut = self.kernel.cut(time);
-        let tables = cut.rows.into_iter().zip(&self.outline.tables);
+        let tables = cut.rows.into_iter().zip(&self.spec.tables);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
             tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
             rows: tables.map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows)).collect(),
@@ -219,7 +219,7 @@ impl Worker {
     fn ship_tiles(&mut self) {
         let tiles = self.kernel.release();
         self.counters.lps_migrated += tiles.iter().map(|tile| u64::from(tile.lps)).sum::<u64>();
-        self.channels.ship(tiles, &mut self.outputs);
+        self.ledger.ship(tiles, &mut self.outputs);
     }
 
     fn measure(&mut self, gvt: Time, host: &mut impl Host) -> Measurement {
@@ -234,7 +234,7 @@ impl Worker {
         Measurement {
             load: WorkerLoad { worker: self.id, virtual_span, host: sample, tiles: self.kernel.take_loads() },
             events_undone: std::mem::take(&mut self.undone),
-            clock: self.kernel.next_time().min(self.outline.end),
+            clock: self.kernel.next_time().min(self.spec.end),
             memory_bytes: self.kernel.footprint().total as u64 + host.buffered_bytes(),
             rss_bytes,
         }

@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_kernel::{Kernel, Sweep};
 use tidewarp_model::Time;
 
-use super::channels::Channels;
+use super::ledger::FrameLedger;
 use crate::{Pace, Poll};
 
 /// Stragglers that come while a worker is held usually ride along with its next step, which saves a round of
@@ -75,12 +75,12 @@ impl Pacer {
     pub fn decide(
         &mut self,
         kernel: &dyn Kernel,
-        channels: &Channels,
+        ledger: &FrameLedger,
         memory_limit: Time,
         now: Duration,
     ) -> Decision {
         let step = self.pace.step;
-        let (limit, hold) = self.limit(channels.slowest_clock(), memory_limit);
+        let (limit, hold) = self.limit(ledger.slowest_clock(), memory_limit);
         self.frontier = self.frontier.min(limit);
         let next = kernel.next_time();
         // Starting from the next event skips any stretch of idle time in one step.
@@ -92,7 +92,7 @@ impl Pacer {
             return Decision::Run(Sweep { horizon: self.frontier, step });
         }
         let unsent = kernel.earliest_unsent();
-        if next >= self.frontier && unsent == Time::MAX && !channels.owes_clock(next, step) {
+        if next >= self.frontier && unsent == Time::MAX && !ledger.owes_clock(next, step) {
             return Decision::Wait { hold, until: None };
         }
         let patience = (LEAST_PATIENCE + PATIENCE_SWEEPS * self.usual_sweep_time).min(GREATEST_PATIENCE);

@@ -34,7 +34,7 @@ function showEngineFigures([{ summary }, baseline]) {
 }
 
 function showEngineCharts(runs) {
-  const [{ outline, engine }] = runs;
+  const [{ spec, engine }] = runs;
   /** Each series has a `value(point, seconds)`, given the seconds since the previous point. */
   const plot = (title, note, series, axis) => {
     if (engine.points.length < FEWEST_POINTS) return;
@@ -47,8 +47,8 @@ function showEngineCharts(runs) {
     const options = { x: AXES.seconds, series: [...series, ...(runs.length > 1 ? dashed : [])], ...axis };
     chart(card(byId("engine"), title, note), options).setData(uPlot.join(tables));
   };
-  const gvt = { label: "GVT", colour: COLOURS.blue, value: ({ gvt }) => Math.min(gvt, outline.end) };
-  plot("Progress", "Simulated time against wall time", [gvt], virtualTimeAxis(outline));
+  const gvt = { label: "GVT", colour: COLOURS.blue, value: ({ gvt }) => Math.min(gvt, spec.end) };
+  plot("Progress", "Simulated time against wall time", [gvt], virtualTimeAxis(spec));
   const work = WORK_SERIES.map((series) => ({
     ...series,
     value: (point, seconds) => point[series.label] / seconds,

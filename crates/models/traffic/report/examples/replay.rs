@@ -23,11 +23,11 @@ fn main() -> Result<()> {
         (Folder::at(std::fs::canonicalize(argument(1)?)?), argument(2)?.parse::<f64>()?);
     let mut request: Value = source.read_json(Folder::REQUEST)?.context("the folder holds no run")?;
     let scenario: Scenario = serde_json::from_value(request["scenario"].take())?;
-    let outline = SyntheticTraffic::from_scenario(&scenario)?.outline();
+    let spec = SyntheticTraffic::from_scenario(&scenario)?.spec();
 
     let target = tempfile::tempdir()?;
     let (mut early, mut late) = (Vec::new(), Vec::new());
-    for table in &outline.tables {
+    for table in &spec.tables {
         let (parts, folder) = (source.parts(&table.name)?, target.path().join(&table.name));
         std::fs::create_dir(&folder)?;
         let early_count = (parts.len() as f64 * (1.0 - late_share)) as usize;
@@ -41,7 +41,7 @@ fn main() -> Result<()> {
             .map(|name| (source.path().join(name), target.path().join(name))),
     );
 
-    let follower = Follower::start(Run { folder: Folder::at(target.path()), scenario, outline });
+    let follower = Follower::start(Run { folder: Folder::at(target.path()), scenario, spec });
     early.iter().try_for_each(|(from, to)| symlink(from, to))?;
     std::thread::sleep(RUN_LASTS);
     late.iter().try_for_each(|(from, to)| symlink(from, to))?;

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::link_tally::LinkTotals;
 use crate::map::Map;
-use crate::survey::Morning;
+use crate::tallies::Morning;
 
 const WORST_LISTED: usize = 12;
 const CHANGES_LISTED: usize = 8;

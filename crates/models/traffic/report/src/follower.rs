@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::survey::{Survey, cores};
+use crate::tallies::{Tallies, cores};
 use crate::{Options, Run};
 
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -19,7 +19,7 @@ const NICENESS: i32 = 10;
 pub struct Follower {
     run: Run,
     has_ended: Arc<AtomicBool>,
-    thread: JoinHandle<Result<Option<Survey>>>,
+    thread: JoinHandle<Result<Option<Tallies>>>,
 }
 
 impl Follower {
@@ -37,21 +37,21 @@ impl Follower {
     pub fn finish(self) -> Result<Vec<PathBuf>> {
         self.has_ended.store(true, Ordering::Relaxed);
         self.thread.thread().unpark();
-        let survey = self.thread.join().map_err(|_| anyhow::anyhow!("a part could not be read"))??;
-        crate::complete(&self.run, &Options::default(), survey)
+        let tallies = self.thread.join().map_err(|_| anyhow::anyhow!("a part could not be read"))??;
+        crate::complete(&self.run, &Options::default(), tallies)
     }
 }
 
-fn follow(run: &Run, has_ended: &AtomicBool) -> Result<Option<Survey>> {
+fn follow(run: &Run, has_ended: &AtomicBool) -> Result<Option<Tallies>> {
     // On Linux this affects only the calling thread, and those that it starts.
     rustix::process::nice(NICENESS).ok();
-    let Some(survey) = Survey::plan(run, None)? else { return Ok(None) };
+    let Some(tallies) = Tallies::plan(run, None)? else { return Ok(None) };
     let goes_on = || !has_ended.load(Ordering::Relaxed);
     while goes_on() {
-        survey.subject.read_while(cores().div_ceil(2), &goes_on)?;
+        tallies.subject.read_while(cores().div_ceil(2), &goes_on)?;
         thread::park_timeout(INTERVAL);
     }
-    Ok(Some(survey))
+    Ok(Some(tallies))
 }
 
 /// A thread's result. The Parquet library panics on some damaged files, which is an error like any other here.

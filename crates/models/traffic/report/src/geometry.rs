@@ -7,7 +7,7 @@ use flatgeobuf::geozero::{ColumnValue, FeatureProcessor, GeomProcessor, Property
 use flatgeobuf::{ColumnType, FgbCrs, FgbWriter, FgbWriterOptions, GeometryType};
 
 use crate::roads::LinkName;
-use crate::survey::Morning;
+use crate::tallies::Morning;
 
 const COLUMNS: [(&str, ColumnType); 10] = [
     ("link", ColumnType::Long),

@@ -13,7 +13,7 @@ mod page;
 mod parts;
 mod periods;
 mod roads;
-mod survey;
+mod tallies;
 mod trip_tally;
 
 use std::fs::Permissions;
@@ -23,19 +23,19 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use tidewarp_model::{Outline, Scenario};
+use tidewarp_model::{ModelSpec, Scenario};
 use tidewarp_results::Folder;
 
 pub use follower::Follower;
 pub use roads::Incomparable;
-use survey::Survey;
+use tallies::Tallies;
 
 /// A results folder, and what was run into it.
 #[derive(Clone)]
 pub struct Run {
     pub folder: Folder,
     pub scenario: Scenario,
-    pub outline: Outline,
+    pub spec: ModelSpec,
 }
 
 #[derive(Default)]
@@ -48,21 +48,22 @@ pub struct Options {
 
 /// Reports on the parts that the folder holds now. Returns the files written, the page first.
 pub fn write(run: &Run, options: &Options) -> Result<Vec<PathBuf>> {
-    complete(run, options, Survey::plan(run, options.baseline.as_ref())?)
+    complete(run, options, Tallies::plan(run, options.baseline.as_ref())?)
 }
 
-fn complete(run: &Run, options: &Options, survey: Option<Survey>) -> Result<Vec<PathBuf>> {
-    survey.iter().try_for_each(Survey::read_the_rest)?;
-    let traffic = survey.as_ref().map_or(Value::Null, Survey::to_json);
-    let is_mapped =
-        |survey: &Survey| options.geometry || (survey.subject.roads.is_imported() && survey.map.has_lines());
+fn complete(run: &Run, options: &Options, tallies: Option<Tallies>) -> Result<Vec<PathBuf>> {
+    tallies.iter().try_for_each(Tallies::read_the_rest)?;
+    let traffic = tallies.as_ref().map_or(Value::Null, Tallies::to_json);
+    let is_mapped = |tallies: &Tallies| {
+        options.geometry || (tallies.subject.roads.is_imported() && tallies.map.has_lines())
+    };
     std::thread::scope(|scope| {
-        // This thread also frees the survey, which takes longer than writing the page.
+        // This thread also frees the tallies, which takes longer than writing the page.
         let geometry = scope.spawn(|| {
-            let write = |survey: Survey| {
-                replace(&run.folder, "links.fgb", |out| geometry::write(&survey.subject, out))
+            let write = |tallies: Tallies| {
+                replace(&run.folder, "links.fgb", |out| geometry::write(&tallies.subject, out))
             };
-            survey.filter(is_mapped).map(write).transpose()
+            tallies.filter(is_mapped).map(write).transpose()
         });
         let html = page::html(run, options.baseline.as_ref(), traffic)?;
         let page = replace(&run.folder, "report.html", |out| Ok(out.write_all(html.as_bytes())?))?;

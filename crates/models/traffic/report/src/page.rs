@@ -23,13 +23,13 @@ pub fn html(run: &Run, baseline: Option<&Run>, traffic: Value) -> Result<String>
     Ok(tidewarp_web::page(include_str!("../assets/report.html"), &serde_json::to_string(&data)?, &SCRIPTS))
 }
 
-fn describe(Run { folder, scenario, outline }: &Run) -> Result<Value> {
+fn describe(Run { folder, scenario, spec }: &Run) -> Result<Value> {
     Ok(json!({
         "name": short_name(folder.path()),
         "model": scenario.model,
         "scenario": short_name(scenario.file.as_ref()),
         "overrides": scenario.overrides,
-        "outline": outline,
+        "spec": spec,
         "summary": folder.summary()?,
         "engine": Engine::of(&folder.timeline()?),
     }))

@@ -1,6 +1,6 @@
 //! A cluster within this machine: agents as child processes on loopback, each with a data folder.
 
-mod keeper;
+mod agent_process;
 
 use std::convert::Infallible;
 use std::fs::{self, DirBuilder, File};
@@ -17,7 +17,7 @@ use tidewarp_results::{Folder, Writer};
 use tokio::net::TcpSocket;
 use tokio::time::{sleep, timeout};
 
-use self::keeper::Keeper;
+use self::agent_process::AgentProcess;
 use super::cluster_file::{ClusterFile, Machine};
 use crate::options::Access;
 use crate::progress::note;
@@ -33,7 +33,7 @@ const PARTING_LIMIT: Duration = Duration::from_secs(5);
 pub struct LocalCluster {
     folder: Arc<Writer>,
     file: ClusterFile,
-    keepers: Vec<Keeper>,
+    agent_processes: Vec<AgentProcess>,
     _ports: Vec<TcpSocket>,
 }
 
@@ -61,7 +61,7 @@ impl LocalCluster {
             .into();
 
         let file = ClusterFile { token, machines: Vec::new() };
-        let mut cluster = Self { folder: folder.clone(), file, keepers: Vec::new(), _ports: ports };
+        let mut cluster = Self { folder: folder.clone(), file, agent_processes: Vec::new(), _ports: ports };
         for (index, name) in hosts.iter().enumerate() {
             let data = root.join(format!("machines/{index}"));
             let log = File::options()
@@ -79,8 +79,8 @@ impl LocalCluster {
                 .arg(&register);
             agent.args(["--parent", &std::process::id().to_string()]);
             agent.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            let keeper = Keeper::start(agent)?;
-            let (agent_pid, run_url) = (keeper.pid(), format!("http://{name}/runs/{}", job.run));
+            let agent_process = AgentProcess::start(agent)?;
+            let (agent_pid, run_url) = (agent_process.pid(), format!("http://{name}/runs/{}", job.run));
             cluster.file.machines.push(Machine {
                 name: name.clone(),
                 data,
@@ -88,7 +88,7 @@ impl LocalCluster {
                 worker_pids: Vec::new(),
                 run_url,
             });
-            cluster.keepers.push(keeper);
+            cluster.agent_processes.push(agent_process);
         }
         Ok(cluster)
     }
@@ -111,8 +111,10 @@ impl LocalCluster {
         let (mut file, mut written) = (self.file.clone(), None);
         loop {
             let answers = join_all(agents.iter().map(|agent| timeout(AGENT_LIMIT, agent.agent()))).await;
-            for ((machine, keeper), answer) in file.machines.iter_mut().zip(&self.keepers).zip(answers) {
-                let pid = keeper.pid();
+            for ((machine, agent_process), answer) in
+                file.machines.iter_mut().zip(&self.agent_processes).zip(answers)
+            {
+                let pid = agent_process.pid();
                 match answer {
                     Ok(Ok(agent)) if agent.pid == pid => machine.worker_pids = agent.worker_pids,
                     // An agent that is only paused still has its workers.
@@ -134,9 +136,9 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        self.keepers.iter().for_each(Keeper::ask_to_end);
+        self.agent_processes.iter().for_each(AgentProcess::ask_to_end);
         let deadline = Instant::now() + PARTING_LIMIT;
-        self.keepers.drain(..).for_each(|keeper| keeper.end_by(deadline));
+        self.agent_processes.drain(..).for_each(|agent_process| agent_process.end_by(deadline));
         // Its process ids may soon be somebody else's.
         self.folder.remove(ClusterFile::NAME).ok();
         fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();

@@ -62,7 +62,7 @@ enum Channel {
     Broken,
 }
 
-pub(super) struct Channels {
+pub(super) struct PeerSockets {
     epoch: u64,
     me: WorkerId,
     registry: Registry,
@@ -77,7 +77,7 @@ pub(super) struct Channels {
     held_bytes: usize,
 }
 
-impl Channels {
+impl PeerSockets {
     pub(super) fn new(
         registry: &Registry,
         listener: std::net::TcpListener,

@@ -8,7 +8,7 @@ use super::*;
 
 struct End {
     poll: Poll,
-    channels: Channels,
+    channels: PeerSockets,
     port: u16,
     frames: Vec<(WorkerId, Vec<u8>)>,
     broken: Vec<WorkerId>,
@@ -19,7 +19,7 @@ impl End {
         let poll = Poll::new().unwrap();
         let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let port = listener.local_addr().unwrap().port();
-        let channels = Channels::new(poll.registry(), listener, credentials, epoch, me).unwrap();
+        let channels = PeerSockets::new(poll.registry(), listener, credentials, epoch, me).unwrap();
         Self { poll, channels, port, frames: Vec::new(), broken: Vec::new() }
     }
 

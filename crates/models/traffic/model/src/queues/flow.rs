@@ -32,7 +32,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// The exit that a vehicle takes here, and the rest of its route.
     #[inline(always)]
     pub fn choose_exit(&self, mut route: Route) -> (u16, Route) {
-        let exit = self.model.network.next_exit(&self.lp.terrain.guide, self.lp.id(), &mut route);
+        let exit = self.model.network.next_exit(&self.lp.constants.guide, self.lp.id(), &mut route);
         (exit.unwrap_or(TRIP_ENDS), route)
     }
 

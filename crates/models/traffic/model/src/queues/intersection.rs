@@ -4,9 +4,9 @@ use bytemuck::{cast, cast_mut};
 use tidewarp_model::{Context, Time};
 
 use super::Traffic;
+use super::constants::{Approach, Exit, IncidentList};
 use super::event::Message;
 use super::memory::{Head, Outflow, Space};
-use super::terrain::{Approach, Exit, IncidentList};
 use crate::{Incident, Network};
 
 /// Queues are numbered with the approaches first. Then comes one for each exit, of trips that start here.
@@ -20,7 +20,7 @@ pub struct Intersection<'a, 'b, N: Network> {
 impl<'a, 'b, N: Network> Intersection<'a, 'b, N> {
     #[inline]
     pub fn new(model: &'a Traffic<N>, lp: &'a mut Context<'b, Traffic<N>>) -> Self {
-        let (approaches, exits) = lp.terrain.links_at(lp.id());
+        let (approaches, exits) = lp.constants.links_at(lp.id());
         Self { model, lp, approaches, exits }
     }
 
@@ -41,7 +41,7 @@ impl<'a, 'b, N: Network> Intersection<'a, 'b, N> {
 
     #[inline]
     pub fn incidents(&self, list: IncidentList) -> &'b [Incident] {
-        self.lp.terrain.incidents(list)
+        self.lp.constants.incidents(list)
     }
 
     #[inline]

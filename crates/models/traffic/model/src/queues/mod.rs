@@ -2,6 +2,7 @@
 //! the one upstream. Vehicles travel down at free-flow speed, and credits for freed places come back up at
 //! the speed of the backward wave.
 
+mod constants;
 mod event;
 mod flow;
 mod intersection;
@@ -9,16 +10,15 @@ mod memory;
 mod merge;
 mod origin;
 mod tables;
-mod terrain;
 
 use std::ops::Range;
 
-use tidewarp_model::{Context, LpId, Model, Outline, Scenario, ScenarioError, Time, prefetch};
+use tidewarp_model::{Context, LpId, Model, ModelSpec, Scenario, ScenarioError, Time, prefetch};
 
 use crate::{Network, Settings};
+use constants::TileConstants;
 use event::{Event, Message, Waiting};
 use intersection::Intersection;
-use terrain::Terrain;
 
 /// About the time to drive a city block.
 const TYPICAL_DELAY_MS: Time = 15_000;
@@ -36,7 +36,7 @@ impl<N: Network> Model for Traffic<N> {
     type Event = Event;
     type Cell = memory::Cell;
     type Item = Waiting;
-    type Terrain = Terrain<N::Guide>;
+    type TileConstants = TileConstants<N::Guide>;
 
     fn accepts(scenario: &Scenario) -> bool {
         scenario.model == Self::NAME && N::accepts(scenario)
@@ -49,13 +49,13 @@ impl<N: Network> Model for Traffic<N> {
         })
     }
 
-    fn outline(&self) -> Outline {
-        Outline {
+    fn spec(&self) -> ModelSpec {
+        ModelSpec {
             lookahead: self.network.least_delay_ms(),
             time_of_day: true,
             tables: tables::tables(&self.settings),
             totals: tables::totals(),
-            ..Outline::new(
+            ..ModelSpec::new(
                 self.network.intersections(),
                 self.settings.start..self.settings.end,
                 TYPICAL_DELAY_MS,
@@ -63,16 +63,16 @@ impl<N: Network> Model for Traffic<N> {
         }
     }
 
-    fn terrain(&self, lps: Range<LpId>) -> Self::Terrain {
-        Terrain::new(&self.network, &self.settings, lps)
+    fn constants(&self, lps: Range<LpId>) -> Self::TileConstants {
+        TileConstants::new(&self.network, &self.settings, lps)
     }
 
-    fn terrain_bytes(terrain: &Self::Terrain) -> usize {
-        terrain.bytes() + N::guide_bytes(&terrain.guide)
+    fn constants_bytes(constants: &Self::TileConstants) -> usize {
+        constants.bytes() + N::guide_bytes(&constants.guide)
     }
 
-    fn cells(&self, terrain: &Self::Terrain, lp: LpId) -> usize {
-        let (approaches, exits) = terrain.links_at(lp);
+    fn cells(&self, constants: &Self::TileConstants, lp: LpId) -> usize {
+        let (approaches, exits) = constants.links_at(lp);
         2 * approaches.len() + exits.len()
     }
 
@@ -87,8 +87,8 @@ impl<N: Network> Model for Traffic<N> {
     /// Nearly all events are arrivals, and the exit is not known yet, so this asks for the approach and
     /// for both ends of the exits.
     #[inline]
-    fn foresee(&self, terrain: &Self::Terrain, lp: LpId, cells: &[Self::Cell], event: &Event) {
-        let ((approaches, exits), place) = (terrain.links_at(lp), usize::from(event.place()));
+    fn prefetch(&self, constants: &Self::TileConstants, lp: LpId, cells: &[Self::Cell], event: &Event) {
+        let ((approaches, exits), place) = (constants.links_at(lp), usize::from(event.place()));
         prefetch(approaches.as_ptr().wrapping_add(place));
         prefetch(exits.as_ptr());
         prefetch(exits.as_ptr_range().end.wrapping_sub(1));

@@ -15,7 +15,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     fn departure(&self, index: u32) -> Option<Departure> {
-        let departure = self.model.network.departure(&self.lp.terrain.guide, self.lp.id(), index);
+        let departure = self.model.network.departure(&self.lp.constants.guide, self.lp.id(), index);
         departure.filter(|departure| departure.time < self.model.settings.end)
     }
 

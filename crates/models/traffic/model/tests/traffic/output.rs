@@ -55,7 +55,7 @@ impl Output {
             forced_releases,
             ..Self::default()
         };
-        for (table, words) in model.outline().tables.iter().zip(tables) {
+        for (table, words) in model.spec().tables.iter().zip(tables) {
             words.chunks(table.width()).for_each(|row| output.add(&table.name, row));
         }
         output.trips.sort_by_key(|row| row.trip);

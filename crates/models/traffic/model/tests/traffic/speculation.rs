@@ -11,15 +11,15 @@ use crate::{SMALL, read};
 #[test]
 fn doubled_and_lost_events_cause_neither_a_fault_nor_an_endless_loop() {
     let model = read(SMALL, &["city.intersections=200", "demand.trips=40000", "queues.stuck=20s"]).unwrap();
-    let (outline, terrain) = (model.outline(), model.terrain(0..200));
-    let blank = |id| (Zeroable::zeroed(), vec![Zeroable::zeroed(); model.cells(&terrain, id)], Vec::new());
+    let (spec, constants) = (model.spec(), model.constants(0..200));
+    let blank = |id| (Zeroable::zeroed(), vec![Zeroable::zeroed(); model.cells(&constants, id)], Vec::new());
     let mut lps: Vec<_> = (0..200).map(blank).collect();
-    let mut pending: BinaryHeap<_> = (0..200).map(|id| Reverse((outline.start, id, None))).collect();
-    let (mut effects, mut sends) = (Effects::new(&outline), 0);
+    let mut pending: BinaryHeap<_> = (0..200).map(|id| Reverse((spec.start, id, None))).collect();
+    let (mut effects, mut sends) = (Effects::new(&spec), 0);
 
-    while let Some(Reverse((now, id, event))) = pending.pop().filter(|next| next.0.0 < outline.end) {
+    while let Some(Reverse((now, id, event))) = pending.pop().filter(|next| next.0.0 < spec.end) {
         let (state, cells, queues) = &mut lps[id as usize];
-        let memory = Memory { id, terrain: &terrain, state, cells, queues };
+        let memory = Memory { id, constants: &constants, state, cells, queues };
         memory.run(Phase::Event, now, &mut Journal::default(), &mut effects, |lp| match &event {
             Some(event) => model.handle(lp, event),
             None => model.start(lp),

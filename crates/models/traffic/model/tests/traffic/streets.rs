@@ -159,11 +159,11 @@ fn only_bridges_cross_a_river() {
 #[test]
 fn tiles_are_squares_in_rows_and_columns() {
     let model = plain_city(&["city.aspect=2"]);
-    let ([width, height], outline) = (model.network.size_m(), model.outline());
+    let ([width, height], spec) = (model.network.size_m(), model.spec());
     assert_near(width / height, 2.0, 0.1);
     for link in model.network.all_links() {
         let [from, to] =
-            [link.from, link.to].map(|lp| model.position(outline.lps_of(outline.tile_of(lp))).unwrap());
+            [link.from, link.to].map(|lp| model.position(spec.lps_of(spec.tile_of(lp))).unwrap());
         assert!([0.0, 8.0].contains(&((from[0] - to[0]).abs() + (from[1] - to[1]).abs())));
     }
 }

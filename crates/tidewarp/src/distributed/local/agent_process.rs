@@ -16,7 +16,7 @@ use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 /// So that an agent that cannot start does not take a whole core to fail.
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
 
-pub struct Keeper {
+pub struct AgentProcess {
     agent: Arc<Mutex<Agent>>,
     thread: JoinHandle<()>,
 }
@@ -28,7 +28,7 @@ struct Agent {
     is_ending: bool,
 }
 
-impl Keeper {
+impl AgentProcess {
     pub fn start(mut command: Command) -> io::Result<Self> {
         // The workers of a dead agent become this process's children, so that it can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;

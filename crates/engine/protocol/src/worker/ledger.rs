@@ -61,28 +61,28 @@ impl Default for Channel {
     }
 }
 
-pub struct Channels {
+pub struct FrameLedger {
     epoch: u64,
     pacing: Pacing,
     channels: BTreeMap<WorkerId, Channel>,
     /// The next report's account of frames. Its round is the one after the present colour.
-    ledger: Report,
+    account: Report,
     /// Whether a tile has come from a worker that was a round ahead.
     early_tiles: bool,
 }
 
-impl Channels {
+impl FrameLedger {
     pub fn new(epoch: u64, pacing: Pacing) -> Self {
-        Self { epoch, pacing, channels: BTreeMap::new(), ledger: Report::empty(1), early_tiles: false }
+        Self { epoch, pacing, channels: BTreeMap::new(), account: Report::empty(1), early_tiles: false }
     }
 
     pub fn round(&self) -> u64 {
-        self.ledger.round - 1
+        self.account.round - 1
     }
 
     /// Changes colour, and gives the account of the old one.
     pub fn begin_round(&mut self, round: u64) -> Report {
-        std::mem::replace(&mut self.ledger, Report::empty(round + 1))
+        std::mem::replace(&mut self.account, Report::empty(round + 1))
     }
 
     pub fn take_early_tiles(&mut self) -> bool {
@@ -110,7 +110,7 @@ impl Channels {
         }
         channel.frames_received += 1;
         channel.clock_heard = frame.clock;
-        self.ledger.count_received(frame.colour, 1);
+        self.account.count_received(frame.colour, 1);
         self.early_tiles |= !frame.tiles.is_empty() && frame.colour > self.round();
         Ok(Some(frame))
     }
@@ -125,7 +125,7 @@ impl Channels {
     ) {
         for batch in batches {
             let mut chunks = batch.events.chunks(FRAME_BYTES.next_multiple_of(batch.event_bytes)).peekable();
-            self.ledger.earliest_sent = self.ledger.earliest_sent.min(batch.earliest_sent);
+            self.account.earliest_sent = self.account.earliest_sent.min(batch.earliest_sent);
             self.channels.entry(batch.to).or_default().quiet_flushes = 0;
             while let Some(events) = chunks.next() {
                 let clock = chunks.peek().is_none().then_some(clock);
@@ -151,7 +151,7 @@ impl Channels {
         while let Some(to) = tiles.peek().map(|tile| tile.to) {
             let (mut load, mut bytes) = (Vec::new(), 0);
             while let Some(tile) = tiles.next_if(|tile| tile.to == to && bytes < FRAME_BYTES) {
-                self.ledger.earliest_sent = self.ledger.earliest_sent.min(tile.next_time);
+                self.account.earliest_sent = self.account.earliest_sent.min(tile.next_time);
                 bytes += tile.bytes.len();
                 load.push(&tile.bytes[..]);
             }
@@ -173,9 +173,9 @@ impl Channels {
             tiles,
         });
         channel.frames_sent += 1;
-        self.ledger.sent += 1;
-        self.ledger.counters.frames += 1;
-        self.ledger.counters.frame_bytes += bytes.len() as u64;
+        self.account.sent += 1;
+        self.account.counters.frames += 1;
+        self.account.counters.frame_bytes += bytes.len() as u64;
         WorkerOutput::Frame { to, bytes }
     }
 }

@@ -8,16 +8,16 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::links::{Lane, Links};
-use super::lobby::{Guest, Lobby};
+use super::unauthenticated::{Guest, Unauthenticated};
 use crate::api::Server;
 
 pub(super) async fn keep(listener: TcpListener, links: Arc<Links>, server: Arc<Server>) {
-    let mut lobby = Lobby::default();
+    let mut unauthenticated = Unauthenticated::default();
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                let (guest, links, server) = (lobby.enter(), links.clone(), server.clone());
-                tokio::spawn(async move { guest.attend(usher(socket, &guest, &links, &server)).await });
+                let (guest, links, server) = (unauthenticated.enter(), links.clone(), server.clone());
+                tokio::spawn(async move { guest.attend(route(socket, &guest, &links, &server)).await });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -27,7 +27,7 @@ pub(super) async fn keep(listener: TcpListener, links: Arc<Links>, server: Arc<S
     }
 }
 
-async fn usher(
+async fn route(
     mut socket: TcpStream,
     guest: &Arc<Guest>,
     links: &Arc<Links>,

@@ -17,7 +17,7 @@ const QUIET_PERIODS: u32 = 30;
 /// An idle machine cannot show that it is still slow, so after this many periods it is tried again.
 const PROBATION_PERIODS: u32 = 200;
 
-pub struct Sidelines {
+pub struct SlowMachineFilter {
     /// For each machine, the periods for which it has been slow, and those for which it has still to sit out.
     slow_for: Vec<u32>,
     out_for: Vec<u32>,
@@ -26,7 +26,7 @@ pub struct Sidelines {
     next_quiet: u32,
 }
 
-impl Sidelines {
+impl SlowMachineFilter {
     pub fn new(machines: usize) -> Self {
         Self {
             slow_for: vec![0; machines],
@@ -61,7 +61,7 @@ impl Sidelines {
         if !is_due || self.quiet_for > 0 {
             return false;
         }
-        // Those that have only begun to look slow go too, or each would cause an upheaval of its own.
+        // Those that have only begun to look slow go too, or each would cause an repartition_gate of its own.
         self.out_for.iter_mut().filter(|periods| **periods == 1).for_each(|periods| *periods = 0);
         ranking.into_iter().for_each(|machine| self.out_for[machine] = PROBATION_PERIODS);
         (self.quiet_for, self.next_quiet) = (self.next_quiet, PROBATION_PERIODS.min(2 * self.next_quiet));
@@ -78,22 +78,25 @@ mod tests {
         Capacity { workers: Vec::new(), machines, crowded: 12 }
     }
 
-    fn changes(sidelines: &mut Sidelines, slow: &[usize], periods: u32) -> usize {
-        (0..periods).filter(|_| sidelines.review(&capacity(slow))).count()
+    fn changes(slow_machines: &mut SlowMachineFilter, slow: &[usize], periods: u32) -> usize {
+        (0..periods).filter(|_| slow_machines.review(&capacity(slow))).count()
     }
 
     #[test]
     fn a_passing_slowness_changes_nothing() {
-        let mut sidelines = Sidelines::new(12);
-        assert_eq!(changes(&mut sidelines, &[3], SLOW_PERIODS - 1) + changes(&mut sidelines, &[], 50), 0);
+        let mut slow_machines = SlowMachineFilter::new(12);
+        assert_eq!(
+            changes(&mut slow_machines, &[3], SLOW_PERIODS - 1) + changes(&mut slow_machines, &[], 50),
+            0
+        );
     }
 
     #[test]
     fn few_sit_out_and_they_come_back() {
-        let mut sidelines = Sidelines::new(12);
-        assert_eq!(changes(&mut sidelines, &[3, 5, 7], 50), 1);
-        assert_eq!((0..12).filter(|&machine| sidelines.is_out(machine)).count(), 2);
-        assert_eq!(changes(&mut sidelines, &[], PROBATION_PERIODS), 1);
-        assert!(!(0..12).any(|machine| sidelines.is_out(machine)));
+        let mut slow_machines = SlowMachineFilter::new(12);
+        assert_eq!(changes(&mut slow_machines, &[3, 5, 7], 50), 1);
+        assert_eq!((0..12).filter(|&machine| slow_machines.is_out(machine)).count(), 2);
+        assert_eq!(changes(&mut slow_machines, &[], PROBATION_PERIODS), 1);
+        assert!(!(0..12).any(|machine| slow_machines.is_out(machine)));
     }
 }

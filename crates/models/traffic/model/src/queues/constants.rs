@@ -41,7 +41,7 @@ pub struct Exit {
 pub struct IncidentList(u16);
 
 #[derive(Default)]
-pub struct Terrain<Guide> {
+pub struct TileConstants<Guide> {
     first: LpId,
     /// Where each intersection's approaches and exits begin, and then where the last one's end.
     starts: Vec<[u32; 2]>,
@@ -51,7 +51,7 @@ pub struct Terrain<Guide> {
     pub guide: Guide,
 }
 
-impl<Guide> Terrain<Guide> {
+impl<Guide> TileConstants<Guide> {
     pub fn new<N: Network<Guide = Guide>>(network: &N, settings: &Settings, lps: Range<LpId>) -> Self {
         let links = network.links(lps.clone());
         let index = |lp: LpId| lps.contains(&lp).then(|| (lp - lps.start) as usize);

@@ -16,7 +16,7 @@ pub struct Batch {
     pub event_bytes: usize,
 }
 
-pub struct Post<E> {
+pub struct Outboxes<E> {
     worker: WorkerId,
     /// This worker's view of who owns each tile. Where it is out of date, the old owner forwards.
     owners: Vec<WorkerId>,
@@ -29,7 +29,7 @@ pub struct Post<E> {
     waiting: usize,
 }
 
-impl<E: Pod + Ord> Post<E> {
+impl<E: Pod + Ord> Outboxes<E> {
     pub fn new(worker: WorkerId, owners: Vec<WorkerId>) -> Self {
         let (outboxes, addressees, held) = Default::default();
         Self { worker, owners, outboxes, addressees, earliest_unsent: Time::MAX, held, waiting: 0 }

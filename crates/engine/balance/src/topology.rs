@@ -3,21 +3,21 @@
 use std::ops::Range;
 
 /// The workers of a run, by machine. Machines without workers are left out.
-pub struct Crew {
+pub struct Topology {
     pub machines: Vec<Range<usize>>,
     pub machine_of: Vec<usize>,
 }
 
-impl Crew {
+impl Topology {
     pub fn new(workers_per_machine: &[u32]) -> Self {
-        let mut crew = Self { machines: Vec::new(), machine_of: Vec::new() };
+        let mut topology = Self { machines: Vec::new(), machine_of: Vec::new() };
         for &count in workers_per_machine.iter().filter(|&&count| count > 0) {
-            let workers = crew.workers()..crew.workers() + count as usize;
-            crew.machine_of.resize(workers.end, crew.machines.len());
-            crew.machines.push(workers);
+            let workers = topology.workers()..topology.workers() + count as usize;
+            topology.machine_of.resize(workers.end, topology.machines.len());
+            topology.machines.push(workers);
         }
-        assert!(crew.workers() > 0, "tiles need at least one worker");
-        crew
+        assert!(topology.workers() > 0, "tiles need at least one worker");
+        topology
     }
 
     pub fn workers(&self) -> usize {

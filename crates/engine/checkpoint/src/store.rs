@@ -8,7 +8,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::piece::{parse_prefix, prefix};
-use crate::{Disk, Manifest, PieceId, RunId, Stamp};
+use crate::{CheckpointId, Disk, Manifest, PieceId, RunId};
 
 const MANIFEST: &str = ".manifest";
 const EPOCH: &str = ".epoch";
@@ -26,14 +26,14 @@ pub enum StoreError {
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
     pub epoch: u64,
-    pub manifests: BTreeSet<(RunId, Stamp)>,
+    pub manifests: BTreeSet<(RunId, CheckpointId)>,
     pub pieces: BTreeSet<PieceId>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Shelf<'a>(pub &'a dyn Disk);
+pub struct PieceStore<'a>(pub &'a dyn Disk);
 
-impl Shelf<'_> {
+impl PieceStore<'_> {
     pub fn contents(self) -> io::Result<Contents> {
         let mut contents = Contents::default();
         for name in self.0.list()? {
@@ -62,17 +62,17 @@ impl Shelf<'_> {
     pub fn keep_manifest(self, manifest: &Manifest) -> io::Result<()> {
         let mut bytes = postcard::to_stdvec(manifest).map_err(io::Error::other)?;
         bytes.extend(xxh3_128(&bytes).to_le_bytes());
-        self.keep(&manifest_name(manifest.run, manifest.stamp), &bytes)
+        self.keep(&manifest_name(manifest.run, manifest.id), &bytes)
     }
 
-    pub fn manifest(self, run: RunId, stamp: Stamp) -> Result<Manifest, StoreError> {
-        let name = manifest_name(run, stamp);
+    pub fn manifest(self, run: RunId, id: CheckpointId) -> Result<Manifest, StoreError> {
+        let name = manifest_name(run, id);
         let bytes = self.0.read(&name)?;
         bytes
             .split_last_chunk()
             .filter(|(body, checksum)| xxh3_128(body).to_le_bytes() == **checksum)
             .and_then(|(body, _)| postcard::from_bytes::<Manifest>(body).ok())
-            .filter(|manifest| (manifest.run, manifest.stamp) == (run, stamp))
+            .filter(|manifest| (manifest.run, manifest.id) == (run, id))
             .ok_or(StoreError::Damaged(name))
     }
 
@@ -80,7 +80,7 @@ impl Shelf<'_> {
     /// checkpoints that were never finished.
     pub fn tidy(self, published: &Manifest) -> io::Result<()> {
         let listed: BTreeSet<PieceId> = published.pieces().map(|piece| piece.id).collect();
-        let older = |(run, stamp)| run == published.run && stamp < published.stamp;
+        let older = |(run, id)| run == published.run && id < published.id;
         self.remove_where(|name| {
             name.strip_suffix(MANIFEST).and_then(parse_prefix).is_some_and(older)
                 || PieceId::parse(name).is_some_and(|id| older((id.run, id.born)) && !listed.contains(&id))
@@ -121,8 +121,8 @@ impl Shelf<'_> {
     }
 }
 
-pub fn manifest_name(run: RunId, stamp: Stamp) -> String {
-    prefix(run, stamp) + MANIFEST
+pub fn manifest_name(run: RunId, id: CheckpointId) -> String {
+    prefix(run, id) + MANIFEST
 }
 
 fn epoch_of(name: &str) -> Option<u64> {

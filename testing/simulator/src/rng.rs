@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidewarp_model::hash::mix;
 
-pub struct Dice(u64);
+pub struct Rng(u64);
 
-impl Dice {
+impl Rng {
     pub fn new(seed: u64) -> Self {
         Self(mix(seed))
     }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::{Map, WorkerId};
+use tidewarp_balance::{TileGeometry, WorkerId};
 use tidewarp_checkpoint::{Counters, Manifest, RunId};
-use tidewarp_model::{Outline, Time};
+use tidewarp_model::{ModelSpec, Time};
 
 use crate::tree::Tree;
 use crate::worker::nanoseconds;
@@ -15,7 +15,7 @@ const MOST_TIMELINE_ROWS: usize = 2_000_000;
 const MOST_INCIDENTS: usize = 1000;
 
 #[derive(Default)]
-pub struct Log {
+pub struct Telemetry {
     notes: Option<Notes>,
     /// When the coordinator took up the run.
     taken_up_at: Duration,
@@ -23,7 +23,7 @@ pub struct Log {
 
 struct Notes {
     overview: Overview,
-    outline: Outline,
+    spec: ModelSpec,
     tiles: TileMap,
     timeline: Vec<TimelineRow>,
     machine_of_worker: Vec<u32>,
@@ -31,7 +31,7 @@ struct Notes {
     clock: (Duration, Duration),
 }
 
-impl Log {
+impl Telemetry {
     pub fn overview(&self) -> Option<Overview> {
         Some(self.notes.as_ref()?.overview.clone())
     }
@@ -62,7 +62,7 @@ impl Log {
         manifest: &Manifest,
         tree: &Tree,
         work: &Work,
-        map: &Map,
+        map: &TileGeometry,
         is_recovery: bool,
     ) {
         // This coordinator's own notes go further than the manifest's: they include work that was lost.
@@ -81,8 +81,8 @@ impl Log {
             (work.workers_per_machine.iter().sum(), tree.members.len() as u32);
         let text = format!(
             "epoch {} began at {} with {} workers on {} machines",
-            manifest.stamp.epoch,
-            manifest.outline.format_time(work.gvt),
+            manifest.id.epoch,
+            manifest.spec.format_time(work.gvt),
             statistics.workers,
             statistics.machines
         );
@@ -95,7 +95,7 @@ impl Log {
         };
         let overview = Overview {
             run: manifest.run,
-            epoch: manifest.stamp.epoch,
+            epoch: manifest.id.epoch,
             gvt: work.gvt,
             events_committed: if work.gvt == manifest.gvt { manifest.events_committed } else { 0 },
             step: 0,
@@ -112,9 +112,9 @@ impl Log {
             .zip(&work.workers_per_machine)
             .flat_map(|(rank, &count)| vec![rank; count as usize])
             .collect();
-        let outline = manifest.outline.clone();
+        let spec = manifest.spec.clone();
         self.notes
-            .insert(Notes { overview, outline, tiles, timeline, machine_of_worker, clock })
+            .insert(Notes { overview, spec, tiles, timeline, machine_of_worker, clock })
             .add_incident(now, text);
     }
 
@@ -135,7 +135,7 @@ impl Log {
     pub fn note_measurements(&mut self, now: Duration, measurements: &[Measurement], owners: &[WorkerId]) {
         let Some(notes) = &mut self.notes else { return };
         let wall_ms = notes.elapsed(now).as_millis() as u64;
-        let Notes { overview, outline, tiles, timeline, machine_of_worker, .. } = notes;
+        let Notes { overview, spec, tiles, timeline, machine_of_worker, .. } = notes;
         tiles.owners.copy_from_slice(owners);
         overview.machines.iter_mut().for_each(|machine| machine.tiles = 0);
         for Measurement { load, events_undone, clock, memory_bytes, rss_bytes } in measurements {
@@ -145,7 +145,7 @@ impl Log {
                 gvt: overview.gvt,
                 worker: load.worker,
                 machine: machine_of_worker[load.worker as usize],
-                lps: load.tiles.iter().map(|tile| outline.lps_of(tile.tile).len() as u32).sum(),
+                lps: load.tiles.iter().map(|tile| spec.lps_of(tile.tile).len() as u32).sum(),
                 events_committed: load.tiles.iter().map(|tile| tile.committed_events).sum(),
                 events_undone: *events_undone,
                 committed_ns: load.tiles.iter().map(|tile| tile.committed_ns).sum(),
@@ -165,9 +165,8 @@ impl Log {
 
     /// Puts the statistics so far in a manifest that is about to be written.
     pub fn sign(&mut self, now: Duration, manifest: &mut Manifest) {
-        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.epoch == manifest.stamp.epoch)
-        {
-            notes.overview.statistics.checkpoints += u64::from(manifest.stamp.sequence > 0);
+        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.epoch == manifest.id.epoch) {
+            notes.overview.statistics.checkpoints += u64::from(manifest.id.sequence > 0);
             notes.overview.statistics.elapsed_ns = nanoseconds(notes.elapsed(now));
             manifest.statistics = notes.overview.statistics.clone();
         }

@@ -1,4 +1,4 @@
-//! The events of one visit, in order. All tiles share one agenda, so it stays in the processor's cache.
+//! The events of one visit, in order. All tiles share one list, so it stays in the processor's cache.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -11,7 +11,7 @@ use crate::envelope::Envelope;
 /// Making room for a key moves those that are due before it. Past this many, a heap is cheaper.
 const MOST_KEYS_MOVED: usize = 2048;
 
-pub struct Agenda<E> {
+pub struct DueEvents<E> {
     /// They stay where they are put. Only their keys are moved about.
     events: Vec<Envelope<E>>,
     /// A rough time in the high half and a position in `events` in the low half. The next event's is last.
@@ -24,13 +24,13 @@ pub struct Agenda<E> {
     scratch: Vec<u32>,
 }
 
-impl<E: Pod + Ord> Agenda<E> {
+impl<E: Pod + Ord> DueEvents<E> {
     pub fn new() -> Self {
         let (events, keys, crowd, scratch) = Default::default();
         Self { events, keys, crowd, horizon: 0, shift: 0, scratch }
     }
 
-    /// Lends out the empty list of events, and some scratch space. [`Agenda::sort`] must follow.
+    /// Lends out the empty list of events, and some scratch space. [`DueEvents::sort`] must follow.
     pub fn start(&mut self, earliest: Time, horizon: Time) -> (&mut Vec<Envelope<E>>, &mut Vec<u32>) {
         self.events.clear();
         (self.horizon, self.shift) = (horizon, 32u32.saturating_sub((horizon - earliest).leading_zeros()));
@@ -119,19 +119,19 @@ mod tests {
         };
         let first = (0..5 * MOST_KEYS_MOVED as u64).map(|draw| after(0, draw));
         let mut expected: BinaryHeap<_> = first.clone().map(Reverse).collect();
-        let mut agenda = Agenda::new();
-        agenda.start(0, 200).0.extend(first);
-        agenda.sort();
+        let mut due_events = DueEvents::new();
+        due_events.start(0, 200).0.extend(first);
+        due_events.sort();
         let (mut draws, mut was_crowded) = (0.., false);
         while let Some(Reverse(event)) = expected.pop() {
-            assert!(agenda.pop() == Some(&event));
+            assert!(due_events.pop() == Some(&event));
             if event.time < 100 {
                 let next = after(event.time, draws.next().unwrap());
-                agenda.push(next);
+                due_events.push(next);
                 expected.push(Reverse(next));
             }
-            was_crowded |= !agenda.crowd.is_empty();
+            was_crowded |= !due_events.crowd.is_empty();
         }
-        assert!(was_crowded && agenda.pop().is_none());
+        assert!(was_crowded && due_events.pop().is_none());
     }
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::Instant;
 
 use indicatif::{HumanBytes, HumanCount};
-use tidewarp_model::Outline;
+use tidewarp_model::ModelSpec;
 use tidewarp_results::{Folder, State, Summary, Writer};
 
 use crate::exit::Exit;
@@ -36,9 +36,9 @@ pub fn own_cpu_s() -> f64 {
 }
 
 /// Completes the folder. A stopped run becomes an error that gives its reason.
-pub fn wrap_up(folder: &Writer, outline: &Outline, summary: &Summary) -> anyhow::Result<()> {
+pub fn finish(folder: &Writer, spec: &ModelSpec, summary: &Summary) -> anyhow::Result<()> {
     if summary.state == State::Finished {
-        folder.finish_tables(&outline.tables)?;
+        folder.finish_tables(&spec.tables)?;
     }
     match (folder.write_summary(summary), &summary.reason) {
         // A full disk may be why it stopped.
@@ -46,16 +46,16 @@ pub fn wrap_up(folder: &Writer, outline: &Outline, summary: &Summary) -> anyhow:
         (written, _) => written?,
     }
     // The results are safe by now, so a closed pipe is no reason to fail.
-    writeln!(std::io::stdout(), "{}", closing_report(folder, outline, summary)).ok();
+    writeln!(std::io::stdout(), "{}", closing_report(folder, spec, summary)).ok();
     summary.reason.as_ref().map_or(Ok(()), |reason| Err(Exit::Stopped.because(reason)))
 }
 
-pub fn closing_report(folder: &Folder, outline: &Outline, summary: &Summary) -> String {
+pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> String {
     let Summary { wall_s, saved_s, cpu_s, workers, events_committed, events_executed, .. } = *summary;
     let heading = match summary.state {
         State::Finished => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
         State::Stopped => {
-            format!("Stopped after {wall_s:.2} s, saved up to {}", outline.format_time(summary.published_gvt))
+            format!("Stopped after {wall_s:.2} s, saved up to {}", spec.format_time(summary.published_gvt))
         }
     };
     let events = format!(

@@ -17,7 +17,7 @@ use crate::{Run, bottlenecks};
 /// More would only wait for memory.
 const MOST_THREADS: usize = 8;
 
-pub struct Survey {
+pub struct Tallies {
     pub map: Map,
     pub subject: Morning,
     baseline: Option<Morning>,
@@ -32,7 +32,7 @@ pub struct Morning {
     trip_parts: Parts,
 }
 
-impl Survey {
+impl Tallies {
     /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
     pub fn plan(run: &Run, baseline: Option<&Run>) -> Result<Option<Self>> {
         if baseline.is_some_and(|baseline| baseline.scenario.model != run.scenario.model) {

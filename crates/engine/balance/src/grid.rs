@@ -1,6 +1,6 @@
 //! Whole-number coordinates for tiles, and which tiles touch.
 
-use crate::Map;
+use crate::TileGeometry;
 
 const NO_TILE: u32 = u32::MAX;
 
@@ -8,15 +8,15 @@ const NO_TILE: u32 = u32::MAX;
 ///
 /// Tiles that already lie in columns and rows keep them. On an uneven map a point may hold several tiles
 /// or none. A map without positions is a single row.
-pub struct Lattice {
+pub struct TileGrid {
     pub points: Vec<[u32; 2]>,
     pub size: [u32; 2],
     /// The tiles before and after each tile, along its row and then along its column.
     sides: Vec<[u32; 4]>,
 }
 
-impl Lattice {
-    pub fn new(map: &Map) -> Self {
+impl TileGrid {
+    pub fn new(map: &TileGeometry) -> Self {
         let tiles = map.tiles as usize;
         let positions = match &map.positions {
             Some(positions) => positions.clone(),
@@ -33,11 +33,11 @@ impl Lattice {
         }
 
         let points = ranks[0].iter().zip(&ranks[1]).map(|(&x, &y)| [x, y]).collect();
-        let mut lattice =
+        let mut grid =
             Self { points, size: [count(&ranks[0]), count(&ranks[1])], sides: vec![[NO_TILE; 4]; tiles] };
-        lattice.join_along(0);
-        lattice.join_along(1);
-        lattice
+        grid.join_along(0);
+        grid.join_along(1);
+        grid
     }
 
     pub fn tiles(&self) -> usize {

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 
-/// Turning out the oldest, and not refusing the newest, keeps idle intruders from holding the door shut.
+/// Turning out the oldest, and not refusing the newest, keeps idle intruders from holding the listener shut.
 const MOST_GUESTS: usize = 1024;
 const LONGEST_STAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Lobby(VecDeque<Weak<Guest>>);
+pub(super) struct Unauthenticated(VecDeque<Weak<Guest>>);
 
-impl Lobby {
+impl Unauthenticated {
     pub(super) fn enter(&mut self) -> Arc<Guest> {
         if self.0.len() == MOST_GUESTS {
             self.0.retain(|guest| guest.upgrade().is_some_and(|guest| !guest.is_admitted()));
@@ -69,10 +69,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_crowd_turns_out_the_oldest_strangers_and_never_an_admitted_guest() {
-        let mut lobby = Lobby::default();
-        let member = lobby.enter();
+        let mut unauthenticated = Unauthenticated::default();
+        let member = unauthenticated.enter();
         member.admit();
-        let crowd: Vec<_> = (0..MOST_GUESTS + 10).map(|_| lobby.enter()).collect();
+        let crowd: Vec<_> = (0..MOST_GUESTS + 10).map(|_| unauthenticated.enter()).collect();
         let is_out = |guest: &Arc<Guest>| {
             tokio::task::unconstrained(guest.attend(std::future::pending::<()>())).now_or_never().is_some()
         };

@@ -4,10 +4,10 @@ use crate::capacity::Capacity;
 use crate::layout::Layout;
 
 /// One round's estimates. Costs are for one period between reports, on a core of average speed.
-pub struct Problem<'a> {
+pub struct PlannerInput<'a> {
     pub demand: &'a [f64],
     /// For each tile, whether it is better left among its neighbours.
-    pub is_delicate: &'a [bool],
+    pub rolls_back_often: &'a [bool],
     pub capacity: &'a Capacity,
     /// The cost of a neighbour on another machine, to each of the two.
     pub frame_cost: f64,
@@ -23,18 +23,18 @@ pub struct Problem<'a> {
 }
 
 /// The work that a layout gives each worker and machine.
-pub struct Burden {
+pub struct PredictedLoad {
     pub workers: Vec<f64>,
     pub machines: Vec<f64>,
 }
 
-impl Burden {
-    pub fn new(problem: &Problem, layout: &Layout) -> Self {
-        let mut workers = layout.totals(problem.demand);
-        for (worker, burden) in workers.iter_mut().enumerate() {
-            *burden += layout.frames(worker) * problem.frame_cost;
+impl PredictedLoad {
+    pub fn new(input: &PlannerInput, layout: &Layout) -> Self {
+        let mut workers = layout.totals(input.demand);
+        for (worker, predicted) in workers.iter_mut().enumerate() {
+            *predicted += layout.frames(worker) * input.frame_cost;
         }
-        let machines = layout.crew.machines.iter().map(|own| workers[own.clone()].iter().sum()).collect();
+        let machines = layout.topology.machines.iter().map(|own| workers[own.clone()].iter().sum()).collect();
         Self { workers, machines }
     }
 
@@ -43,14 +43,14 @@ impl Burden {
         self.machines.iter().sum::<f64>() / capacity.machines.iter().sum::<f64>()
     }
 
-    pub fn is_tolerable(&self, problem: &Problem) -> bool {
-        self.time(problem.capacity) <= self.ideal_time(problem.capacity) * (1.0 + problem.tolerance)
+    pub fn is_tolerable(&self, input: &PlannerInput) -> bool {
+        self.time(input.capacity) <= self.ideal_time(input.capacity) * (1.0 + input.tolerance)
     }
 
     /// The time that a period will take: that of the slowest worker or machine.
     pub fn time(&self, capacity: &Capacity) -> f64 {
         let workers = self.workers.iter().zip(&capacity.workers);
         let machines = self.machines.iter().zip(&capacity.machines);
-        workers.chain(machines).map(|(burden, capacity)| burden / capacity).fold(0.0, f64::max)
+        workers.chain(machines).map(|(predicted, capacity)| predicted / capacity).fold(0.0, f64::max)
     }
 }

@@ -8,7 +8,7 @@ use crate::{LpId, TileId, Time};
 
 /// A run's size, span and output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outline {
+pub struct ModelSpec {
     pub lps: u32,
     /// A tile holds `2^tile_bits` consecutive LPs, so number neighbours close together.
     pub tile_bits: u32,
@@ -27,8 +27,8 @@ pub struct Outline {
     pub totals: Vec<Total>,
 }
 
-impl Outline {
-    /// An outline with tiles of at most 64 LPs and no output.
+impl ModelSpec {
+    /// A spec with tiles of at most 64 LPs and no output.
     pub fn new(lps: u32, span: Range<Time>, typical_delay: Time) -> Self {
         Self {
             lps,

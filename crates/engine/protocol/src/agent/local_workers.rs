@@ -17,7 +17,7 @@ use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
 /// Loading may take this many times as long as answering a poll.
 const LOADING_ALLOWANCE: u32 = 3;
 
-pub struct Crew {
+pub struct LocalWorkers {
     epoch: u64,
     work: Arc<Work>,
     machines: Vec<(Address, u32)>,
@@ -32,7 +32,7 @@ pub struct Crew {
     deadline: Duration,
 }
 
-impl Crew {
+impl LocalWorkers {
     pub fn new(
         now: Duration,
         epoch: u64,
@@ -54,7 +54,7 @@ impl Crew {
                 outbox.tell(holder, epoch, ToAgent::SendTiles { piece: source.piece, tiles });
             }
         }
-        let mut crew = Self {
+        let mut local_workers = Self {
             epoch,
             machines: tree.members.iter().cloned().zip(work.workers_per_machine.iter().copied()).collect(),
             work,
@@ -66,8 +66,8 @@ impl Crew {
             silent: BTreeSet::new(),
             deadline: now,
         };
-        crew.load(now, &[], outbox);
-        crew
+        local_workers.load(now, &[], outbox);
+        local_workers
     }
 
     pub fn workers(&self) -> usize {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceId, Shelf, Stamp, manifest_name};
+use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part, PieceId, PieceStore, manifest_name};
 use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report};
 use tidewarp_rows::RowDigest;
@@ -18,9 +18,9 @@ use super::{RUN, World};
 use crate::{Fault, Mark};
 
 #[derive(Default)]
-pub struct Referee {
+pub struct Checker {
     /// Every manifest that was seen on a wire.
-    pub manifests: BTreeMap<Stamp, Arc<Manifest>>,
+    pub manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
     /// The last that the register named. This outlives the register.
     pub published: Option<Arc<Manifest>>,
     /// The highest ever recorded.
@@ -33,7 +33,7 @@ pub struct Referee {
     pub is_history_lost: bool,
 }
 
-impl Referee {
+impl Checker {
     pub fn gvt(&self) -> Time {
         self.published.as_ref().map_or(0, |manifest| manifest.gvt)
     }
@@ -41,17 +41,17 @@ impl Referee {
 
 impl World<'_> {
     pub(super) fn note_report(&mut self, epoch: u64, report: &Report) {
-        let latest = self.referee.reported.entry(epoch).or_default();
+        let latest = self.checker.reported.entry(epoch).or_default();
         let others = if latest.0 == report.round { latest.1 } else { Time::MAX };
         *latest = (report.round, others.min(report.earliest));
     }
 
     /// A GVT that is too high seldom does harm that the audit would see, so it is checked where it is announced.
     pub(super) fn check_gvt(&self, epoch: u64, poll: &Poll) {
-        if let Some(&(round, earliest)) = self.referee.reported.get(&epoch)
+        if let Some(&(round, earliest)) = self.checker.reported.get(&epoch)
             && round + 1 == poll.round
         {
-            let gvt = poll.gvt.min(self.plan.subject.truth.outline.end);
+            let gvt = poll.gvt.min(self.plan.subject.truth.spec.end);
             assert!(
                 gvt <= earliest || self.script.has_tampered(),
                 "GVT is {gvt}, but there is work at {earliest}"
@@ -61,19 +61,19 @@ impl World<'_> {
 
     /// Called as a swap takes effect.
     pub(super) fn check_record(&mut self, record: &Record) {
-        self.referee.epoch = self.referee.epoch.max(record.epoch);
+        self.checker.epoch = self.checker.epoch.max(record.epoch);
         let (old, new) = (self.register.entry().cloned(), record.entry(RUN));
         assert!(old.is_none() || new.is_some(), "the run has dropped out of the record");
         let Some(entry) = new.filter(|&new| Some(new) != old.as_ref()) else { return };
         self.narrate(format_args!("recorded: {entry:?}"));
-        let manifest = self.referee.manifests[&entry.manifest].clone();
+        let manifest = self.checker.manifests[&entry.manifest].clone();
         assert_eq!(entry.gvt, manifest.gvt, "the record and its manifest differ");
         assert!(
             entry.outcome != Outcome::Finished || manifest.outcome == Outcome::Finished,
             "finished early"
         );
 
-        let last = self.referee.published.clone();
+        let last = self.checker.published.clone();
         if last.as_ref().is_some_and(|last| Arc::ptr_eq(last, &manifest)) {
             return;
         }
@@ -85,26 +85,26 @@ impl World<'_> {
         self.check_copies(entry, &manifest);
         self.mark_times(Mark::Recomputing, (manifest.snapshot.time < manifest.gvt).into());
         self.mark(Mark::Published);
-        self.referee.published = Some(manifest);
-        if let Some(machine) = self.dice.pick_any(self.survivors()) {
+        self.checker.published = Some(manifest);
+        if let Some(machine) = self.rng.pick_any(self.survivors()) {
             self.machines[machine].disk.back_up();
         }
     }
 
     fn check_succession(&mut self, last: &Manifest, next: &Manifest, is_register_fresh: bool) {
         let ancestors =
-            std::iter::successors(Some(next), |it| self.referee.manifests.get(&it.parent?).map(|it| &**it));
-        let generations = ancestors.take(self.referee.manifests.len()).position(|ancestor| ancestor == last);
+            std::iter::successors(Some(next), |it| self.checker.manifests.get(&it.parent?).map(|it| &**it));
+        let generations = ancestors.take(self.checker.manifests.len()).position(|ancestor| ancestor == last);
         self.mark_times(Mark::UnpublishedManifestAdopted, generations.is_some_and(|count| count > 1).into());
         if generations.is_none() && is_register_fresh && self.is_untraceable(last) {
             self.mark(Mark::HistoryLost);
-            self.referee.is_history_lost = true;
+            self.checker.is_history_lost = true;
         }
-        if self.referee.is_history_lost {
+        if self.checker.is_history_lost {
             return;
         }
         assert!(next.gvt >= last.gvt, "the published GVT fell from {} to {}", last.gvt, next.gvt);
-        assert!(next.stamp > last.stamp, "{:?} was published after {:?}", next.stamp, last.stamp);
+        assert!(next.id > last.id, "{:?} was published after {:?}", next.id, last.id);
         let same = |(old, new): (&Part, &Part)| (&old.keys, old.digest) == (&new.keys, new.digest);
         for (old, new) in last.parts.iter().zip(&next.parts) {
             assert!(old.len() <= new.len() && old.iter().zip(new).all(same), "a saved part has changed");
@@ -115,7 +115,7 @@ impl World<'_> {
     /// signs that it might exist are false, or the operator has overruled them.
     fn is_untraceable(&self, manifest: &Manifest) -> bool {
         let has_it = |machine: &Machine| {
-            Shelf(&machine.disk).manifest(RUN, manifest.stamp).is_ok_and(|it| it == *manifest)
+            PieceStore(&machine.disk).manifest(RUN, manifest.id).is_ok_and(|it| it == *manifest)
         };
         let has_stranger =
             manifest.scenario.holders.iter().any(|it| machine_at(it) >= self.plan.cluster.machines);
@@ -141,12 +141,12 @@ impl World<'_> {
         );
         for (table, digest) in manifest.digests().into_iter().enumerate() {
             let expected =
-                RowDigest::of_rows(truth.outline.tables[table].width(), truth.rows_before(table, gvt));
+                RowDigest::of_rows(truth.spec.tables[table].width(), truth.rows_before(table, gvt));
             assert_eq!(digest, expected, "the rows before {gvt} are not the oracle's");
         }
         if manifest.outcome == Outcome::Finished {
             assert_eq!((gvt, &manifest.totals), (expected.gvt, &expected.totals), "the totals are wrong");
-            assert!(gvt > truth.outline.end, "finished early");
+            assert!(gvt > truth.spec.end, "finished early");
         }
     }
 
@@ -161,27 +161,27 @@ impl World<'_> {
             (matches!(entry.outcome, Outcome::Stopped { .. }), manifest.settings.copies);
         // A new register cannot tell whether a manifest was published, so a run that must stop takes it to have been.
         let is_presumed = self.register.entry().is_none() && entry.settled > entry.manifest;
-        check(manifest_name(RUN, manifest.stamp), manifest.stamp.epoch, if is_presumed { 1 } else { copies });
-        let saved = self.referee.published.iter().flat_map(|last| last.pieces().map(|piece| piece.id));
-        if is_presumed && self.referee.is_history_lost {
+        check(manifest_name(RUN, manifest.id), manifest.id.epoch, if is_presumed { 1 } else { copies });
+        let saved = self.checker.published.iter().flat_map(|last| last.pieces().map(|piece| piece.id));
+        if is_presumed && self.checker.is_history_lost {
             // It is an old manifest, whose state was deleted when a later one was published.
             return;
         }
         // A run that is stopped may list pieces that were lost after they had been saved.
         let excused: Vec<PieceId> = saved.filter(|_| is_stopped).collect();
         for piece in needed_pieces(manifest).filter(|piece| !excused.contains(piece)) {
-            check(piece.to_string(), if is_stopped { 0 } else { manifest.stamp.epoch }, copies);
+            check(piece.to_string(), if is_stopped { 0 } else { manifest.id.epoch }, copies);
         }
     }
 
     pub(super) fn check_removals(&self, machine: MachineId, removed: &[String]) {
-        let Some(manifest) = self.referee.published.as_ref().filter(|_| !self.referee.is_history_lost) else {
+        let Some(manifest) = self.checker.published.as_ref().filter(|_| !self.checker.is_history_lost) else {
             return;
         };
         for name in removed {
             let is_listed =
                 PieceId::parse(name).is_some_and(|id| manifest.pieces().any(|piece| piece.id == id));
-            let is_saved = is_listed || *name == manifest_name(RUN, manifest.stamp);
+            let is_saved = is_listed || *name == manifest_name(RUN, manifest.id);
             assert!(!is_saved, "m{machine} deleted {name}, which is published");
         }
     }

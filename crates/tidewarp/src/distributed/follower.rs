@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::Settings;
 use tidewarp_client::{Error, Run, Watch, collect};
-use tidewarp_model::{Outline, Scenario, Table};
+use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, State, Summary, Writer};
 use tokio::time::{sleep, timeout};
 
 use super::monitor::Monitor;
 use super::summarise;
 use crate::exit::from_client;
+use crate::finish::{Stopwatch, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
 use crate::progress::note;
-use crate::wrap_up::{Stopwatch, own_cpu_s};
 
 /// How long Ctrl-C waits for the cluster to stop the run, and then again for the last saved parts.
 const STOPPING_LIMIT: Duration = Duration::from_secs(5);
@@ -27,11 +27,11 @@ pub enum Start {
     Resume { recompute: bool, dead: Vec<String>, earlier: Option<Box<Summary>> },
 }
 
-pub struct Attendance<'a> {
+pub struct RunFollower<'a> {
     pub run: Run,
     pub scenario: &'a Scenario,
     pub settings: Settings,
-    pub outline: &'a Outline,
+    pub spec: &'a ModelSpec,
     pub folder: &'a Arc<Writer>,
     pub start: Start,
     pub stopwatch: &'a Stopwatch,
@@ -40,7 +40,7 @@ pub struct Attendance<'a> {
     pub advice: String,
 }
 
-impl Attendance<'_> {
+impl RunFollower<'_> {
     pub async fn attend(self) -> anyhow::Result<Summary> {
         let begun = tokio::select! {
             begun = self.begin() => begun,
@@ -135,8 +135,8 @@ impl Attendance<'_> {
 
     fn had_saved_anything(&self) -> bool {
         let has_parts = |table: &Table| self.folder.parts(&table.name).is_ok_and(|parts| !parts.is_empty());
-        self.earlier().is_some_and(|earlier| earlier.published_gvt > self.outline.start)
-            || self.outline.tables.iter().any(has_parts)
+        self.earlier().is_some_and(|earlier| earlier.published_gvt > self.spec.start)
+            || self.spec.tables.iter().any(has_parts)
     }
 
     /// After a refusal, the folder is free for another try, or else is the stopped run that it was.
