@@ -32,7 +32,7 @@ impl Stopwatch {
 
 /// The processor time that this process has used.
 pub fn own_cpu_s() -> f64 {
-    tidewarp_node::cpu_ns() as f64 / 1e9
+    tidewarp_process::cpu_ns() as f64 / 1e9
 }
 
 /// Completes the folder. A stopped run becomes an error that gives its reason.

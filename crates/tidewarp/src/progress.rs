@@ -6,8 +6,8 @@ use std::io::{IsTerminal, Write, stderr};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
+use tidewarp_api::Overview;
 use tidewarp_model::{ModelSpec, Time, format_clock};
-use tidewarp_protocol::Overview;
 
 const BAR_INTERVAL: Duration = Duration::from_millis(100);
 const LINE_INTERVAL: Duration = Duration::from_secs(2);

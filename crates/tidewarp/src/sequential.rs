@@ -99,7 +99,7 @@ impl Run<'_> {
         let wall_ms = (self.stopwatch.seconds() * 1000.0) as u64;
         let since_ms = wall_ms - self.timeline.last().map_or(0, |row| row.wall_ms);
         if is_last || Duration::from_millis(since_ms) >= TIMELINE_INTERVAL {
-            let rss_bytes = tidewarp_node::resident_bytes().0;
+            let rss_bytes = tidewarp_process::resident_bytes().0;
             self.timeline.push(TimelineRow {
                 wall_ms,
                 gvt: outcome.gvt,
@@ -131,7 +131,7 @@ impl Run<'_> {
             wall_s: self.stopwatch.seconds(),
             saved_s: self.stopwatch.seconds(),
             cpu_s: own_cpu_s(),
-            peak_worker_rss_bytes: tidewarp_node::resident_bytes().1,
+            peak_worker_rss_bytes: tidewarp_process::resident_bytes().1,
             model: named_totals(self.spec, &self.saved.totals),
             ..Summary::default()
         }

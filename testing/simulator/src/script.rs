@@ -1,6 +1,7 @@
 //! A test's hand on the wires between workers, for cases that are too exact to leave to chance.
 
-use tidewarp_balance::{Move, WorkerId};
+use tidewarp_balance::Move;
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Frame, Poll};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, Response, StatusCode, Url};
+use tidewarp_api::ErrorBody;
 use tidewarp_checkpoint::{Address, PieceRef};
 use tidewarp_credentials::{ClientCredentials, Token};
 use tokio::time::{Instant, sleep, timeout};
@@ -232,8 +233,8 @@ async fn receive(
         let is_intact = question.piece.is_none_or(|piece| piece.id.matches(&body));
         return if is_intact { Ok(Ok(body.into())) } else { Err("its copy is damaged".into()) };
     }
-    let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-    let message = body["error"].as_str().map_or_else(|| status.to_string(), Into::into);
+    let message =
+        serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |ErrorBody { error }| error);
     match status {
         _ if question.piece.is_some() => Err(message),
         StatusCode::NOT_FOUND => Ok(Err(Error::NotFound(message))),

@@ -11,7 +11,8 @@ mod watch;
 
 pub use agents::{Agents, Trust};
 pub use collect::collect;
-pub use run::{AgentStatus, Run, RunStatus};
+pub use run::Run;
+pub use tidewarp_api::{AgentStatus, RunStatus};
 pub use watch::Watch;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::Method;
-use serde::Deserialize;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::json;
-use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceRef, RunId, Settings};
-use tidewarp_model::{Scenario, Time};
-use tidewarp_protocol::{Overview, TimelineRow};
+use tidewarp_api::{AgentStatus, Cancellation, Overview, Resumption, RunStatus, Submission, TimelineRow};
+use tidewarp_checkpoint::{CheckpointId, Manifest, PieceRef, RunId, Settings};
+use tidewarp_model::Scenario;
 
 use crate::agents::Question;
 use crate::{Agents, Error};
@@ -21,22 +20,6 @@ const GLANCE: Duration = Duration::from_secs(1);
 const COMMAND_NEEDS: Duration = Duration::from_secs(1);
 /// A slow link's speed, below which a large scenario is sent to a second agent as well.
 const BYTES_A_SECOND: u64 = 2_000_000;
-
-/// A line of the cluster's list of runs.
-#[derive(Clone, Debug, Deserialize)]
-pub struct RunStatus {
-    pub run: String,
-    pub state: String,
-    pub reason: Option<String>,
-    pub published_gvt: Time,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct AgentStatus {
-    pub pid: u32,
-    pub worker_pids: Vec<u32>,
-    pub hosts: Vec<Address>,
-}
 
 impl Agents {
     /// The runs that the cluster remembers, oldest first.
@@ -62,24 +45,19 @@ pub struct Run {
 
 impl Run {
     pub async fn submit(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
-        let body = postcard::to_stdvec(&(scenario, settings)).map_err(Error::local)?;
+        let submission = Submission { scenario: scenario.clone(), settings: settings.clone() };
+        let body = postcard::to_stdvec(&submission).map_err(Error::local)?;
         self.command(Method::PUT, "", "application/octet-stream", body.into()).await
     }
 
     /// `dead` names hosts whose etcd members are gone for good.
     pub async fn resume(&self, settings: &Settings, recompute: bool, dead: &[String]) -> Result<(), Error> {
-        let body = json!({"settings": settings, "recompute": recompute, "dead": dead});
-        self.command(Method::POST, "/resume", "application/json", body.to_string().into()).await
+        self.post("/resume", &Resumption { settings: Some(settings.clone()), recompute, dead: dead.into() })
+            .await
     }
 
     pub async fn cancel(&self, reason: &str) -> Result<(), Error> {
-        self.command(
-            Method::POST,
-            "/cancel",
-            "application/json",
-            json!({"reason": reason}).to_string().into(),
-        )
-        .await
+        self.post("/cancel", &Cancellation { reason: Some(reason.into()) }).await
     }
 
     /// The published manifest.
@@ -120,6 +98,11 @@ impl Run {
 
     fn get(&self, path: &str) -> Question<'static> {
         Question::get(format!("/runs/{}{path}", self.id))
+    }
+
+    async fn post(&self, path: &str, body: &impl Serialize) -> Result<(), Error> {
+        let body = serde_json::to_vec(body).map_err(Error::local)?;
+        self.command(Method::POST, path, "application/json", body.into()).await
     }
 
     async fn command(

@@ -8,10 +8,9 @@ mod agent;
 mod api;
 mod framing;
 mod net;
-mod process;
+mod os;
 mod worker;
 
 pub use agent::{AgentOptions, run_agent};
-pub use process::{cpu_ns, resident_bytes};
-pub use tidewarp_register::die_with_this_thread;
+pub use os::disk::RealDisk;
 pub use worker::run_worker;

@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 
 pub use etcd::EtcdTls;
 pub use register::{Register, Swap};
-pub use supervision::{Host, Supervision, SupervisionSettings, die_with_this_thread, find_etcd};
+pub use supervision::{Host, Supervision, SupervisionSettings, find_etcd};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

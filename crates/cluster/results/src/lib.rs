@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 pub use folder::{Draft, Folder, Writer, part_name};
 pub use summary::{State, Summary, hex, named_totals};
-pub use timeline::{TIMELINE_COLUMNS, TimelineRow};
+pub use tidewarp_telemetry::{TIMELINE_COLUMNS, TimelineRow};
 pub use verify::{Difference, Verifier};
 
 #[derive(Debug, thiserror::Error)]

@@ -10,48 +10,13 @@ use arrow_array::{ArrayRef, Int64Array, RecordBatch};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
+use tidewarp_telemetry::{TIMELINE_COLUMNS, TimelineRow};
 
 use crate::{Error, Folder, Writer};
 
 const FILE: &str = "timeline.parquet";
 
 type Fallible<T> = Result<T, Box<dyn AnyError + Send + Sync>>;
-
-macro_rules! timeline_row {
-    ($($(#[$comment:meta])* $name:ident,)*) => {
-        /// One worker at one moment. Amounts of work are since its previous row.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-        pub struct TimelineRow {
-            $($(#[$comment])* pub $name: u64,)*
-        }
-
-        pub const TIMELINE_COLUMNS: &[&str] = &[$(stringify!($name)),*];
-
-        impl TimelineRow {
-            fn fields(&mut self) -> [&mut u64; TIMELINE_COLUMNS.len()] {
-                [$(&mut self.$name),*]
-            }
-        }
-    };
-}
-
-timeline_row! {
-    /// Since the run was submitted.
-    wall_ms,
-    epoch,
-    gvt,
-    worker,
-    machine,
-    lps,
-    events_committed,
-    events_undone,
-    committed_ns,
-    /// The virtual time that the worker had reached.
-    clock,
-    /// What counts against its budget.
-    memory_bytes,
-    rss_bytes,
-}
 
 impl Folder {
     /// Empty if there is no timeline yet.

@@ -1,6 +1,6 @@
 //! From reports to moves.
 
-use tidewarp_model::TileId;
+use tidewarp_model::{TileGeometry, TileId, WorkerId};
 
 use crate::capacity::CapacityMeter;
 use crate::demand::DemandMeter;
@@ -9,7 +9,7 @@ use crate::layout::Layout;
 use crate::noise::Noise;
 use crate::recut::Recut;
 use crate::shift::Shift;
-use crate::{Metric, Move, NoRoom, Planner, TileGeometry, WorkerId, WorkerLoad, memory};
+use crate::{Metric, Move, NoRoom, Planner, WorkerLoad, memory};
 
 /// A period lasts until some worker has done this much work that counts. While GVT creeps, as it does during a
 /// checkpoint, single reports hold a few bursts and nothing else, and moves would only slow it further.

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use crate::WorkerId;
 use crate::grid::TileGrid;
 use crate::topology::Topology;
+use tidewarp_model::WorkerId;
 
 /// A map that has been wrapped onto itself, ready to be cut by any weights in linear time.
 pub struct Columns {

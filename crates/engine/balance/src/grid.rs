@@ -1,6 +1,6 @@
 //! Whole-number coordinates for tiles, and which tiles touch.
 
-use crate::TileGeometry;
+use tidewarp_model::TileGeometry;
 
 const NO_TILE: u32 = u32::MAX;
 

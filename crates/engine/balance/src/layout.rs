@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::grid::TileGrid;
 use crate::topology::Topology;
-use crate::{TileGeometry, WorkerId};
+use tidewarp_model::{TileGeometry, WorkerId};
 
 /// A frame to a worker on the same machine, as a part of the cost of one to another machine.
 const LOCAL_FRAME: f64 = 0.25;

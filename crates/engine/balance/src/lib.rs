@@ -19,7 +19,6 @@ mod noise;
 mod placement;
 mod recut;
 mod repartition_gate;
-mod settings;
 mod shift;
 mod slow_machines;
 mod topology;
@@ -27,22 +26,11 @@ mod torus;
 mod transfer;
 
 pub use balancer::Balancer;
-pub use load::{HostSample, TileLoad, WorkerLoad};
+pub use load::{HostSample, WorkerLoad};
 pub use placement::{inherit, place};
 use serde::{Deserialize, Serialize};
-pub use settings::{Metric, Placement, Planner};
-use tidewarp_model::TileId;
-
-/// The number of a worker. Workers are numbered machine by machine.
-pub type WorkerId = u32;
-
-/// The tiles of a run, and where each lies.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TileGeometry {
-    pub tiles: u32,
-    /// Without positions, tiles with close numbers are taken to be neighbours.
-    pub positions: Option<Vec<[f32; 2]>>,
-}
+use tidewarp_model::{TileId, WorkerId};
+pub use tidewarp_settings::{Metric, Placement, Planner};
 
 /// An order to hand a tile to another worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,25 +1,7 @@
 //! What workers report. Amounts are since the same worker's previous report.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_model::{TileId, Time};
-
-use crate::WorkerId;
-
-/// The work done for one tile.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct TileLoad {
-    pub tile: TileId,
-    /// Processor time of the events that committed.
-    pub committed_ns: u64,
-    /// Processor time of all the events that ran, and of undoing them.
-    pub executed_ns: u64,
-    pub committed_events: u64,
-    pub executed_events: u64,
-    /// Events sent to other workers.
-    pub remote_messages: u64,
-    /// The present size of the committed state.
-    pub bytes: u64,
-}
+use tidewarp_model::{TileLoad, Time, WorkerId};
 
 /// One worker's report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

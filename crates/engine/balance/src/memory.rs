@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 
+use crate::NoRoom;
 use crate::layout::Layout;
-use crate::{NoRoom, WorkerId};
+use tidewarp_model::WorkerId;
 
 /// Percentages of the budget. The gap between the first two keeps a tile from being passed back.
 const ACCEPT_UP_TO: u64 = 55;

@@ -7,7 +7,8 @@ use crate::columns::Columns;
 use crate::grid::TileGrid;
 use crate::input::PlannerInput;
 use crate::layout::Layout;
-use crate::{Placement, TileGeometry, WorkerId, torus, transfer};
+use crate::{Placement, torus, transfer};
+use tidewarp_model::{TileGeometry, WorkerId};
 
 /// The owner of each tile at the start of a run.
 pub fn place(map: &TileGeometry, workers_per_machine: &[u32], placement: Placement) -> Vec<WorkerId> {

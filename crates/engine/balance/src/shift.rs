@@ -4,7 +4,8 @@ use crate::input::PlannerInput;
 use crate::layout::Layout;
 use crate::repartition_gate::RepartitionGate;
 use crate::slow_machines::SlowMachineFilter;
-use crate::{WorkerId, placement, transfer};
+use crate::{placement, transfer};
+use tidewarp_model::WorkerId;
 
 /// With this many machines whose workers share cores, a run is bound by messages more than by work. A tile
 /// among strangers then costs more than an overload, unless that is gross.

@@ -7,9 +7,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::WorkerId;
 use crate::input::{PlannerInput, PredictedLoad};
 use crate::layout::Layout;
+use tidewarp_model::WorkerId;
 
 /// How many of a worker's tiles are considered for one transfer.
 const OFFERED_TILES: usize = 48;

@@ -3,10 +3,9 @@
 mod paper;
 
 use paper::{Paper, Weather, neighbours, square_map};
-use tidewarp_balance::{
-    Balancer, Metric, Placement, Planner, TileGeometry, TileLoad, WorkerId, WorkerLoad, inherit, place,
-};
+use tidewarp_balance::{Balancer, Metric, Placement, Planner, WorkerLoad, inherit, place};
 use tidewarp_model::hash::mix;
+use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
 const PLACEMENTS: [Placement; 3] = [Placement::Auto, Placement::Compact, Placement::Scatter];
 const PLANNERS: [Planner; 2] = [Planner::Shift, Planner::Recut];

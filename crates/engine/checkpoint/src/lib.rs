@@ -6,13 +6,12 @@
 mod disk;
 mod manifest;
 mod piece;
-mod settings;
 mod statistics;
 mod store;
 
-pub use disk::{Disk, RealDisk};
+pub use disk::Disk;
 pub use manifest::{Manifest, Outcome, Part, PieceRef, Snapshot, StatePiece};
 pub use piece::{Address, CheckpointId, PieceId, PieceKind, RunId};
-pub use settings::{Pacing, Settings};
 pub use statistics::{Counters, Statistics};
 pub use store::{Contents, PieceStore, StoreError, manifest_name};
+pub use tidewarp_settings::{Pacing, Settings};

@@ -21,8 +21,8 @@ use std::time::Duration;
 pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
 pub use outboxes::Batch;
-use tidewarp_balance::{TileGeometry, TileLoad, WorkerId};
 use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
+use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
 /// Finds the model for a scenario, among those built into the program.
 pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;

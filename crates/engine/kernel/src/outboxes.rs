@@ -1,7 +1,7 @@
 //! Events for tiles that are not here: outboxes for other workers, and a place for those that come early.
 
 use bytemuck::Pod;
-use tidewarp_balance::WorkerId;
+use tidewarp_model::WorkerId;
 use tidewarp_model::{TileId, Time};
 
 use crate::envelope::{Envelope, annihilate};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_balance::{TileLoad, WorkerId};
 use tidewarp_model::{Model, TileId, Time};
+use tidewarp_model::{TileLoad, WorkerId};
 
 use crate::envelope::Envelope;
 use crate::outboxes::Outboxes;

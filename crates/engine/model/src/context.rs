@@ -53,7 +53,6 @@ impl<M: Model> Context<'_, M> {
             return self.fail("a row does not fit its table's columns");
         }
         self.effects.rows[table].extend([self.now, self.id.into()].iter().chain(values));
-        self.effects.emitted = true;
     }
 
     /// Adds to a total of the spec. Only [`Model::close`] may.
@@ -179,8 +178,6 @@ pub struct Effects<M: Model> {
     pub sent: Vec<Sent<M::Event>>,
     /// For each table, whole rows one after another.
     pub rows: Vec<Vec<u64>>,
-    /// Set by every row, so that an engine need not look at each table after each event.
-    pub emitted: bool,
     pub totals: Vec<u64>,
     pub fault: Option<String>,
     lps: u32,
@@ -194,7 +191,6 @@ impl<M: Model> Effects<M> {
         Self {
             sent: Vec::new(),
             rows: vec![Vec::new(); spec.tables.len()],
-            emitted: false,
             totals: vec![0; spec.totals.len()],
             fault: None,
             lps: spec.lps,

@@ -10,6 +10,7 @@ pub mod hash;
 mod prefetch;
 mod scenario;
 mod spec;
+mod tiles;
 
 use std::ops::Range;
 
@@ -18,6 +19,7 @@ pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
 pub use prefetch::{prefetch, prefetch_run};
 pub use scenario::*;
 pub use spec::{Column, ColumnKind, ModelSpec, Table, Total, TotalFormat};
+pub use tiles::{TileGeometry, TileLoad, WorkerId};
 
 /// Virtual time, in ticks of the model's choosing.
 pub type Time = u64;

@@ -9,7 +9,6 @@ mod command;
 mod coordinator;
 mod message;
 mod outbox;
-mod overview;
 mod record;
 mod round;
 mod tree;
@@ -22,9 +21,9 @@ pub use message::{
     Work,
 };
 pub use outbox::AgentOutput;
-pub use overview::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
 pub use record::{Doubt, Entry, NoAnswer, Record};
 pub use round::{Measurement, Pace, Poll, Report};
+pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
 pub use worker::{Assignment, Frame, Host, Notice, Order, Rest, Worker, WorkerCut, WorkerOutput};
 
 /// The bytes of anything that goes on a wire.

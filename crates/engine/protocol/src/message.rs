@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceId, RunId, Settings};
 use tidewarp_kernel::CutSums;
-use tidewarp_model::{Scenario, Table, TileId, Time};
+use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
 use tidewarp_rows::{Block, Key, RowDigest};
 
 use crate::round::{Poll, Report};

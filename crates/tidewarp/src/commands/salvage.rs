@@ -2,7 +2,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, RealDisk, RunId};
+use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, RunId};
+use tidewarp_node::RealDisk;
 use tidewarp_results::{Writer, part_name};
 
 use crate::distributed::summarise;

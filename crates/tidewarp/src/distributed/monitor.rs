@@ -53,7 +53,7 @@ impl<'a> Monitor<'a> {
         // A new coordinator counts from 0 again, which shows in that the last row is no longer where it was.
         let overlap = self.rows_received.min(1);
         let Ok(rows) = self.run.timeline(self.rows_received - overlap).await else { return };
-        let mut rows = rows.iter().map(saved_row);
+        let mut rows = rows.into_iter();
         if overlap > 0 && rows.next().as_ref() != self.timeline.last() {
             self.rows_received = 0;
         } else {
@@ -67,22 +67,5 @@ impl<'a> Monitor<'a> {
         self.timeline.sort_by_key(|row| (row.epoch, row.wall_ms, row.worker));
         self.timeline.dedup();
         self.timeline
-    }
-}
-
-fn saved_row(row: &tidewarp_protocol::TimelineRow) -> TimelineRow {
-    TimelineRow {
-        wall_ms: row.wall_ms,
-        epoch: row.epoch,
-        gvt: row.gvt,
-        worker: row.worker.into(),
-        machine: row.machine.into(),
-        lps: row.lps.into(),
-        events_committed: row.events_committed,
-        events_undone: row.events_undone,
-        committed_ns: row.committed_ns,
-        clock: row.clock,
-        memory_bytes: row.memory_bytes,
-        rss_bytes: row.rss_bytes,
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
-use tidewarp_balance::{Metric, Placement, Planner};
 use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_settings::{Metric, Placement, Planner};
 
 use super::duration;
 use crate::exit::Exit;

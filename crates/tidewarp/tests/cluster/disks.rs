@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
-use tidewarp_checkpoint::{Manifest, Outcome, PieceStore, RealDisk, Settings};
+use tidewarp_checkpoint::{Manifest, Outcome, PieceStore, Settings};
+use tidewarp_node::RealDisk;
 
 use crate::job::{Job, settings};
 use crate::rig::{Cluster, eventually};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewarp_balance::WorkerId;
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::{AgentInput, Frame, Message, encode};
 
 use super::machine::{Life, MachineId, address_of};

@@ -5,7 +5,8 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_balance::{HostSample, WorkerId};
+use tidewarp_balance::HostSample;
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::{
     AgentInput, Assignment, Frame, Host, Notice, Order, Poll, Rest, Worker, WorkerOutput, encode,
 };

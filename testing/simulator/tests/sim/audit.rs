@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::WorkerId;
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::Frame;
 use tidewarp_simulator::{Hop, Mark, Script};
 

@@ -3,7 +3,8 @@
 
 use std::ops::Range;
 
-use tidewarp_balance::{Move, WorkerId};
+use tidewarp_balance::Move;
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Frame, Poll};
 use tidewarp_simulator::{Hop, Mark, Script};
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_balance::{Metric, Placement, WorkerId};
+use tidewarp_balance::{Metric, Placement};
 use tidewarp_checkpoint::Settings;
+use tidewarp_model::WorkerId;
 use tidewarp_phold::Phold;
 use tidewarp_protocol::Frame;
 use tidewarp_simulator::{Cluster, Ending, Mark, Plan, Script, Story, Subject, simulate};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
-use tidewarp_checkpoint::{Address, Manifest, RealDisk};
+use tidewarp_checkpoint::{Address, Manifest};
 use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Agent, AgentInput, AgentOutput, Command, Refusal, Swapped};
 use tidewarp_register::{Register, Swap};
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::links::Links;
 use super::workers::{Pids, Workers};
-use crate::process;
+use crate::RealDisk;
 
 /// When this many wait, those who bring more must wait too, and so sockets fill and senders slow.
 const MOST_EVENTS: usize = 1024;
@@ -126,7 +126,7 @@ impl Driver {
             }
             let now = self.began.elapsed();
             if now >= cpu_reported.0 + CPU_REPORT_INTERVAL {
-                let (_, before) = std::mem::replace(&mut cpu_reported, (now, process::cpu_ns()));
+                let (_, before) = std::mem::replace(&mut cpu_reported, (now, tidewarp_process::cpu_ns()));
                 self.take(Event::Input(AgentInput::CpuUsed { ns: cpu_reported.1 - before }));
             }
             if now >= self.agent.next_tick() {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use tidewarp_checkpoint::{PieceStore, RealDisk};
+use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
 use tidewarp_protocol::{Agent, AgentConfig};
@@ -40,9 +40,9 @@ use self::options::LogFormat;
 pub(crate) use self::unauthenticated::Guest;
 use self::workers::Workers;
 use crate::api::{Context, Server};
-use crate::net;
-use crate::process::{self, Priority};
 use crate::worker::Setup;
+use crate::{RealDisk, net};
+use tidewarp_process::Priority;
 
 /// How long an agent's last life may take to let go of its folder and its port.
 const HANDOVER: Duration = Duration::from_secs(5);
@@ -50,8 +50,8 @@ const HANDOVER: Duration = Duration::from_secs(5);
 /// Serves until the process is killed or gets SIGTERM. It returns only if it cannot start. Workers are started as
 /// this same program with the one argument `worker`, which must lead to [`crate::run_worker`].
 pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> {
-    options.parent.map(process::die_with_parent).transpose()?;
-    process::allow_many_files()?;
+    options.parent.map(tidewarp_process::die_with_parent).transpose()?;
+    tidewarp_process::allow_many_files()?;
     start_logging(options.log_format);
     let identity = options.identity()?;
     let mut credentials = Credentials::load(&options.credentials)?;
@@ -90,7 +90,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .thread_name("background")
         .worker_threads(cores.min(4))
         .max_blocking_threads(cores.min(4))
-        .on_thread_start(|| process::give_way(Priority::Background))
+        .on_thread_start(|| tidewarp_process::lower_priority(Priority::Background))
         .enable_all()
         .build()?;
 
@@ -180,7 +180,7 @@ fn outlast<T>(obstacle: io::ErrorKind, attempt: impl Fn() -> io::Result<T>) -> i
 
 /// Saved state is the model's raw memory, which only the same program can be trusted to read.
 fn build() -> io::Result<u64> {
-    let mut program = BufReader::with_capacity(256 << 10, File::open(process::EXECUTABLE)?);
+    let mut program = BufReader::with_capacity(256 << 10, File::open(tidewarp_process::EXECUTABLE)?);
     let mut hash = xxhash_rust::xxh3::Xxh3::new();
     while let bytes @ [_, ..] = program.fill_buf()? {
         hash.update(bytes);

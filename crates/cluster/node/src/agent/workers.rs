@@ -18,8 +18,8 @@ use tokio::task::JoinSet;
 use super::Handle;
 use super::driver::Event;
 use crate::framing::{self, LARGEST_FRAME};
-use crate::process::EXECUTABLE;
 use crate::worker::Setup;
+use tidewarp_process::EXECUTABLE;
 
 /// Left alone, glibc raises both thresholds as far as 32 MiB after a large block is freed, and then keeps such
 /// blocks resident. A worker's resident memory has to follow what it uses.
@@ -131,7 +131,7 @@ fn spawn(budget_bytes: u64) -> io::Result<(Child, UnixStream)> {
     socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
     ours.set_nonblocking(true)?;
     let mut command = Command::new(EXECUTABLE);
-    crate::die_with_this_thread(command.as_std_mut());
+    tidewarp_process::die_with_this_thread(command.as_std_mut());
     let child = command
         .arg0(std::env::args_os().next().unwrap_or_default())
         .arg("worker")

@@ -5,10 +5,8 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewarp_checkpoint::Settings;
-use tidewarp_model::Scenario;
+use tidewarp_api::{Cancellation, Resumption, Submission};
 use tidewarp_protocol::{Command, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -18,14 +16,6 @@ use super::{Api, Failure, Run, Shared};
 /// Outlasts an election.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Submission {
-    scenario: Scenario,
-    #[serde(default)]
-    settings: Settings,
-}
 
 pub(super) async fn submit(
     State(api): Shared,
@@ -44,12 +34,6 @@ pub(super) async fn submit(
     api.command(Command::Submit { run, scenario, settings }, &request).await
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Cancellation {
-    reason: Option<String>,
-}
-
 pub(super) async fn cancel(
     State(api): Shared,
     Run(run): Run,
@@ -59,14 +43,6 @@ pub(super) async fn cancel(
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
     api.command(Command::Cancel { run, reason }, &request).await
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Resumption {
-    settings: Option<Settings>,
-    recompute: bool,
-    dead: Vec<String>,
 }
 
 pub(super) async fn resume(

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use tidewarp_api::ErrorBody;
 
 #[derive(Clone, Debug)]
 pub(super) struct Failure {
@@ -41,6 +42,6 @@ impl Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.status, Json(serde_json::json!({ "error": self.error }))).into_response()
+        (self.status, Json(ErrorBody { error: self.error })).into_response()
     }
 }

@@ -9,7 +9,6 @@ use prometheus_client::registry::Registry;
 use tidewarp_protocol::Overview;
 
 use super::{Failure, Shared};
-use crate::process;
 
 pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Failure> {
     let (agent, mut registry) = (&api.context.agent, Registry::with_prefix("tidewarp"));
@@ -21,13 +20,18 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         "Worker processes under this agent",
         agent.worker_pids.lock().len() as u64,
     );
-    gauge(&mut registry, "agent_resident_bytes", "This agent's resident memory", process::resident_bytes().0);
+    gauge(
+        &mut registry,
+        "agent_resident_bytes",
+        "This agent's resident memory",
+        tidewarp_process::resident_bytes().0,
+    );
     gauge(&mut registry, "stream_cache_bytes", "Rows encoded for readers", api.encoded_parts.weighted_size());
     registry.register("open_streams", "Readers of tables", api.open_streams.clone());
     registry.register(
         "agent_cpu_seconds",
         "CPU time of this agent",
-        ConstCounter::new(process::cpu_ns() as f64 / 1e9),
+        ConstCounter::new(tidewarp_process::cpu_ns() as f64 / 1e9),
     );
     registry.register(
         "link_messages_received",

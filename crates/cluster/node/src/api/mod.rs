@@ -14,6 +14,7 @@ mod watching;
 
 use std::sync::Arc;
 
+use crate::RealDisk;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
@@ -22,7 +23,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use prometheus_client::metrics::gauge::Gauge;
-use tidewarp_checkpoint::{RealDisk, RunId};
+use tidewarp_checkpoint::RunId;
 use tidewarp_credentials::Credentials;
 use tokio::runtime::Handle as Runtime;
 

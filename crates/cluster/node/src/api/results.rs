@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use tidewarp_api::{PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part};
 use tidewarp_protocol::{Entry, encode};
 use tokio::time::{Instant, timeout_at};
@@ -17,42 +17,43 @@ use super::{Failure, Run, Shared};
 
 const LONGEST_WAIT_MS: u64 = 30_000;
 
-/// The fields of an entry, and these others.
-fn describe(entry: &Entry, mut others: Value) -> Value {
+fn describe(entry: &Entry) -> RunStatus {
     let (state, reason) = entry.outcome.state_and_reason();
-    others["run"] = entry.run.to_string().into();
-    others["state"] = state.into();
-    others["reason"] = reason.into();
-    others["published_gvt"] = entry.gvt.into();
-    others
+    RunStatus {
+        run: entry.run.to_string(),
+        state: state.into(),
+        reason: reason.map(Into::into),
+        published_gvt: entry.gvt,
+    }
 }
 
-pub(super) async fn list(State(api): Shared) -> Result<Json<Vec<Value>>, Failure> {
+pub(super) async fn list(State(api): Shared) -> Result<Json<Vec<RunStatus>>, Failure> {
     let entries = outwait_doubt(|| api.entries()).await?;
-    Ok(Json(entries.iter().map(|entry| describe(entry, json!({}))).collect()))
+    Ok(Json(entries.iter().map(describe).collect()))
 }
 
-pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Json<Value>, Failure> {
+pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response, Failure> {
     let Published { entry, manifest } = match api.published(run).await {
         // The manifest is lost, but the record still says how far the run came and why it stopped.
         Err(failure) if failure.status == StatusCode::GONE => {
-            return Ok(Json(describe(&outwait_doubt(|| api.entry(run)).await?, json!({}))));
+            return Ok(Json(describe(&outwait_doubt(|| api.entry(run)).await?)).into_response());
         }
         published => published?,
     };
     let spec = &manifest.spec;
     let tables = spec.tables.iter().zip(&manifest.parts).map(|(table, parts)| {
         let rows: u64 = parts.iter().map(|part| part.digest.rows).sum();
-        json!({ "name": table.name, "rows": rows, "parts": parts.len() })
+        TableStatus { name: table.name.clone(), rows, parts: parts.len() }
     });
-    let details = json!({
-        "start": spec.start,
-        "end": spec.end,
-        "time_of_day": spec.time_of_day,
-        "events_committed": manifest.events_committed,
-        "tables": tables.collect::<Value>(),
-    });
-    Ok(Json(describe(&entry, details)))
+    let details = RunDetails {
+        status: describe(&entry),
+        start: spec.start,
+        end: spec.end,
+        time_of_day: spec.time_of_day,
+        events_committed: manifest.events_committed,
+        tables: tables.collect(),
+    };
+    Ok(Json(details).into_response())
 }
 
 pub(super) fn table_number(manifest: &Manifest, name: &str) -> Result<usize, Failure> {
@@ -69,21 +70,21 @@ pub(super) async fn parts(
     State(api): Shared,
     Run(run): Run,
     Path((_, table)): Path<(String, String)>,
-) -> Result<Json<Value>, Failure> {
+) -> Result<Json<PartListing>, Failure> {
     let Published { entry, manifest } = api.published(run).await?;
     let parts = positioned(&manifest.parts[table_number(&manifest, &table)?]);
     let parts = parts.enumerate().map(|(number, (first_row, part))| {
         let path = format!("/pieces/{}", part.piece.id);
-        json!({
-            "name": format!("part-{number:06}.parquet"),
-            "first_row": first_row,
-            "rows": part.digest.rows,
-            "bytes": part.bytes,
-            "url": api.url(&api.context.identity.address, &path),
-            "urls": part.piece.holders.iter().map(|holder| api.url(holder, &path)).collect::<Value>(),
-        })
+        PartLocation {
+            name: format!("part-{number:06}.parquet"),
+            first_row,
+            rows: part.digest.rows,
+            bytes: part.bytes,
+            url: api.url(&api.context.identity.address, &path),
+            urls: part.piece.holders.iter().map(|holder| api.url(holder, &path)).collect(),
+        }
     });
-    Ok(Json(describe(&entry, json!({ "parts": parts.collect::<Value>() }))))
+    Ok(Json(PartListing { status: describe(&entry), parts: parts.collect() }))
 }
 
 #[derive(Deserialize)]
@@ -97,7 +98,7 @@ pub(super) async fn manifest(
     Run(run): Run,
     Query(wait): Query<Wait>,
 ) -> Result<Response, Failure> {
-    let after = wait.after.as_deref().map(parse_stamp).transpose()?;
+    let after = wait.after.as_deref().map(parse_checkpoint_id).transpose()?;
     let deadline = Instant::now() + Duration::from_millis(wait.wait_ms.unwrap_or(2000).min(LONGEST_WAIT_MS));
     let mut news = api.published.news();
     loop {
@@ -119,13 +120,13 @@ pub(super) async fn manifest_on_disk(
     Run(run): Run,
     Path((_, id)): Path<(String, String)>,
 ) -> Result<Vec<u8>, Failure> {
-    let manifest = api.manifest_here(run, parse_stamp(&id)?).await;
+    let manifest = api.manifest_here(run, parse_checkpoint_id(&id)?).await;
     manifest
         .map(|manifest| encode(&*manifest))
         .ok_or_else(|| Failure::not_found("this agent has no such manifest"))
 }
 
-fn parse_stamp(text: &str) -> Result<CheckpointId, Failure> {
+fn parse_checkpoint_id(text: &str) -> Result<CheckpointId, Failure> {
     let parse = |(epoch, sequence): (&str, &str)| {
         Some(CheckpointId { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? })
     };

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use tidewarp_api::AgentStatus;
 use tidewarp_checkpoint::RunId;
 use tidewarp_protocol::{Agent, encode};
 
@@ -19,17 +19,17 @@ pub(super) async fn live_page() -> Html<String> {
     Html(tidewarp_web::live_page())
 }
 
-pub(super) async fn agent(State(api): Shared) -> Json<Value> {
+pub(super) async fn agent(State(api): Shared) -> Json<AgentStatus> {
     let coordinator = api.coordinator().await;
-    Json(json!({
-        "address": api.context.identity.address,
-        "pid": std::process::id(),
-        "worker_pids": *api.context.agent.worker_pids.lock(),
-        "etcd_pid": api.context.coordination.etcd_pid(),
-        "open_streams": api.open_streams.get(),
-        "coordinator": coordinator,
-        "hosts": api.context.identity.hosts,
-    }))
+    Json(AgentStatus {
+        address: api.context.identity.address.clone(),
+        pid: std::process::id(),
+        worker_pids: api.context.agent.worker_pids.lock().iter().copied().collect(),
+        etcd_pid: api.context.coordination.etcd_pid(),
+        open_streams: api.open_streams.get(),
+        coordinator,
+        hosts: api.context.identity.hosts.clone(),
+    })
 }
 
 pub(super) async fn overview(

@@ -22,8 +22,8 @@ use tidewarp_protocol::{Assignment, Host, Rest, Worker, WorkerOutput};
 use self::agent_link::AgentLink;
 use self::channels::{Arrival, PeerSockets};
 use self::host_sample::HostSampler;
-use crate::process::{self, Priority};
 use crate::{framing, net};
+use tidewarp_process::Priority;
 
 const AGENT: Token = Token(usize::MAX - 1);
 const LISTENER: Token = Token(usize::MAX - 2);
@@ -71,8 +71,8 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
     let mut agent = AgentLink::inherit()?;
     let setup: Setup = agent.wait_for()?;
     // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
-    process::die_with_parent(setup.agent_pid)?;
-    process::give_way(Priority::Simulation);
+    tidewarp_process::die_with_parent(setup.agent_pid)?;
+    tidewarp_process::lower_priority(Priority::Simulation);
     // Otherwise `top` would show the name of the link that it was started through.
     rustix::thread::set_name(c"tidewarp-worker")?;
     let mut assignment: Assignment = agent.wait_for()?;
@@ -200,7 +200,7 @@ impl Host for Machine {
     }
 
     fn resident_bytes(&mut self) -> (u64, u64) {
-        process::resident_bytes()
+        tidewarp_process::resident_bytes()
     }
 
     fn buffered_bytes(&mut self) -> u64 {

@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 pub use hosts::Host;
-pub use process::{die_with_this_thread, find_etcd};
+pub use process::find_etcd;
 use shell::Shell;
 use tidewarp_credentials::Credentials;
 use tokio::sync::{mpsc, watch};

@@ -2,12 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+use tidewarp_process::die_with_this_thread;
 
 use super::hosts::{member_name, peer_urls};
 use super::{CLIENT_SOCKET, PRIVATE_FOLDER, SupervisionSettings};
@@ -127,21 +126,4 @@ pub(super) fn remove_folder(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }
-}
-
-/// Has the system kill the command's process when the thread that starts it ends. This holds before anyone can know
-/// its id, so even one that is paused before it runs any code of its own is not left behind.
-#[allow(
-    unsafe_code,
-    reason = "nothing else ends a foreign or paused program when its parent is sent SIGKILL"
-)]
-pub fn die_with_this_thread(command: &mut Command) {
-    let parent = getpid();
-    let arm = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        // The parent may have died before the signal was armed.
-        if getppid() == Some(parent) { Ok(()) } else { Err(ErrorKind::BrokenPipe.into()) }
-    };
-    // SAFETY: between fork and exec, `arm` makes two raw system calls, and neither allocates nor locks.
-    unsafe { command.pre_exec(arm) };
 }

@@ -8,10 +8,9 @@ mod weather;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use tidewarp_balance::{
-    Balancer, HostSample, Metric, Placement, Planner, TileGeometry, TileLoad, WorkerId, WorkerLoad, place,
-};
+use tidewarp_balance::{Balancer, HostSample, Metric, Placement, Planner, WorkerLoad, place};
 use tidewarp_model::hash::mix;
+use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 pub use weather::Weather;
 
 const PERIOD_NS: f64 = 150e6;

@@ -6,7 +6,7 @@ mod transfer;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_balance::TileLoad;
+use tidewarp_model::TileLoad;
 use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, TileId, Time};
 
 use crate::codec::Writer;

@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_balance::TileGeometry;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Disk, Manifest, PieceId, PieceKind, PieceStore, RunId, StoreError,
 };
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{ModelSpec, Scenario, Table, TileId};
+use tidewarp_model::{ModelSpec, Scenario, Table, TileGeometry, TileId};
 use tidewarp_rows::{Block, Key};
 
 use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator, encode};

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::Address;
-use tidewarp_model::TileId;
+use tidewarp_model::{TileId, WorkerId};
 
 use crate::outbox::Outbox;
 use crate::tree::Tree;

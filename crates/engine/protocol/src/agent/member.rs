@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::{Address, CheckpointId, Manifest, RunId};
+use tidewarp_model::WorkerId;
 
 use super::chore::{Task, TaskOutput};
 use super::local_workers::LocalWorkers;

@@ -19,8 +19,8 @@ use damage::Damage;
 use election::Election;
 use member::Member;
 use prober::Prober;
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::{Address, CheckpointId, Contents, PieceId, RunId};
+use tidewarp_model::WorkerId;
 
 use crate::outbox::Outbox;
 use crate::record::REMEMBERED_RUNS;

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewarp_balance::{TileGeometry, WorkerId};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Manifest, Outcome, PieceId, PieceKind, PieceRef, RunId, Settings, Snapshot,
     Statistics,
 };
-use tidewarp_model::{ModelSpec, Scenario};
+use tidewarp_model::{ModelSpec, Scenario, TileGeometry, WorkerId};
 
 use super::Desk;
 use super::gathering::{Candidate, Gathered};

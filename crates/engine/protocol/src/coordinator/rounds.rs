@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::{Balancer, Move, TileGeometry, WorkerId, WorkerLoad};
+use tidewarp_balance::{Balancer, Move, WorkerLoad};
 use tidewarp_checkpoint::Settings;
 use tidewarp_model::hash::mix;
-use tidewarp_model::{ModelSpec, Time};
+use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use super::Desk;
 use super::gvt::Gvt;

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::{TileGeometry, WorkerId};
 use tidewarp_checkpoint::{Counters, Manifest, RunId};
-use tidewarp_model::{ModelSpec, Time};
+use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use crate::tree::Tree;
 use crate::worker::nanoseconds;
@@ -143,9 +142,9 @@ impl Telemetry {
                 wall_ms,
                 epoch: overview.epoch,
                 gvt: overview.gvt,
-                worker: load.worker,
-                machine: machine_of_worker[load.worker as usize],
-                lps: load.tiles.iter().map(|tile| spec.lps_of(tile.tile).len() as u32).sum(),
+                worker: load.worker.into(),
+                machine: machine_of_worker[load.worker as usize].into(),
+                lps: load.tiles.iter().map(|tile| spec.lps_of(tile.tile).len() as u64).sum(),
                 events_committed: load.tiles.iter().map(|tile| tile.committed_events).sum(),
                 events_undone: *events_undone,
                 committed_ns: load.tiles.iter().map(|tile| tile.committed_ns).sum(),

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::{HostSample, WorkerId};
+use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, Settings};
 use tidewarp_kernel::CutSums;
-use tidewarp_model::{Scenario, TileId, Time};
+use tidewarp_model::{Scenario, TileId, Time, WorkerId};
 use tidewarp_rows::Block;
 
 use crate::{Poll, Report};

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::Pacing;
 use tidewarp_kernel::{Batch, Released};
-use tidewarp_model::Time;
+use tidewarp_model::{Time, WorkerId};
 
 use super::WorkerOutput;
 use crate::{Report, encode};

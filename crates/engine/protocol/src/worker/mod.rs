@@ -14,10 +14,10 @@ pub use interface::{Assignment, Host, Notice, Order, Rest, WorkerCut, WorkerOutp
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
-use tidewarp_balance::{WorkerId, WorkerLoad};
+use tidewarp_balance::WorkerLoad;
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
-use tidewarp_model::{ModelSpec, Time};
+use tidewarp_model::{ModelSpec, Time, WorkerId};
 
 use crate::{Measurement, Poll};
 

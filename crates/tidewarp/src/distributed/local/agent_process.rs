@@ -32,7 +32,7 @@ impl AgentProcess {
     pub fn start(mut command: Command) -> io::Result<Self> {
         // The workers of a dead agent become this process's children, so that it can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
-        tidewarp_node::die_with_this_thread(command.process_group(0));
+        tidewarp_process::die_with_this_thread(command.process_group(0));
         let (started, start) = mpsc::channel();
         // An agent dies with the thread that started it, so that thread must be the one that stays.
         let thread = thread::spawn(move || {

@@ -15,9 +15,9 @@ use mio::{Interest, Registry, Token};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::Address;
 use tidewarp_credentials::Credentials;
+use tidewarp_model::WorkerId;
 
 use super::LISTENER;
 use super::connection::Connection;

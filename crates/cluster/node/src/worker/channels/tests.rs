@@ -104,7 +104,7 @@ fn a_peer_that_dies_is_reported_after_its_last_frame() {
 
 #[test]
 fn strangers_are_bounded_and_do_not_keep_a_peer_out() {
-    crate::process::allow_many_files().unwrap();
+    tidewarp_process::allow_many_files().unwrap();
     let credentials = credentials();
     let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
     let port = ends[1].port;

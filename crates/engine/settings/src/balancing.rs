@@ -1,4 +1,4 @@
-//! The choices that a user can make.
+//! The choices that a user can make about where tiles go.
 
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, VariantNames};

@@ -1,15 +1,17 @@
-//! What agents and workers ask of the operating system for themselves.
+//! What a process asks of the operating system for itself and its children.
 
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 
 /// This very program, even if its file has since been replaced.
-pub(crate) const EXECUTABLE: &str = "/proc/self/exe";
+pub const EXECUTABLE: &str = "/proc/self/exe";
 
 /// How far a thread gives way to others: its `nice` value, relative to the agent's.
 #[derive(Clone, Copy)]
-pub(crate) enum Priority {
+pub enum Priority {
     /// A little below agents and etcd, whose silence would be taken for a failure.
     Simulation = 2,
     /// Work for readers, who must not slow a run.
@@ -17,13 +19,13 @@ pub(crate) enum Priority {
 }
 
 /// Lowers the calling thread only.
-pub(crate) fn give_way(priority: Priority) {
+pub fn lower_priority(priority: Priority) {
     // Where this is not allowed, everything still works at one priority.
     process::nice(priority as i32).ok();
 }
 
 /// Has the kernel kill this process when its parent ends, however that happens, and even while this one is stopped.
-pub(crate) fn die_with_parent(parent: u32) -> io::Result<()> {
+pub fn die_with_parent(parent: u32) -> io::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if Pid::as_raw(process::getppid()) as u32 == parent {
         Ok(())
@@ -32,8 +34,25 @@ pub(crate) fn die_with_parent(parent: u32) -> io::Result<()> {
     }
 }
 
+/// Has the system kill the command's process when the thread that starts it ends. This holds before anyone can know
+/// its id, so even one that is paused before it runs any code of its own is not left behind.
+#[allow(
+    unsafe_code,
+    reason = "nothing else ends a foreign or paused program when its parent is sent SIGKILL"
+)]
+pub fn die_with_this_thread(command: &mut Command) {
+    let parent = process::getpid();
+    let arm = move || {
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The parent may have died before the signal was armed.
+        if process::getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+    };
+    // SAFETY: between fork and exec, `arm` makes two raw system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(arm) };
+}
+
 /// The usual soft limit of 1024 is less than a large cluster's sockets. Workers inherit the new one.
-pub(crate) fn allow_many_files() -> io::Result<()> {
+pub fn allow_many_files() -> io::Result<()> {
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     Ok(process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }

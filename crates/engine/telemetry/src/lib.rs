@@ -1,9 +1,11 @@
-//! What the coordinator shows of a run in progress. None of it is saved, and none of it is promised.
+//! What the coordinator shows of a run in progress. None of it is in a checkpoint, or promised.
+
+mod timeline;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::WorkerId;
 use tidewarp_checkpoint::{Address, RunId, Statistics};
-use tidewarp_model::Time;
+use tidewarp_model::{Time, WorkerId};
+pub use timeline::{TIMELINE_COLUMNS, TimelineRow};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
@@ -45,22 +47,4 @@ pub struct TileMap {
     pub owners: Vec<WorkerId>,
     /// Committed events in the latest measurement.
     pub loads: Vec<u32>,
-}
-
-/// One row of the timeline. Amounts are since the worker's previous row.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TimelineRow {
-    /// Since the run was submitted.
-    pub wall_ms: u64,
-    pub epoch: u64,
-    pub gvt: Time,
-    pub worker: WorkerId,
-    pub machine: u32,
-    pub lps: u32,
-    pub events_committed: u64,
-    pub events_undone: u64,
-    pub committed_ns: u64,
-    pub clock: Time,
-    pub memory_bytes: u64,
-    pub rss_bytes: u64,
 }

@@ -1,9 +1,11 @@
 //! How a run is carried out. Nothing here can change its output.
 
+mod balancing;
+
 use std::time::Duration;
 
+pub use balancing::{Metric, Placement, Planner};
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::{Metric, Placement, Planner};
 use tidewarp_model::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,7 +78,7 @@ impl Settings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pacing {
-    /// PieceRef by neighbours' clocks, a window past GVT, and the memory budget.
+    /// Held back by neighbours' clocks, a window past GVT, and the memory budget.
     Adaptive,
     /// Steps of one lookahead and no lead: what a conservative engine would do.
     LockStep,

@@ -1,0 +1,75 @@
+//! What an agent answers, as JSON.
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::Address;
+use tidewarp_model::Time;
+
+/// `GET /runs` gives a list of these.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunStatus {
+    pub run: String,
+    /// `running`, `finished` or `stopped`.
+    pub state: String,
+    /// Why it stopped.
+    pub reason: Option<String>,
+    pub published_gvt: Time,
+}
+
+/// `GET /runs/RUN`, unless the run's manifest is lost. Then the answer is a bare [`RunStatus`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunDetails {
+    #[serde(flatten)]
+    pub status: RunStatus,
+    pub start: Time,
+    pub end: Time,
+    pub time_of_day: bool,
+    pub events_committed: u64,
+    pub tables: Vec<TableStatus>,
+}
+
+/// How much of a table is published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub name: String,
+    pub rows: u64,
+    pub parts: usize,
+}
+
+/// `GET /runs/RUN/tables/TABLE/parts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartListing {
+    #[serde(flatten)]
+    pub status: RunStatus,
+    pub parts: Vec<PartLocation>,
+}
+
+/// A published part, and where to get it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartLocation {
+    pub name: String,
+    pub first_row: u64,
+    pub rows: u64,
+    pub bytes: u64,
+    /// At the agent that answered, which fetches the part if it has no copy.
+    pub url: String,
+    /// At each of its holders.
+    pub urls: Vec<String>,
+}
+
+/// `GET /agent`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AgentStatus {
+    pub address: Address,
+    pub pid: u32,
+    pub worker_pids: Vec<u32>,
+    pub etcd_pid: Option<u32>,
+    pub open_streams: i64,
+    pub coordinator: Option<Address>,
+    pub hosts: Vec<Address>,
+}
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: String,
+}

@@ -1,0 +1,8 @@
+//! The bodies of the agents' HTTP API (`docs/http.md`), which the agents and the client share.
+
+mod answers;
+mod requests;
+
+pub use answers::{AgentStatus, ErrorBody, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
+pub use requests::{Cancellation, Resumption, Submission};
+pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow};

@@ -1,0 +1,3 @@
+//! What the operating system offers on this machine.
+
+pub(crate) mod disk;
