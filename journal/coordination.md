@@ -23,7 +23,8 @@ across the endpoints, each with a head start of 150 ms, and sends its one write 
 it has a quorum. That also lets the write compare a revision instead of carrying the old value, which would have doubled
 the log. A swap of 16 KiB takes 2.7 ms at the median, under the load below.
 
-The client compacts the history, since an operator's etcd may not, and would refuse writes at 2 GiB. What cannot be
+The client compacts the history of a supervised etcd, which would otherwise refuse writes at 2 GiB. At first it did the
+same to an operator's, which was [a mistake](versions.md#compacting-an-operators-etcd). What cannot be
 trimmed in 3.4 is the log in memory, whose last 5,000 entries stay: by arithmetic, 320 MB for a record of 64 KB.
 
 ## Supervised members

@@ -20,7 +20,7 @@ pub mod supervisor;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use etcd::EtcdTls;
+pub use etcd::{EtcdTls, History};
 pub use register::{Register, Swap};
 pub use supervision::{Host, Supervision, SupervisionSettings, find_etcd};
 

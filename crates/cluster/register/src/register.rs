@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::etcd::{EtcdRegister, EtcdTls};
+use crate::etcd::{EtcdRegister, EtcdTls, History};
 use crate::file::FileRegister;
 use crate::{Error, Result};
 
@@ -47,8 +47,13 @@ impl Register {
     }
 
     /// A record in the operator's etcd. Clusters that share an etcd need different names.
-    pub fn etcd(urls: &[impl AsRef<str>], tls: &EtcdTls, cluster_name: &str) -> Result<Self> {
-        Ok(Self::in_etcd(EtcdRegister::at_urls(urls, tls, cluster_name)?))
+    pub fn etcd(
+        urls: &[impl AsRef<str>],
+        tls: &EtcdTls,
+        cluster_name: &str,
+        history: History,
+    ) -> Result<Self> {
+        Ok(Self::in_etcd(EtcdRegister::at_urls(urls, tls, cluster_name, history)?))
     }
 
     pub(crate) fn in_etcd(etcd: EtcdRegister) -> Self {

@@ -1,7 +1,7 @@
 //! Where this cluster keeps its record: a locked file, the operator's etcd, or an etcd that the agents run.
 
 use tidewarp_credentials::Credentials;
-use tidewarp_register::{EtcdTls, Host, Register, Supervision, SupervisionSettings, find_etcd};
+use tidewarp_register::{EtcdTls, History, Host, Register, Supervision, SupervisionSettings, find_etcd};
 
 use super::options::{AgentOptions, Identity, split};
 
@@ -30,6 +30,7 @@ impl Coordination {
                 &options.etcd,
                 &EtcdTls { authority, certificate, key },
                 &options.etcd_name,
+                if options.etcd_compact { History::Compact } else { History::Keep },
             )?);
         }
         let host = |address| {

@@ -43,6 +43,9 @@ pub struct AgentOptions {
     /// Clusters that share the operator's etcd need different names
     #[arg(long, default_value = "default", value_name = "NAME")]
     pub etcd_name: String,
+    /// Compact the operator's etcd, which discards the history of its other users too
+    #[arg(long, requires = "etcd")]
+    pub etcd_compact: bool,
     /// How many workers to take when a run does not say [default: the cores]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub cores: Option<u32>,

@@ -27,28 +27,41 @@ use crate::{Error, Result, Swap};
 const HEAD_START: Duration = Duration::from_millis(150);
 /// Keeps a client from spinning when every endpoint refuses at once.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
-/// Between this many revisions of history and twice as many are kept.
-const HISTORY: i64 = 256;
+/// Compaction leaves between this many revisions and twice as many.
+const REVISIONS_KEPT: i64 = 256;
+
+/// What becomes of old values. etcd compacts all keys or none, so this decides for its other users too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum History {
+    Keep,
+    Compact,
+}
 
 pub(crate) struct EtcdRegister {
     endpoints: watch::Receiver<Vec<Endpoint>>,
     key: Bytes,
+    history: History,
     last_winner: Mutex<Option<(usize, Channel)>>,
     compacted_at: AtomicI64,
 }
 
 impl EtcdRegister {
-    pub fn at_urls(urls: &[impl AsRef<str>], tls: &EtcdTls, cluster_name: &str) -> Result<Self> {
+    pub fn at_urls(
+        urls: &[impl AsRef<str>],
+        tls: &EtcdTls,
+        cluster_name: &str,
+        history: History,
+    ) -> Result<Self> {
         let endpoints = urls.iter().map(|url| tls.endpoint(url.as_ref())).collect::<Result<Vec<_>>>()?;
         if endpoints.is_empty() {
             return Err(Error::Settings("etcd needs at least one URL".into()));
         }
-        Ok(Self::new(watch::channel(endpoints).1, cluster_name))
+        Ok(Self::new(watch::channel(endpoints).1, cluster_name, history))
     }
 
-    pub fn new(endpoints: watch::Receiver<Vec<Endpoint>>, cluster_name: &str) -> Self {
+    pub fn new(endpoints: watch::Receiver<Vec<Endpoint>>, cluster_name: &str, history: History) -> Self {
         let key = format!("/tidewarp/{cluster_name}/record").into();
-        Self { endpoints, key, last_winner: Mutex::new(None), compacted_at: AtomicI64::new(0) }
+        Self { endpoints, key, history, last_winner: Mutex::new(None), compacted_at: AtomicI64::new(0) }
     }
 
     pub async fn read(&self, deadline: Instant) -> Result<Option<Bytes>> {
@@ -64,7 +77,9 @@ impl EtcdRegister {
             }
             let write = channel.call(Transaction::put_if_unchanged(self.key.clone(), modified, new.clone()));
             if by(deadline, write).await??.succeeded {
-                self.compact_if_due(channel, modified);
+                if self.history == History::Compact {
+                    self.compact_if_due(channel, modified);
+                }
                 return Ok(Swap::Done);
             }
         }
@@ -107,11 +122,13 @@ impl EtcdRegister {
     /// etcd keeps every old value until told otherwise, and refuses writes once they reach 2 GiB.
     fn compact_if_due(&self, channel: Channel, revision: i64) {
         // The distance, not the difference: a new etcd counts from the start again.
-        if revision > HISTORY && (revision - self.compacted_at.load(Ordering::Relaxed)).abs() >= HISTORY {
+        if revision > REVISIONS_KEPT
+            && (revision - self.compacted_at.load(Ordering::Relaxed)).abs() >= REVISIONS_KEPT
+        {
             self.compacted_at.store(revision, Ordering::Relaxed);
             let deadline = Instant::now() + Duration::from_secs(10);
             tokio::spawn(async move {
-                by(deadline, channel.call(Compact { revision: revision - HISTORY })).await
+                by(deadline, channel.call(Compact { revision: revision - REVISIONS_KEPT })).await
             });
         }
     }

@@ -19,7 +19,7 @@ use shell::Shell;
 use tidewarp_credentials::Credentials;
 use tokio::sync::{mpsc, watch};
 
-use crate::etcd::EtcdRegister;
+use crate::etcd::{EtcdRegister, History};
 use crate::supervisor::{HostId, VoterSet};
 use crate::{Error, Register, Result};
 
@@ -83,7 +83,8 @@ impl Supervision {
 
         let settings = Arc::new(settings);
         let shell = Shell::new(settings.clone(), private_folder);
-        let register = Register::in_etcd(EtcdRegister::new(shell.endpoints.subscribe(), "supervised"));
+        let register =
+            Register::in_etcd(EtcdRegister::new(shell.endpoints.subscribe(), "supervised", History::Compact));
         let view = shell.view.subscribe();
         let (declarations, inbox) = mpsc::unbounded_channel();
 

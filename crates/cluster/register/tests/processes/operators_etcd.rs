@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewarp_credentials::Credentials;
-use tidewarp_register::{EtcdTls, Register, Swap, find_etcd};
+use tidewarp_register::{EtcdTls, History, Register, Swap, find_etcd};
 use tokio::process::{Child, Command};
 
 use crate::rig::loopback_subnet;
@@ -32,29 +32,57 @@ async fn until_true(mut condition: impl AsyncFnMut() -> bool) {
     }
 }
 
-#[tokio::test]
-async fn dead_and_silent_endpoints_are_passed_over_and_history_is_compacted() {
-    let (folder, subnet) = (tempfile::tempdir().unwrap(), loopback_subnet());
-    let _etcd = etcd(folder.path(), "http", &format!("{subnet}.1"), &[]);
-    let _silent = TcpListener::bind(format!("{subnet}.2:7403")).unwrap();
-    let urls = [1, 2, 3].map(|host| format!("http://{subnet}.{host}:7403"));
-    let register = Register::etcd(&urls, &EtcdTls::default(), "ours").unwrap();
-    until_true(async || register.read().await.is_ok()).await;
-
+/// Makes more history than a compaction would leave, and returns the last value.
+async fn swap_many_times(register: &Register) -> Option<Bytes> {
     let mut current = None;
     for count in 0..600 {
         let next = Bytes::from(count.to_string());
         assert_eq!(register.swap(current.replace(next.clone()), next).await.unwrap(), Swap::Done);
     }
-    assert_eq!(register.swap(None, "late".into()).await.unwrap(), Swap::Conflict(current));
-    let neighbour = Register::etcd(&urls, &EtcdTls::default(), "theirs").unwrap();
-    assert_eq!(neighbour.read().await.unwrap(), None);
+    current
+}
 
+/// Calls etcd as another of its users.
+async fn ask(url: &str, method: &str, body: &str) -> String {
     let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--data", r#"{"key": "eA==", "revision": 2}"#]);
-    curl.arg(format!("{}/v3/kv/range", urls[0]));
-    until_true(async || String::from_utf8_lossy(&curl.output().await.unwrap().stdout).contains("compacted"))
-        .await;
+    curl.args(["--silent", "--noproxy", "*", "--data", body, &format!("{url}/v3/kv/{method}")]);
+    String::from_utf8(curl.output().await.unwrap().stdout).unwrap()
+}
+
+#[tokio::test]
+async fn dead_and_silent_endpoints_are_passed_over() {
+    let (folder, subnet) = (tempfile::tempdir().unwrap(), loopback_subnet());
+    let _etcd = etcd(folder.path(), "http", &format!("{subnet}.1"), &[]);
+    let _silent = TcpListener::bind(format!("{subnet}.2:7403")).unwrap();
+    let urls = [1, 2, 3].map(|host| format!("http://{subnet}.{host}:7403"));
+    let register = Register::etcd(&urls, &EtcdTls::default(), "ours", History::Keep).unwrap();
+    until_true(async || register.read().await.is_ok()).await;
+
+    let current = swap_many_times(&register).await;
+    assert_eq!(register.swap(None, "late".into()).await.unwrap(), Swap::Conflict(current));
+    let neighbour = Register::etcd(&urls, &EtcdTls::default(), "theirs", History::Keep).unwrap();
+    assert_eq!(neighbour.read().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn another_users_history_is_kept_until_the_operator_asks_for_compaction() {
+    let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
+    let _etcd = etcd(folder.path(), "http", &address, &[]);
+    let url = format!("http://{address}:7403");
+    let open = |name, history| Register::etcd(&[&url], &EtcdTls::default(), name, history).unwrap();
+    let register = open("ours", History::Keep);
+    until_true(async || register.read().await.is_ok()).await;
+
+    // Keys and values are in base 64. An etcd's first write is revision 2.
+    ask(&url, "put", r#"{"key": "eA==", "value": "b2xk"}"#).await;
+    ask(&url, "put", r#"{"key": "eA==", "value": "bmV3"}"#).await;
+    let first_value = async || ask(&url, "range", r#"{"key": "eA==", "revision": 2}"#).await;
+    swap_many_times(&register).await;
+    let answer = first_value().await;
+    assert!(answer.contains("b2xk"), "{answer}");
+
+    swap_many_times(&open("tidy", History::Compact)).await;
+    until_true(async || first_value().await.contains("compacted")).await;
 }
 
 #[tokio::test]
@@ -68,11 +96,17 @@ async fn mutual_tls_lets_in_only_the_holder_of_a_certificate() {
     let urls = [format!("https://{address}:7403")];
     let [authority, certificate, key] =
         ["ca.crt", "node.crt", "node.key"].map(|name| Some(folder.path().join(name)));
-    let holder =
-        Register::etcd(&urls, &EtcdTls { authority: authority.clone(), certificate, key }, "ours").unwrap();
+    let holder = Register::etcd(
+        &urls,
+        &EtcdTls { authority: authority.clone(), certificate, key },
+        "ours",
+        History::Keep,
+    )
+    .unwrap();
     until_true(async || holder.read().await.is_ok()).await;
-    let stranger = Register::etcd(&urls, &EtcdTls { authority, ..EtcdTls::default() }, "ours").unwrap();
+    let stranger =
+        Register::etcd(&urls, &EtcdTls { authority, ..EtcdTls::default() }, "ours", History::Keep).unwrap();
     assert!(stranger.read().await.is_err());
-    assert!(Register::etcd(&urls, &EtcdTls::default(), "ours").is_err());
-    assert!(Register::etcd(&[address], &EtcdTls::default(), "ours").is_err());
+    assert!(Register::etcd(&urls, &EtcdTls::default(), "ours", History::Keep).is_err());
+    assert!(Register::etcd(&[address], &EtcdTls::default(), "ours", History::Keep).is_err());
 }
