@@ -1,6 +1,6 @@
 //! Trips, and how the rows of an origin-destination table become them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,8 @@ pub struct Demand {
     pub routes: Vec<Vec<usize>>,
     pub legs: Vec<Leg>,
     pub skipped: Vec<Skipped>,
+    /// The zones of an origin-destination table, each with the first of its nodes.
+    pub zones: BTreeMap<String, usize>,
 }
 
 impl Demand {
@@ -130,6 +132,11 @@ impl Loader {
     }
 
     pub fn add(&mut self, origin: Zone, destination: Zone, volume: f64, at: &impl Located) -> Result<()> {
+        for zone in [origin, destination] {
+            if !self.demand.zones.contains_key(zone.id) {
+                self.demand.zones.insert(zone.id.into(), zone.nodes[0]);
+            }
+        }
         let before = self.running_total.round() as u64;
         self.running_total += volume * self.scale;
         if self.running_total > MOST_TRIPS {

@@ -18,7 +18,16 @@ pub struct Labels {
     pub links: Vec<LinkLabel>,
     /// By `trip`, for trips that came from plans; otherwise empty.
     pub legs: Vec<Leg>,
+    /// The zones of an origin-destination table. Empty for trips that came from plans.
+    pub zones: Vec<ZoneLabel>,
     file: Compiled,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ZoneLabel {
+    pub id: String,
+    /// Where its trips start and end, or the first such place of several.
+    pub intersection: LpId,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +50,7 @@ pub struct StoredLabels {
     pub crs: Option<String>,
     pub intersections: Vec<IntersectionLabel>,
     pub shapes: Vec<Vec<Point>>,
+    pub zones: Vec<ZoneLabel>,
     pub legs: Vec<Leg>,
 }
 
@@ -57,7 +67,7 @@ impl Labels {
     }
 
     pub(crate) fn read(file: Compiled) -> Result<Self, &'static str> {
-        let StoredLabels { crs, intersections, shapes, legs } = file.labels()?;
+        let StoredLabels { crs, intersections, shapes, zones, legs } = file.labels()?;
         let label = |((id, mut shape), number): ((String, Vec<Point>), u32)| {
             let LinkRecord { from, to, .. } = file.link(number);
             if shape.len() < 2 {
@@ -67,7 +77,7 @@ impl Labels {
             LinkLabel { id, from, to, shape }
         };
         let links = file.link_ids()?.into_iter().zip(shapes).zip(0..).map(label).collect();
-        Ok(Self { crs, intersections, links, legs, file })
+        Ok(Self { crs, intersections, links, legs, zones, file })
     }
 
     /// The names and contents of `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first

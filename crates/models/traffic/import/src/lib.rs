@@ -19,7 +19,7 @@ mod units;
 
 pub use command::{Summary, import};
 pub use demand::{Leg, Reason};
-pub use labels::{IntersectionLabel, Labels, LinkLabel};
+pub use labels::{IntersectionLabel, Labels, LinkLabel, ZoneLabel};
 pub use network::{Imported, ImportedTraffic};
 pub use options::Options;
 pub use problem::{InputError, Place};

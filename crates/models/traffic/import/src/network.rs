@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
-use tidewarp_traffic::{Circle, Departure, Incident, Link, Network, RoadClass, Route, Settings, Traffic};
+use tidewarp_traffic::{Circle, Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
 
-use crate::compiled::{Compiled, LinkRecord};
+use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
 use crate::units::HOUR;
 
@@ -34,7 +34,7 @@ enum Extent {
 #[derive(Default)]
 pub struct Timetable {
     first: LpId,
-    departures: Vec<Vec<Departure>>,
+    departures: Vec<Vec<Departure<Route>>>,
 }
 
 pub fn open(root: &Setting) -> Result<Compiled, ScenarioError> {
@@ -47,6 +47,7 @@ pub fn file_error(root: &Setting, problem: &str) -> ScenarioError {
 
 impl Network for Imported {
     type Guide = Timetable;
+    type Route = Route;
 
     fn accepts(scenario: &Scenario) -> bool {
         scenario.root().is_ok_and(|root| root.get("files").optional().is_some())
@@ -69,6 +70,10 @@ impl Network for Imported {
 
     fn location(&self, intersection: LpId) -> [f64; 2] {
         self.file.location(intersection)
+    }
+
+    fn is_centroid(&self, intersection: LpId) -> bool {
+        self.file.is_centroid(intersection)
     }
 
     fn least_delay_ms(&self) -> Time {
@@ -97,15 +102,19 @@ impl Network for Imported {
     }
 
     fn guide_bytes(guide: &Timetable) -> usize {
-        guide.departures.iter().map(|own| size_of_val(own) + own.capacity() * size_of::<Departure>()).sum()
+        guide
+            .departures
+            .iter()
+            .map(|own| size_of_val(own) + own.capacity() * size_of::<Departure<Route>>())
+            .sum()
     }
 
-    fn departure(&self, guide: &Timetable, origin: LpId, index: u32) -> Option<Departure> {
+    fn departure(&self, guide: &Timetable, origin: LpId, index: u32) -> Option<Departure<Route>> {
         guide.departures[(origin - guide.first) as usize].get(index as usize).copied()
     }
 
     #[inline]
-    fn next_exit(&self, _: &Timetable, at: LpId, route: &mut Route) -> Option<u16> {
+    fn next_exit(&self, _: &Timetable, at: LpId, _: Option<u16>, route: &mut Route) -> Option<u16> {
         self.file.next_exit(at, route)
     }
 

@@ -10,8 +10,8 @@ mod settings;
 mod synthetic_city;
 
 pub use incident::{Circle, Incident};
-pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Route, Signal};
-pub use queues::Traffic;
+pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
+pub use queues::{Traffic, delay_tables};
 pub use settings::Settings;
 pub use synthetic_city::City;
 

@@ -2,21 +2,20 @@
 
 use std::ops::Range;
 
-use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, Pod, Scenario, ScenarioError, Setting, Time};
 
 use crate::{Incident, Settings};
 
 /// The most links that may enter an intersection, and the most that may leave it.
 pub const MAX_DEGREE: usize = 4096;
 
-/// What a vehicle carries to find its way. Only its network knows what the words mean.
-pub type Route = [u32; 2];
-
 /// A directed graph of roads, and the trips on it. Intersections are LPs, numbered from 0, and those that
 /// are close together should have close numbers. Every method must be a pure function of the scenario.
 pub trait Network: Sized + Send + Sync + 'static {
     /// What the network keeps with each tile, to answer for the intersections in it.
     type Guide: Default + Send;
+    /// What a vehicle carries to find its way. It is part of every event, so keep it small.
+    type Route: Pod + Ord + Send;
 
     /// Whether a scenario with `model = "traffic"` describes a network of this kind.
     fn accepts(scenario: &Scenario) -> bool;
@@ -28,6 +27,11 @@ pub trait Network: Sized + Send + Sync + 'static {
 
     /// Where an intersection lies, with y to the north, in units that are equal on both axes.
     fn location(&self, intersection: LpId) -> [f64; 2];
+
+    /// Whether an intersection stands for a whole zone, so that routes may start or end there but not pass through.
+    fn is_centroid(&self, _intersection: LpId) -> bool {
+        false
+    }
 
     /// Where a tile lies, for placing it beside its neighbours.
     fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
@@ -55,14 +59,20 @@ pub trait Network: Sized + Send + Sync + 'static {
     }
 
     /// The trips that start at an intersection, by `index` from 0 and in order of time; then `None`.
-    fn departure(&self, guide: &Self::Guide, origin: LpId, index: u32) -> Option<Departure>;
+    fn departure(&self, guide: &Self::Guide, origin: LpId, index: u32) -> Option<Departure<Self::Route>>;
 
     /// The [`Link::exit`] by which a vehicle leaves this intersection, or `None` if its trip ends here. It is
-    /// asked once at each intersection on the way, the origin included, and may advance the route.
-    fn next_exit(&self, guide: &Self::Guide, at: LpId, route: &mut Route) -> Option<u16>;
+    /// asked once at each intersection on the way, and may advance the route. At the origin there is no `approach`.
+    fn next_exit(
+        &self,
+        guide: &Self::Guide,
+        at: LpId,
+        approach: Option<u16>,
+        route: &mut Self::Route,
+    ) -> Option<u16>;
 
     /// Where a route ends, however far it has been advanced.
-    fn destination(&self, route: Route) -> LpId;
+    fn destination(&self, route: Self::Route) -> LpId;
 
     /// Every link of the network once, without holding them all at a time.
     fn all_links(&self) -> impl Iterator<Item = Link> {
@@ -100,6 +110,11 @@ pub struct Link {
 }
 
 impl Link {
+    /// The mean time to drive it alone, with the wait at its signal.
+    pub fn empty_ms(&self) -> u32 {
+        self.free_flow_ms.saturating_add(self.signal.map_or(0, Signal::mean_wait_ms))
+    }
+
     /// The usual backward wave, of 18 km/h.
     pub fn wave_ms_for(length_m: f32) -> u32 {
         ((length_m * 200.0) as u32).max(1)
@@ -127,8 +142,16 @@ pub struct Signal {
     pub green_s: u8,
 }
 
+impl Signal {
+    /// The mean wait of a lone vehicle that comes at a random moment.
+    pub fn mean_wait_ms(self) -> u32 {
+        let red_s = u32::from(self.cycle_s.saturating_sub(self.green_s));
+        (red_s * red_s * 500).checked_div(self.cycle_s.into()).unwrap_or(0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Departure {
+pub struct Departure<Route> {
     /// One before the run's start departs at the start. One at or after its end never does, and has no row.
     pub time: Time,
     /// The `trip` of the output tables, which no other trip may share.

@@ -15,6 +15,8 @@ pub struct Settings {
     pub(crate) trips_table: Option<usize>,
     pub(crate) link_stats_table: Option<usize>,
     pub(crate) events_table: Option<usize>,
+    /// Where the two [`crate::delay_tables`] begin, if they are written.
+    pub(crate) delay_tables: Option<usize>,
     /// How long a full link may hold up a vehicle before that is forced into it.
     pub(crate) stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
@@ -48,8 +50,22 @@ impl Settings {
             trips_table,
             link_stats_table,
             events_table,
+            delay_tables: None,
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
         })
+    }
+
+    /// Writes what drivers learn from, the [`crate::delay_tables`], in place of the scenario's own tables.
+    #[must_use]
+    pub fn with_only_delays(self, bin_ms: Time) -> Self {
+        Self {
+            bin_ms,
+            trips_table: None,
+            link_stats_table: None,
+            events_table: None,
+            delay_tables: Some(0),
+            ..self
+        }
     }
 }

@@ -14,8 +14,11 @@ use bytemuck::{Pod, Zeroable};
 pub use read::Compiled;
 pub use write::compile;
 
+/// A bit's position in the routes, and the destination.
+pub type Route = [u32; 2];
+
 /// The last byte is the version of the layout.
-const MAGIC: [u8; 8] = *b"TWROADS2";
+const MAGIC: [u8; 8] = *b"TWROADS3";
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -53,6 +56,8 @@ struct Header {
 #[repr(C)]
 struct IntersectionRecord {
     location: [f32; 2],
+    /// 1 if routes may not pass through it.
+    centroid: u32,
     first_link: u32,
     first_exit: u32,
     first_trip: u32,

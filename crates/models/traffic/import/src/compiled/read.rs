@@ -6,10 +6,12 @@ use bytemuck::{Pod, pod_read_unaligned};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewarp_model::{LpId, Time};
-use tidewarp_traffic::{Departure, MAX_DEGREE, Route};
+use tidewarp_traffic::{Departure, MAX_DEGREE};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, Section, step_bits, take_varint};
+use super::{
+    Header, IntersectionRecord, LinkRecord, MAGIC, Route, SECTIONS, Section, step_bits, take_varint,
+};
 use crate::labels::StoredLabels;
 
 /// LZ4 cannot shrink anything by more, so a larger claimed size is a lie.
@@ -99,6 +101,10 @@ impl Compiled {
         self.intersection(lp).location.map(f64::from)
     }
 
+    pub fn is_centroid(&self, lp: LpId) -> bool {
+        self.intersection(lp).centroid != 0
+    }
+
     pub fn link(&self, link: u32) -> LinkRecord {
         self.record(Section::Links, link)
     }
@@ -115,7 +121,7 @@ impl Compiled {
     }
 
     /// The trips that start at an intersection, in order of time.
-    pub fn departures(&self, origin: LpId) -> impl Iterator<Item = Departure> {
+    pub fn departures(&self, origin: LpId) -> impl Iterator<Item = Departure<Route>> {
         let (own, next) = (self.intersection(origin), self.intersection(origin + 1));
         let stream = &self.section(Section::Departures)[..next.departures as usize];
         let (mut position, mut time) = (own.departures, 0_u32);
@@ -128,8 +134,7 @@ impl Compiled {
         })
     }
 
-    /// Takes a step of a route, which is a bit's position in the routes and a destination. An exit that the
-    /// intersection does not have ends the trip.
+    /// Takes a step of a route. An exit that the intersection does not have ends the trip.
     #[inline]
     pub fn next_exit(&self, at: LpId, [position, _]: &mut Route) -> Option<u16> {
         let exits = self.intersection(at + 1).first_exit - self.intersection(at).first_exit;
@@ -149,6 +154,7 @@ impl Compiled {
         let fits = |labels: &StoredLabels| {
             labels.intersections.len() == self.intersections() as usize
                 && labels.shapes.len() == self.links() as usize
+                && labels.zones.iter().all(|zone| zone.intersection < self.intersections())
         };
         self.decompress(Section::Labels).filter(fits).ok_or(DAMAGED)
     }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, put_varint, step_bits};
 use crate::demand::{Demand, Trip};
-use crate::labels::{IntersectionLabel, StoredLabels};
+use crate::labels::{IntersectionLabel, StoredLabels, ZoneLabel};
 use crate::layout::Layout;
 use crate::roads::Roads;
 
@@ -23,8 +23,12 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let mut intersections = Vec::new();
     let mut next = IntersectionRecord::default();
     for &node in &graph.layout.order {
-        intersections
-            .push(IntersectionRecord { location: graph.layout.locations[node].map(|x| x as f32), ..next });
+        let location = graph.layout.locations[node].map(|x| x as f32);
+        intersections.push(IntersectionRecord {
+            location,
+            centroid: roads.nodes[node].centroid.into(),
+            ..next
+        });
         let rest = &trips[next.first_trip as usize..];
         let own = &rest[..rest.iter().take_while(|trip| trip.journey.origin == node).count()];
         streams.add_origin(own, demand, &graph);
@@ -53,6 +57,11 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         crs: roads.crs.clone(),
         intersections: graph.layout.order.iter().map(label).collect(),
         shapes: in_order().map(|link| link.shape.clone()).collect(),
+        zones: demand
+            .zones
+            .iter()
+            .map(|(id, &node)| ZoneLabel { id: id.clone(), intersection: graph.lps[node] })
+            .collect(),
         legs: trips.iter().filter_map(|trip| Some(demand.legs[trip.leg?].clone())).collect(),
     };
     Ok(seal([

@@ -162,6 +162,11 @@ impl Approach {
         }
     }
 
+    /// See [`Link::empty_ms`].
+    pub fn empty_ms(&self) -> u32 {
+        self.free_flow_ms.saturating_add(self.signal.mean_wait_ms())
+    }
+
     #[inline]
     fn next_green(&self, time: Time) -> Time {
         let Signal { cycle_s, offset_s, green_s } = self.signal;

@@ -1,13 +1,11 @@
-//! What intersections tell each other and themselves, packed into 32 bytes.
+//! What intersections tell each other and themselves, packed into 24 bytes and a route.
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::LpId;
 
-use crate::Route;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
-#[repr(C, packed(2))]
-pub struct Vehicle {
+#[repr(C, packed)]
+pub struct Vehicle<Route: Copy> {
     /// The links that it has left, and their length.
     pub links: u16,
     pub distance_dm: u32,
@@ -20,10 +18,10 @@ pub struct Vehicle {
 
 /// A vehicle that stands at the end of a link, or at its origin.
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub struct Waiting {
+#[repr(C, packed)]
+pub struct Waiting<Route: Copy> {
     pub since: Stamp,
-    pub vehicle: Vehicle,
+    pub vehicle: Vehicle<Route>,
     /// The exit that it wants, or [`TRIP_ENDS`].
     pub exit: u16,
 }
@@ -50,7 +48,7 @@ impl Stamp {
 
 /// An event, unpacked. Those at the same time are taken in this order.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Message {
+pub enum Message<Route: Copy> {
     /// A bin of `link_stats` has ended.
     BinEnds,
     /// Places freed on an exit have come back up it.
@@ -62,25 +60,25 @@ pub enum Message {
     /// The first vehicle of an approach may have been stuck for too long.
     Alarm { approach: u16 },
     /// A vehicle reaches the end of a link, which was `crowded` if more than half its places were taken.
-    Arrive { approach: u16, crowded: bool, vehicle: Vehicle },
+    Arrive { approach: u16, crowded: bool, vehicle: Vehicle<Route> },
     /// This intersection's departure number `index` is due.
     Depart { index: u32, trip: u32, route: Route },
 }
 
 /// A [`Message`] as the engine stores it. Messages without a vehicle borrow its fields for their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
-#[repr(C)]
-pub struct Event {
+#[repr(C, packed)]
+pub struct Event<Route: Copy> {
     /// The kind of message, above the number of the link or queue that it concerns.
     label: u16,
-    vehicle: Vehicle,
+    vehicle: Vehicle<Route>,
 }
 
 const PLACE_BITS: u32 = (2 * crate::MAX_DEGREE).ilog2();
 
-impl Message {
+impl<Route: Pod> Message<Route> {
     #[inline(always)]
-    pub fn pack(self) -> Event {
+    pub fn pack(self) -> Event<Route> {
         let blank = Vehicle::zeroed();
         let (kind, place, vehicle) = match self {
             Self::BinEnds => (0, 0, blank),
@@ -99,7 +97,7 @@ impl Message {
     }
 }
 
-impl Event {
+impl<Route: Pod> Event<Route> {
     /// The link or queue that it concerns.
     #[inline(always)]
     pub fn place(&self) -> u16 {
@@ -107,7 +105,7 @@ impl Event {
     }
 
     #[inline(always)]
-    pub fn unpack(&self) -> Message {
+    pub fn unpack(&self) -> Message<Route> {
         let (place, vehicle) = (self.place(), self.vehicle);
         match self.label >> PLACE_BITS {
             0 => Message::BinEnds,

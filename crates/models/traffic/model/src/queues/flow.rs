@@ -10,13 +10,13 @@ use tidewarp_model::Time;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::memory::{BOOKING_HORIZON_MS, Head, Outflow};
+use crate::Network;
 use crate::incident::next_opening;
-use crate::{Network, Route};
 
 impl<N: Network> Intersection<'_, '_, N> {
     #[inline(always)]
-    pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: Vehicle) {
-        let (exit, route) = self.choose_exit(vehicle.route);
+    pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: Vehicle<N::Route>) {
+        let (exit, route) = self.choose_exit(Some(approach), vehicle.route);
         let since = Stamp::of(self.now());
         // Made apart in each branch, so that the usual one can keep it in registers.
         let waiting = || Waiting { since, vehicle: Vehicle { route, ..vehicle }, exit };
@@ -31,8 +31,8 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     /// The exit that a vehicle takes here, and the rest of its route.
     #[inline(always)]
-    pub fn choose_exit(&self, mut route: Route) -> (u16, Route) {
-        let exit = self.model.network.next_exit(&self.lp.constants.guide, self.lp.id(), &mut route);
+    pub fn choose_exit(&self, approach: Option<u16>, mut route: N::Route) -> (u16, N::Route) {
+        let exit = self.model.network.next_exit(&self.lp.constants.guide, self.lp.id(), approach, &mut route);
         (exit.unwrap_or(TRIP_ENDS), route)
     }
 
@@ -78,7 +78,7 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     /// Takes a vehicle off an approach at `time`, which may lie ahead, and sends it on its way.
     #[inline(always)]
-    fn leave(&mut self, approach: u16, waiting: Waiting, time: Time, crowded: bool) {
+    fn leave(&mut self, approach: u16, waiting: Waiting<N::Route>, time: Time, crowded: bool) {
         let Waiting { since, mut vehicle, exit } = waiting;
         let (road, now) = (self.approach(approach), self.now());
         let waited_ms = since.age_at(time);
@@ -114,7 +114,7 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     /// Puts a vehicle on an exit at `time`, or ends its trip.
     #[inline(always)]
-    pub fn send_on(&mut self, vehicle: Vehicle, exit: u16, time: Time) {
+    pub fn send_on(&mut self, vehicle: Vehicle<N::Route>, exit: u16, time: Time) {
         if exit == TRIP_ENDS {
             return self.finish_trip(vehicle);
         }
@@ -138,7 +138,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     #[inline(never)]
-    fn join_queue(&mut self, approach: u16, waiting: Waiting) {
+    fn join_queue(&mut self, approach: u16, waiting: Waiting<N::Route>) {
         self.lp.push_back(approach.into(), waiting);
         let (now, length) = (self.now(), self.queue_length(approach));
         let outflow = self.outflow_mut(approach);

@@ -49,7 +49,7 @@ impl<'a, 'b, N: Network> Intersection<'a, 'b, N> {
         self.approaches.len() as u16 + exit
     }
 
-    pub fn remind_at(&mut self, time: Time, message: Message) {
+    pub fn remind_at(&mut self, time: Time, message: Message<N::Route>) {
         self.lp.send(self.lp.id(), time - self.now(), message.pack());
     }
 

@@ -1,5 +1,6 @@
 //! What an intersection remembers. Its cells are an [`Outflow`] for each approach, then a [`Space`] for each
 //! exit, then a [`Head`] for each approach. Free-flowing traffic touches one each of the first two.
+//! If delays are written, a last cell sums the times of trips.
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::Time;

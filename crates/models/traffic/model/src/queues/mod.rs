@@ -3,6 +3,7 @@
 //! the speed of the backward wave.
 
 mod constants;
+mod delays;
 mod event;
 mod flow;
 mod intersection;
@@ -17,6 +18,7 @@ use tidewarp_model::{Context, LpId, Model, ModelSpec, Scenario, ScenarioError, T
 
 use crate::{Network, Settings};
 use constants::TileConstants;
+pub use delays::delay_tables;
 use event::{Event, Message, Waiting};
 use intersection::Intersection;
 
@@ -33,9 +35,9 @@ impl<N: Network> Model for Traffic<N> {
     const NAME: &'static str = "traffic";
 
     type State = memory::Totals;
-    type Event = Event;
+    type Event = Event<N::Route>;
     type Cell = memory::Cell;
-    type Item = Waiting;
+    type Item = Waiting<N::Route>;
     type TileConstants = TileConstants<N::Guide>;
 
     fn accepts(scenario: &Scenario) -> bool {
@@ -54,7 +56,7 @@ impl<N: Network> Model for Traffic<N> {
             lookahead: self.network.least_delay_ms(),
             time_of_day: true,
             tables: tables::tables(&self.settings),
-            totals: tables::totals(),
+            totals: tables::totals(&self.settings),
             ..ModelSpec::new(
                 self.network.intersections(),
                 self.settings.start..self.settings.end,
@@ -73,7 +75,7 @@ impl<N: Network> Model for Traffic<N> {
 
     fn cells(&self, constants: &Self::TileConstants, lp: LpId) -> usize {
         let (approaches, exits) = constants.links_at(lp);
-        2 * approaches.len() + exits.len()
+        2 * approaches.len() + exits.len() + usize::from(self.settings.delay_tables.is_some())
     }
 
     fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
@@ -87,7 +89,7 @@ impl<N: Network> Model for Traffic<N> {
     /// Nearly all events are arrivals, and the exit is not known yet, so this asks for the approach and
     /// for both ends of the exits.
     #[inline]
-    fn prefetch(&self, constants: &Self::TileConstants, lp: LpId, cells: &[Self::Cell], event: &Event) {
+    fn prefetch(&self, constants: &Self::TileConstants, lp: LpId, cells: &[Self::Cell], event: &Self::Event) {
         let ((approaches, exits), place) = (constants.links_at(lp), usize::from(event.place()));
         prefetch(approaches.as_ptr().wrapping_add(place));
         prefetch(exits.as_ptr());
@@ -98,7 +100,7 @@ impl<N: Network> Model for Traffic<N> {
     }
 
     #[inline]
-    fn handle(&self, lp: &mut Context<Self>, event: &Event) {
+    fn handle(&self, lp: &mut Context<Self>, event: &Self::Event) {
         let mut here = Intersection::new(self, lp);
         match event.unpack() {
             Message::Arrive { approach, crowded, vehicle } => here.arrive(approach, crowded, vehicle),
@@ -111,7 +113,7 @@ impl<N: Network> Model for Traffic<N> {
         }
     }
 
-    fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, Event)]) {
+    fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, Self::Event)]) {
         Intersection::new(self, lp).close(unhandled);
     }
 }

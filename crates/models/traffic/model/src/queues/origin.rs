@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use crate::incident::next_opening;
-use crate::{Departure, Network, Route};
+use crate::{Departure, Network};
 
 impl<N: Network> Intersection<'_, '_, N> {
     pub fn schedule_first_departure(&mut self) {
@@ -14,18 +14,18 @@ impl<N: Network> Intersection<'_, '_, N> {
         }
     }
 
-    fn departure(&self, index: u32) -> Option<Departure> {
+    fn departure(&self, index: u32) -> Option<Departure<N::Route>> {
         let departure = self.model.network.departure(&self.lp.constants.guide, self.lp.id(), index);
         departure.filter(|departure| departure.time < self.model.settings.end)
     }
 
-    fn schedule_departure(&mut self, index: u32, Departure { time, trip, route }: Departure) {
+    fn schedule_departure(&mut self, index: u32, Departure { time, trip, route }: Departure<N::Route>) {
         self.remind_at(time.max(self.now()), Message::Depart { index, trip, route });
     }
 
     /// Starts this trip and any others that are due, and sets the timer for the next.
     #[inline(never)]
-    pub fn depart(&mut self, mut index: u32, trip: u32, route: Route) {
+    pub fn depart(&mut self, mut index: u32, trip: u32, route: N::Route) {
         self.start_trip(trip, route);
         loop {
             index += 1;
@@ -37,8 +37,8 @@ impl<N: Network> Intersection<'_, '_, N> {
         }
     }
 
-    fn start_trip(&mut self, trip: u32, route: Route) {
-        let (since, (exit, route)) = (Stamp::of(self.now()), self.choose_exit(route));
+    fn start_trip(&mut self, trip: u32, route: N::Route) {
+        let (since, (exit, route)) = (Stamp::of(self.now()), self.choose_exit(None, route));
         let vehicle = Vehicle { trip, origin: self.lp.id(), departed: since, route, ..Vehicle::zeroed() };
         if exit == TRIP_ENDS {
             return self.finish_trip(vehicle);
@@ -69,6 +69,7 @@ impl<N: Network> Intersection<'_, '_, N> {
             }
             self.lp.pop_front(queue.into());
             vehicle.delay_ms = since.age_at(now);
+            self.emit_origin_wait(exit, vehicle.delay_ms);
             self.send_on(vehicle, exit, now);
         }
     }

@@ -3,6 +3,7 @@
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::{Table, Time, Total, TotalFormat};
 
+use super::delays::delay_tables;
 use super::event::{Event, Message, Vehicle, Waiting};
 use super::intersection::Intersection;
 use crate::{Network, Settings};
@@ -25,13 +26,14 @@ pub fn tables(settings: &Settings) -> Vec<Table> {
         (settings.events_table, Table::new("events", &[("link", U32), ("trip", U32)])),
     ];
     tables.sort_by_key(|(position, _)| *position);
-    tables.into_iter().filter_map(|(position, table)| position.and(Some(table))).collect()
+    let chosen = tables.into_iter().filter_map(|(position, table)| position.and(Some(table)));
+    chosen.chain(settings.delay_tables.iter().flat_map(|_| delay_tables())).collect()
 }
 
-pub fn totals() -> Vec<Total> {
-    ["traversals", "trips_finished", "forced_releases"]
-        .map(|name| Total::new(name, TotalFormat::Count))
-        .into()
+pub fn totals(settings: &Settings) -> Vec<Total> {
+    let names = ["traversals", "trips_finished", "forced_releases"].into_iter();
+    let names = names.chain(settings.delay_tables.and(Some("travel_ms")));
+    names.map(|name| Total::new(name, TotalFormat::Count)).collect()
 }
 
 impl<N: Network> Intersection<'_, '_, N> {
@@ -65,9 +67,9 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// Only the first vehicle of a bin sets its timer, so an idle intersection has no events.
     #[inline(never)]
     fn begin_bin(&mut self) {
-        let Settings { start, end, bin_ms, link_stats_table, .. } = self.model.settings;
+        let Settings { start, end, bin_ms, link_stats_table, delay_tables, .. } = self.model.settings;
         let next = self.now() + bin_ms - (self.now() - start) % bin_ms;
-        self.lp.state.bin_end = if link_stats_table.is_some() { next.min(end) } else { end };
+        self.lp.state.bin_end = if link_stats_table.or(delay_tables).is_some() { next.min(end) } else { end };
         if self.lp.state.bin_end < end {
             self.remind_at(next, Message::BinEnds);
         }
@@ -75,11 +77,13 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     #[inline(never)]
     pub fn end_bin(&mut self) {
-        let Some(table) = self.model.settings.link_stats_table else { return };
         for (approach, road) in (0..).zip(self.approaches) {
             let outflow = self.outflow(approach);
             let Some(mean_ms) = outflow.total_travel_ms().checked_div(outflow.volume()) else { continue };
-            self.lp.emit(table, &[road.id.into(), outflow.volume(), mean_ms, outflow.max_queue.into()]);
+            if let Some(table) = self.model.settings.link_stats_table {
+                self.lp.emit(table, &[road.id.into(), outflow.volume(), mean_ms, outflow.max_queue.into()]);
+            }
+            self.emit_link_delay(approach, mean_ms);
             let queue = self.queue_length(approach);
             let outflow = self.outflow_mut(approach);
             outflow.begin_bin();
@@ -88,12 +92,13 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     #[inline(never)]
-    pub fn finish_trip(&mut self, vehicle: Vehicle) {
+    pub fn finish_trip(&mut self, vehicle: Vehicle<N::Route>) {
         self.lp.state.trips_finished = self.lp.state.trips_finished.wrapping_add(1);
         self.emit_trip(vehicle, true);
     }
 
-    fn emit_trip(&mut self, vehicle: Vehicle, finished: bool) {
+    fn emit_trip(&mut self, vehicle: Vehicle<N::Route>, finished: bool) {
+        self.add_trip_time(vehicle.departed);
         let Some(table) = self.model.settings.trips_table else { return };
         let Vehicle { links, distance_dm, trip, origin, departed, delay_ms, route } = vehicle;
         let row = [
@@ -110,10 +115,10 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     /// Every vehicle under way is either in one of this intersection's queues or driving towards one.
-    pub fn close(&mut self, unhandled: &[(Time, Event)]) {
+    pub fn close(&mut self, unhandled: &[(Time, Event<N::Route>)]) {
         self.end_bin();
         for queue in 0..self.approaches.len() + self.exits.len() {
-            let queued: Vec<Waiting> = self.lp.queue(queue).copied().collect();
+            let queued: Vec<Waiting<_>> = self.lp.queue(queue).copied().collect();
             for Waiting { since, mut vehicle, .. } in queued {
                 vehicle.delay_ms = vehicle.delay_ms.saturating_add(since.age_at(self.now()));
                 self.emit_trip(vehicle, false);
@@ -130,5 +135,6 @@ impl<N: Network> Intersection<'_, '_, N> {
         for (total, amount) in amounts.into_iter().enumerate() {
             self.lp.add_to_total(total, amount);
         }
+        self.close_delays(amounts.len());
     }
 }

@@ -12,9 +12,10 @@ use std::ops::Range;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
 
-use crate::{Circle, Departure, Incident, Link, Network, Route, Settings};
+use crate::{Circle, Departure, Incident, Link, Network, Settings};
 use demand::{Demand, Timetable};
 use lattice::Point;
+use routing::Route;
 use streets::Streets;
 
 pub struct City {
@@ -37,6 +38,7 @@ impl City {
 
 impl Network for City {
     type Guide = Timetable;
+    type Route = Route;
 
     fn accepts(scenario: &Scenario) -> bool {
         scenario.root().is_ok_and(|root| root.get("files").optional().is_none())
@@ -91,14 +93,14 @@ impl Network for City {
         timetable.bytes()
     }
 
-    fn departure(&self, timetable: &Timetable, origin: LpId, index: u32) -> Option<Departure> {
+    fn departure(&self, timetable: &Timetable, origin: LpId, index: u32) -> Option<Departure<Route>> {
         let trip = timetable.trip(origin, index)?;
         let (time, destination) = self.demand.time_and_destination(trip, origin);
         Some(Departure { time, trip, route: routing::route_to(destination) })
     }
 
     #[inline(always)]
-    fn next_exit(&self, _: &Timetable, at: LpId, route: &mut Route) -> Option<u16> {
+    fn next_exit(&self, _: &Timetable, at: LpId, _: Option<u16>, route: &mut Route) -> Option<u16> {
         routing::next_heading(&self.streets, at, route).map(|heading| heading.0.into())
     }
 

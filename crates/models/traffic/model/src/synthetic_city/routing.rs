@@ -10,7 +10,9 @@ use super::district::{Path, SIDE};
 use super::fraction;
 use super::lattice::{Heading, Point};
 use super::streets::{BRIDGE_SPACING, FREEWAY_SPACING, Streets, is_freeway};
-use crate::Route;
+
+/// The destination's column and row, and the rest of the present leg.
+pub type Route = [u32; 2];
 
 /// A freeway is worth making for if the trip has this many blocks to go in its direction.
 const FREEWAY_WORTH_BLOCKS: u32 = 40;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
-use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Route, Settings, Traffic};
+use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
 
 use crate::output::Output;
 
@@ -74,6 +74,7 @@ impl Roads {
 /// A route is a trip and the number of links that it has entered.
 impl Network for Roads {
     type Guide = ();
+    type Route = [u32; 2];
 
     fn accepts(_: &Scenario) -> bool {
         false
@@ -103,19 +104,19 @@ impl Network for Roads {
         self.incidents.iter().filter(|(id, _)| *id == link.id).map(|(_, incident)| *incident).collect()
     }
 
-    fn departure(&self, _: &(), origin: LpId, index: u32) -> Option<Departure> {
+    fn departure(&self, _: &(), origin: LpId, index: u32) -> Option<Departure<Self::Route>> {
         let mut own =
             (0..).zip(&self.trips).filter(|(_, (_, links))| self.links[links[0] as usize].from == origin);
         own.nth(index as usize).map(|(trip, (time, _))| Departure { time: *time, trip, route: [trip, 0] })
     }
 
-    fn next_exit(&self, _: &(), _: LpId, [trip, entered]: &mut Route) -> Option<u16> {
+    fn next_exit(&self, _: &(), _: LpId, _: Option<u16>, [trip, entered]: &mut Self::Route) -> Option<u16> {
         let link = *self.trips[*trip as usize].1.get(*entered as usize)?;
         *entered += 1;
         Some(self.links[link as usize].exit)
     }
 
-    fn destination(&self, [trip, _]: Route) -> LpId {
+    fn destination(&self, [trip, _]: Self::Route) -> LpId {
         self.links[*self.trips[trip as usize].1.last().unwrap() as usize].to
     }
 }

@@ -34,7 +34,7 @@ pub fn shape_overrides((intersections, aspect, rivers): (u32, f64, u32)) -> Vec<
     ]
 }
 
-pub fn departures(city: &City) -> Vec<(LpId, Departure)> {
+pub fn departures(city: &City) -> Vec<(LpId, Departure<[u32; 2]>)> {
     let all = 0..city.intersections();
     let guide = city.guide(all.clone());
     let from = |origin| {
@@ -48,7 +48,7 @@ pub fn routes(city: &City) -> Vec<Vec<Link>> {
     let exits: HashMap<_, _> = city.all_links().map(|link| ((link.from, link.exit), link)).collect();
     let drive = |(mut at, Departure { mut route, .. })| {
         let mut links = Vec::new();
-        while let Some(exit) = city.next_exit(&Default::default(), at, &mut route) {
+        while let Some(exit) = city.next_exit(&Default::default(), at, None, &mut route) {
             links.push(exits[&(at, exit)]);
             at = exits[&(at, exit)].to;
             assert!(links.len() < 2 * city.intersections() as usize, "the route goes round in circles");

@@ -1,0 +1,88 @@
+//! What drivers learn from a run: where and when they were held up. Route choice reads it.
+
+use bytemuck::cast;
+use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::{Table, Time};
+
+use super::event::Stamp;
+use super::intersection::Intersection;
+use crate::{Network, Settings};
+
+/// Shorter delays get no row, which spares nearly all of a city's links and bins.
+const LEAST_DELAY_MS: u32 = 1000;
+
+/// `link_delays` has a row for each link and bin in which the vehicles that left had been delayed: their mean
+/// time on it, and when a vehicle that left in the middle of the bin would therefore have entered.
+/// `origin_waits` has a row for each trip that had to wait for its first link, at the time that it got on.
+pub fn delay_tables() -> [Table; 2] {
+    [
+        Table::new("link_delays", &[("from", U32), ("exit", U32), ("entered", U64), ("travel_ms", U32)]),
+        Table::new("origin_waits", &[("exit", U32), ("wait_ms", U32)]),
+    ]
+}
+
+impl<N: Network> Intersection<'_, '_, N> {
+    /// For the bin that ends now.
+    pub fn emit_link_delay(&mut self, approach: u16, mean_ms: u64) {
+        let Settings { start, bin_ms, delay_tables: Some(_), .. } = self.model.settings else { return };
+        let bin_start = self.lp.state.bin_end - 1 - (self.lp.state.bin_end - 1 - start) % bin_ms;
+        self.emit_passage(approach, bin_start.midpoint(self.lp.state.bin_end), mean_ms);
+    }
+
+    fn emit_passage(&mut self, approach: u16, left: Time, travel_ms: u64) {
+        let (road, travel_ms) = (self.approach(approach), travel_ms.min(u32::MAX.into()));
+        if let Some(table) = self.model.settings.delay_tables
+            && travel_ms >= u64::from(road.empty_ms()) + u64::from(LEAST_DELAY_MS)
+        {
+            self.lp.emit(
+                table,
+                &[road.from.into(), road.exit.into(), left.saturating_sub(travel_ms), travel_ms],
+            );
+        }
+    }
+
+    pub fn emit_origin_wait(&mut self, exit: u16, wait_ms: u32) {
+        if let Some(first_table) = self.model.settings.delay_tables
+            && wait_ms >= LEAST_DELAY_MS
+        {
+            self.lp.emit(first_table + 1, &[exit.into(), wait_ms.into()]);
+        }
+    }
+
+    /// For a trip that ends now, or is cut short by the end of the run.
+    #[inline]
+    pub fn add_trip_time(&mut self, departed: Stamp) {
+        if self.model.settings.delay_tables.is_some() {
+            let sum = self.trip_times_ms() + u64::from(departed.age_at(self.now()));
+            *self.lp.cell_mut(self.lp.cells().len() - 1) = cast([sum, 0]);
+        }
+    }
+
+    fn trip_times_ms(&self) -> u64 {
+        self.lp.cells().last().map_or(0, |&cell| cast::<_, [u64; 2]>(cell)[0])
+    }
+
+    /// A queue that is left at the end may have let nobody out for hours, and would look empty. So its last
+    /// vehicle gets a row, as if the queue began to clear at full capacity now.
+    pub fn close_delays(&mut self, total: usize) {
+        if self.model.settings.delay_tables.is_none() {
+            return;
+        }
+        let now = self.now();
+        for (approach, road) in (0..).zip(self.approaches) {
+            let Some(since) = self.last_in_queue(approach) else { continue };
+            let left = now + self.queue_length(approach) as u64 * u64::from(road.headway_ms);
+            self.emit_passage(approach, left, u64::from(road.free_flow_ms) + u64::from(since.age_at(left)));
+        }
+        for exit in 0..self.exits.len() as u16 {
+            if let Some(since) = self.lp.front(self.origin_queue(exit).into()).map(|first| first.since) {
+                self.emit_origin_wait(exit, since.age_at(now));
+            }
+        }
+        self.lp.add_to_total(total, self.trip_times_ms());
+    }
+
+    fn last_in_queue(&self, queue: u16) -> Option<Stamp> {
+        self.lp.queue(queue.into()).last().map(|waiting| waiting.since)
+    }
+}
