@@ -69,7 +69,8 @@ pub fn import(options: &Options) -> Result<Summary> {
 fn write_folder(folder: &Path, compiled: Vec<u8>, demand: &Demand, scenario: &str) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     fs::write(folder.join(COMPILED_FILE), &compiled)?;
-    let labels = Compiled::open(compiled.into()).and_then(Labels::read).map_err(io::Error::other)?;
+    let file = Compiled::open(compiled.into()).map_err(io::Error::other)?;
+    let labels = Labels::read(file).map_err(io::Error::other)?;
     let skipped = csv_table("reason,origin,destination,trips,person_id,leg", demand.skipped.iter());
     for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]) {
         fs::write(folder.join(name), table)?;
@@ -131,8 +132,11 @@ impl<'a> Load<'a> {
         let (worst, worst_link) = ratios.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
 
         let durations: Vec<Time> = demand.routes.iter().map(|links| roads.free_flow_ms(links)).collect();
-        let arrivals = demand.trips.iter().filter_map(|trip| Some(trip.depart + durations[trip.route?]));
-        let start = demand.trips.iter().map(|trip| trip.depart).min().unwrap_or(0) / HOUR * HOUR;
+        let arrivals = demand.trips.iter().filter_map(|trip| {
+            Some(Time::from(trip.period.start + trip.period.length) + durations[trip.route?])
+        });
+        let start =
+            demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
         let backlog = (worst * HOUR as f64).min(LATEST as f64) as Time;
         let end = (arrivals.max().unwrap_or(start) + backlog + 1).next_multiple_of(HOUR);
         Self { overloaded, worst, worst_link, span: [start, end] }

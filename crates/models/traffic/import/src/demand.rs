@@ -1,4 +1,4 @@
-//! Trips, and how the rows of an origin-destination table become them.
+//! Trips, and when they leave.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -7,15 +7,30 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 use tidewarp_model::hash::mix;
 
-use crate::options::Options;
-use crate::problem::{Located, Result};
+/// The time within which a trip leaves. The scenario's seed draws the moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Period {
+    pub start: u32,
+    /// Zero for a departure that a plan fixes.
+    pub length: u32,
+}
 
-/// Far beyond any real demand; it turns a wrong column into an error instead of exhausted memory.
-const MOST_TRIPS: f64 = 500e6;
+impl Period {
+    /// Neither time may be after [`LATEST`](crate::units::LATEST).
+    pub fn new(Range { start, end }: Range<Time>) -> Self {
+        Self { start: start as u32, length: (end - start) as u32 }
+    }
+
+    /// A random moment in one of so many equal slices.
+    pub fn moment(self, slice: u32, slices: u32, draw: u64) -> Time {
+        let length = Time::from(self.length);
+        Time::from(self.start) + (Time::from(slice) * length + draw % length.max(1)) / Time::from(slices)
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Trip {
-    pub depart: Time,
+    pub period: Period,
     pub journey: Journey,
     /// A position in [`Demand::routes`].
     pub route: Option<usize>,
@@ -99,65 +114,11 @@ impl Demand {
     /// The largest share of the trips that leaves within any one hour.
     pub fn peak_hour_share(&self) -> f64 {
         let mut minutes = HashMap::<Time, u64>::new();
-        for trip in &self.trips {
-            *minutes.entry(trip.depart / 60_000).or_default() += 1;
+        for (trip, number) in self.trips.iter().zip(0..) {
+            *minutes.entry(trip.period.moment(0, 1, mix(number)) / 60_000).or_default() += 1;
         }
         let hour_from = |&first: &Time| (first..first + 60).filter_map(|minute| minutes.get(&minute)).sum();
         let peak: u64 = minutes.keys().map(hour_from).max().unwrap_or(0);
         peak as f64 / self.trips.len().max(1) as f64
-    }
-}
-
-/// One end of a row of an origin-destination table.
-#[derive(Clone, Copy)]
-pub struct Zone<'a> {
-    pub id: &'a str,
-    /// Where its trips start and end, in equal shares. Never empty.
-    pub nodes: &'a [usize],
-}
-
-/// Turns the rows of an origin-destination table into whole trips.
-pub struct Loader {
-    pub demand: Demand,
-    scale: f64,
-    period: Range<Time>,
-    /// Rounding the running total, and not each row, keeps every run of rows right to within one trip.
-    running_total: f64,
-}
-
-impl Loader {
-    pub fn new(options: &Options) -> Self {
-        let scale = options.demand_scale * options.sample.unwrap_or(1.0);
-        Self { demand: Demand::default(), scale, period: options.period.clone(), running_total: 0.0 }
-    }
-
-    pub fn add(&mut self, origin: Zone, destination: Zone, volume: f64, at: &impl Located) -> Result<()> {
-        for zone in [origin, destination] {
-            if !self.demand.zones.contains_key(zone.id) {
-                self.demand.zones.insert(zone.id.into(), zone.nodes[0]);
-            }
-        }
-        let before = self.running_total.round() as u64;
-        self.running_total += volume * self.scale;
-        if self.running_total > MOST_TRIPS {
-            let problem = format!("the table passes {MOST_TRIPS} trips here");
-            return Err(at.error(problem, "correct the volume, or lower --demand-scale"));
-        }
-        let count = self.running_total.round() as u64 - before;
-        if count > 0 && origin.id == destination.id {
-            self.demand.skip(Reason::SamePlace, [origin.id, destination.id], count, None);
-            return Ok(());
-        }
-        for index in 0..count {
-            let draw = mix(before + index);
-            let pick = |zone: Zone, draw: u64| zone.nodes[(draw % zone.nodes.len() as u64) as usize];
-            let target = Target::Node(pick(destination, mix(draw)));
-            let journey = Journey { origin: pick(origin, before + index), target };
-            // Each trip leaves at a random moment of its own equal slice of the period.
-            let span = self.period.end - self.period.start;
-            let depart = self.period.start + (index * span + draw % span) / count;
-            self.demand.trips.push(Trip { depart, journey, route: None, leg: None });
-        }
-        Ok(())
     }
 }

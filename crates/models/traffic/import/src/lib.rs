@@ -11,6 +11,7 @@ mod formats;
 mod labels;
 mod layout;
 mod network;
+mod od_table;
 mod options;
 mod problem;
 mod roads;

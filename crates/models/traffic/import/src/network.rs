@@ -18,6 +18,7 @@ pub type ImportedTraffic = Traffic<Imported>;
 
 pub struct Imported {
     file: Compiled,
+    seed: u64,
     factors: Factors,
     least_travel_ms: u32,
     incidents: Vec<(Incident, Extent)>,
@@ -38,7 +39,7 @@ pub struct Timetable {
 }
 
 pub fn open(root: &Setting) -> Result<Compiled, ScenarioError> {
-    Compiled::open(root.file(FILE_KEY)?).map_err(|problem| file_error(root, problem))
+    Compiled::open(root.file(FILE_KEY)?).map_err(|problem| file_error(root, &problem))
 }
 
 pub fn file_error(root: &Setting, problem: &str) -> ScenarioError {
@@ -53,10 +54,11 @@ impl Network for Imported {
         scenario.root().is_ok_and(|root| root.get("files").optional().is_some())
     }
 
-    fn read(root: &Setting, _: &Settings) -> Result<Self, ScenarioError> {
+    fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let (file, network) = (open(root)?, root.get("network"));
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
         Ok(Self {
+            seed: settings.seed,
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
             incidents: read_incidents(root, &file)?,
@@ -98,7 +100,10 @@ impl Network for Imported {
     }
 
     fn guide(&self, lps: Range<LpId>) -> Timetable {
-        Timetable { first: lps.start, departures: lps.map(|lp| self.file.departures(lp).collect()).collect() }
+        Timetable {
+            first: lps.start,
+            departures: lps.map(|lp| self.file.departures(lp, self.seed)).collect(),
+        }
     }
 
     fn guide_bytes(guide: &Timetable) -> usize {

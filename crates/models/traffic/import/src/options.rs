@@ -1,11 +1,11 @@
 //! The arguments of `tidewarp import`.
 
-use std::ops::Range;
 use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
-use tidewarp_model::{Time, parse_clock};
+use tidewarp_model::parse_clock;
 
+use crate::demand::Period;
 use crate::units::{LATEST, LengthUnit, SpeedUnit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -41,7 +41,7 @@ pub struct Options {
     pub demand: Option<PathBuf>,
     /// When the trips of an origin-destination table leave
     #[arg(long, value_name = "FROM-TO", default_value = "07:00-08:00", value_parser = period)]
-    pub period: Range<Time>,
+    pub period: Period,
     /// Multiplies an origin-destination table
     #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = positive)]
     pub demand_scale: f64,
@@ -72,10 +72,11 @@ pub struct Options {
     pub crs: Option<String>,
 }
 
-fn period(text: &str) -> Result<Range<Time>, &'static str> {
+fn period(text: &str) -> Result<Period, &'static str> {
     let period = text.split_once('-').and_then(|(from, to)| Some(parse_clock(from)?..parse_clock(to)?));
     period
         .filter(|period| !period.is_empty() && period.end <= LATEST)
+        .map(Period::new)
         .ok_or("write two rising times, such as 06:30-09:00")
 }
 

@@ -1,4 +1,4 @@
-//! A road network as the readers leave it: in the user's order, with the user's ids, in metres and seconds.
+//! A road network as the readers leave it: with the user's ids, in metres and seconds.
 
 use std::collections::HashMap;
 
@@ -20,6 +20,8 @@ pub struct Node {
     pub position: Option<Point>,
     /// Trips may start and end at a centroid, but computed routes never pass through one.
     pub centroid: bool,
+    /// The zone that it lies in or stands for, if the file says.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct Link {
     pub lanes: f64,
     /// From the upstream end. Empty for a straight line.
     pub shape: Vec<Point>,
+    /// What each of the file's columns of types calls it, in lower case.
+    pub types: Vec<String>,
 }
 
 /// The links that cars can use, and every node.
@@ -64,6 +68,26 @@ impl Roads {
     /// `None` for an unknown id, and an empty list for a link that was left out.
     pub fn links_named(&self, id: &str) -> Option<&[usize]> {
         self.link_numbers.get(id).map(Vec::as_slice)
+    }
+
+    /// Numbers the nodes and links by their ids, so that nothing depends on the order of the files' rows.
+    pub fn sort(&mut self) {
+        let mut nodes: Vec<(usize, Node)> = self.nodes.drain(..).enumerate().collect();
+        nodes.sort_by(|(_, a), (_, b)| id_order(&a.id).cmp(&id_order(&b.id)));
+        let mut renumbered = vec![0; nodes.len()];
+        nodes.iter().zip(0..).for_each(|((old, _), new)| renumbered[*old] = new);
+        self.nodes = nodes.into_iter().map(|(_, node)| node).collect();
+        self.node_numbers.values_mut().for_each(|node| *node = renumbered[*node]);
+        for links in [&mut self.links, &mut self.left_out] {
+            links
+                .iter_mut()
+                .for_each(|link| (link.from, link.to) = (renumbered[link.from], renumbered[link.to]));
+            links.sort_by(|a, b| (a.from, a.to, &a.id).cmp(&(b.from, b.to, &b.id)));
+        }
+        self.link_numbers.values_mut().for_each(Vec::clear);
+        for (number, link) in self.links.iter().enumerate() {
+            self.link_numbers.entry(link.id.clone()).or_default().push(number);
+        }
     }
 
     /// The time to drive a route on empty roads.
@@ -144,6 +168,11 @@ impl Roads {
         };
         positions().all(plausible) && positions().any(|[x, _]| (x * 10.0).fract() != 0.0)
     }
+}
+
+/// A key that sorts ids which are whole numbers by their values.
+pub fn id_order(id: &str) -> (usize, &str) {
+    (id.len(), id)
 }
 
 /// Metres east and north for each degree of longitude and latitude, near a latitude.

@@ -17,8 +17,9 @@ pub use write::compile;
 /// A bit's position in the routes, and the destination.
 pub type Route = [u32; 2];
 
-/// The last byte is the version of the layout.
-const MAGIC: [u8; 8] = *b"TWROADS3";
+const MAGIC: [u8; 7] = *b"TWROADS";
+/// Of the layout, as a digit. It follows the magic in every version.
+const VERSION: u8 = b'4';
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -28,8 +29,9 @@ enum Section {
     Links,
     /// The links' numbers, by upstream intersection.
     Exits,
-    /// For each trip, by origin and time, two varints: the time since the origin's previous departure, and
-    /// where its route starts among the origin's.
+    /// By origin, batches of the trips that share a destination and a period. A batch is varints: how much
+    /// later its period starts than the origin's previous one, the period's length, the number of trips,
+    /// and for each trip where its route starts among the origin's.
     Departures,
     /// For each distinct route, by origin, its destination as a varint; then each exit plus one, and a
     /// zero, in [`step_bits`] each.
@@ -45,7 +47,8 @@ const SECTIONS: usize = Section::Labels as usize + 1;
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Header {
-    magic: [u8; 8],
+    magic: [u8; 7],
+    version: u8,
     /// Of everything after the header.
     checksum: u64,
     section_bytes: [u64; SECTIONS],

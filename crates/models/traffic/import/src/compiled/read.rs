@@ -5,13 +5,15 @@ use std::ops::Range;
 use bytemuck::{Pod, pod_read_unaligned};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tidewarp_model::{LpId, Time};
+use tidewarp_model::LpId;
+use tidewarp_model::hash::mix;
 use tidewarp_traffic::{Departure, MAX_DEGREE};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Header, IntersectionRecord, LinkRecord, MAGIC, Route, SECTIONS, Section, step_bits, take_varint,
+    Header, IntersectionRecord, LinkRecord, MAGIC, Route, SECTIONS, Section, VERSION, step_bits, take_varint,
 };
+use crate::demand::Period;
 use crate::labels::StoredLabels;
 
 /// LZ4 cannot shrink anything by more, so a larger claimed size is a lie.
@@ -23,17 +25,29 @@ pub struct Compiled {
 }
 
 impl Compiled {
-    pub fn open(mut file: Bytes) -> Result<Self, &'static str> {
-        if !file.starts_with(&MAGIC) || file.len() < size_of::<Header>() {
-            return Err("this is not a network compiled by this version of Tidewarp");
+    pub fn open(file: Bytes) -> Result<Self, String> {
+        match file.strip_prefix(&MAGIC) {
+            Some([VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
+            Some([other, ..]) => Err(format!(
+                "this network was compiled as version {}, and this build reads version {}",
+                other.escape_ascii(),
+                VERSION.escape_ascii()
+            )),
+            _ => Err("this is not a network compiled by Tidewarp".into()),
+        }
+    }
+
+    fn check(mut file: Bytes) -> Option<Self> {
+        if file.len() < size_of::<Header>() {
+            return None;
         }
         let header: Header = pod_read_unaligned(&file.split_to(size_of::<Header>()));
         let declared = header.section_bytes.iter().try_fold(0_u64, |sum, &bytes| sum.checked_add(bytes));
         if declared != Some(file.len() as u64) || header.checksum != xxh3_64(&file) {
-            return Err(DAMAGED);
+            return None;
         }
         let compiled = Self { sections: header.section_bytes.map(|bytes| file.split_to(bytes as usize)) };
-        if compiled.is_whole() { Ok(compiled) } else { Err(DAMAGED) }
+        compiled.is_whole().then_some(compiled)
     }
 
     /// Whether the offsets rise through their sections, and both ends of each link agree on it.
@@ -120,18 +134,38 @@ impl Compiled {
         exits.map(|exit| self.record(Section::Exits, exit))
     }
 
-    /// The trips that start at an intersection, in order of time.
-    pub fn departures(&self, origin: LpId) -> impl Iterator<Item = Departure<Route>> {
+    /// The trips that start at an intersection, in order of time. The seed draws when each leaves, within
+    /// its own equal slice of its batch's period, and changes neither its number nor its route.
+    pub fn departures(&self, origin: LpId, seed: u64) -> Vec<Departure<Route>> {
+        let mut departures = Vec::new();
+        self.decode_departures(origin, seed, &mut departures);
+        departures.sort_unstable_by_key(|departure| (departure.time, departure.trip));
+        departures.shrink_to_fit();
+        departures
+    }
+
+    /// Stops at the first number that makes no sense.
+    fn decode_departures(
+        &self,
+        origin: LpId,
+        seed: u64,
+        departures: &mut Vec<Departure<Route>>,
+    ) -> Option<()> {
         let (own, next) = (self.intersection(origin), self.intersection(origin + 1));
         let stream = &self.section(Section::Departures)[..next.departures as usize];
-        let (mut position, mut time) = (own.departures, 0_u32);
-        (own.first_trip..next.first_trip).map_while(move |trip| {
-            time = time.checked_add(take_varint(stream, &mut position)?)?;
-            let mut route = own.routes.checked_add(take_varint(stream, &mut position)?)?;
-            let destination = take_varint(self.section(Section::Routes), &mut route)?;
-            let route = [route.checked_mul(8)?, destination.min(self.intersections() - 1)];
-            Some(Departure { time: Time::from(time), trip, route })
-        })
+        let (mut position, mut start, mut trips) = (own.departures, 0_u32, own.first_trip..next.first_trip);
+        let mut take = || take_varint(stream, &mut position);
+        loop {
+            start = start.checked_add(take()?)?;
+            let (period, slices) = (Period { start, length: take()? }, take()?);
+            for slice in 0..slices {
+                let (trip, mut route) = (trips.next()?, own.routes.checked_add(take()?)?);
+                let destination = take_varint(self.section(Section::Routes), &mut route)?;
+                let route = [route.checked_mul(8)?, destination.min(self.intersections() - 1)];
+                let time = period.moment(slice, slices, mix(mix(seed) ^ u64::from(trip)));
+                departures.push(Departure { time, trip, route });
+            }
+        }
     }
 
     /// Takes a step of a route. An exit that the intersection does not have ends the trip.

@@ -7,8 +7,8 @@ use serde::Serialize;
 use tidewarp_traffic::MAX_DEGREE;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, put_varint, step_bits};
-use crate::demand::{Demand, Trip};
+use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, VERSION, put_varint, step_bits};
+use crate::demand::{Demand, Period, Trip};
 use crate::labels::{IntersectionLabel, StoredLabels, ZoneLabel};
 use crate::layout::Layout;
 use crate::roads::Roads;
@@ -17,7 +17,7 @@ use crate::roads::Roads;
 pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let graph = Graph::number(roads)?;
     let mut trips: Vec<&Trip> = demand.trips.iter().collect();
-    trips.sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.depart));
+    trips.sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.period, trip.journey.target));
 
     let mut streams = Streams::default();
     let mut intersections = Vec::new();
@@ -133,16 +133,21 @@ impl Streams {
     fn add_origin(&mut self, trips: &[&Trip], demand: &Demand, graph: &Graph) {
         let (base, mut previous) = (self.routes.len(), 0);
         let mut written = HashMap::new();
-        for trip in trips {
-            let links = &demand.routes[trip.route.expect("trips without a route were skipped")];
-            let start = *written.entry(links).or_insert_with(|| {
-                let start = self.routes.len() - base;
-                put_route(&mut self.routes, graph.lps[trip.journey.origin], links, graph);
-                start
-            });
-            put_varint(&mut self.departures, (trip.depart - previous) as u32);
-            put_varint(&mut self.departures, start as u32);
-            previous = trip.depart;
+        for batch in trips.chunk_by(|a, b| (a.period, a.journey) == (b.period, b.journey)) {
+            let Period { start, length } = batch[0].period;
+            for value in [start - previous, length, batch.len() as u32] {
+                put_varint(&mut self.departures, value);
+            }
+            previous = start;
+            for trip in batch {
+                let links = &demand.routes[trip.route.expect("trips without a route were skipped")];
+                let route = *written.entry(links).or_insert_with(|| {
+                    let route = self.routes.len() - base;
+                    put_route(&mut self.routes, graph.lps[trip.journey.origin], links, graph);
+                    route
+                });
+                put_varint(&mut self.departures, route as u32);
+            }
         }
     }
 }
@@ -170,5 +175,6 @@ fn compress(value: &impl Serialize) -> Vec<u8> {
 fn seal(sections: [&[u8]; SECTIONS]) -> Vec<u8> {
     let body = sections.concat();
     let section_bytes = sections.map(|section| section.len() as u64);
-    [bytes_of(&Header { magic: MAGIC, checksum: xxh3_64(&body), section_bytes }), &body].concat()
+    [bytes_of(&Header { magic: MAGIC, version: VERSION, checksum: xxh3_64(&body), section_bytes }), &body]
+        .concat()
 }

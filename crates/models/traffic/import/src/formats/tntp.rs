@@ -8,7 +8,8 @@ use clap::ValueEnum;
 use serde_json::Value;
 
 use super::input::{Folder, Input};
-use crate::demand::{Demand, Loader, Zone};
+use crate::demand::Demand;
+use crate::od_table::{OdTable, Zone};
 use crate::options::Options;
 use crate::problem::{Located, Notes, Place, Result};
 use crate::roads::{LANE_CAPACITY, Link, Node, Point, Roads};
@@ -121,6 +122,8 @@ impl Net {
                 time: file.amount("the free-flow time", time)?,
             });
         }
+        // Parallel links are named in this order.
+        rows.sort_by_key(|row| (row.ends, [row.time, row.length, row.capacity].map(f64::to_bits)));
         match file.declared("NUMBER OF LINKS") {
             Some(declared) if declared > rows.len() as f64 => {
                 let problem = format!("the file ends after {} of its {declared} links", rows.len());
@@ -164,7 +167,11 @@ impl Net {
         numbers.dedup();
         for number in numbers {
             let (position, centroid) = (positions.get(&number).copied(), f64::from(number) < first_through);
-            roads.add_node(Node { id: number.to_string(), position, centroid }, &self.file, notes)?;
+            roads.add_node(
+                Node { id: number.to_string(), position, centroid, zone: None },
+                &self.file,
+                notes,
+            )?;
         }
         let mut between = HashMap::<[u32; 2], u32>::new();
         for row in &self.rows {
@@ -183,6 +190,7 @@ impl Net {
                 capacity: row.capacity,
                 lanes: (row.capacity / LANE_CAPACITY).round().max(1.0),
                 shape: Vec::new(),
+                types: Vec::new(),
             };
             roads.add_link(link, true, row, notes)?;
         }
@@ -191,7 +199,9 @@ impl Net {
 }
 
 fn read_trips(path: &Path, options: &Options, roads: &Roads, notes: &mut Notes) -> Result<Demand> {
-    let (mut file, mut loader) = (Rows::open(path)?, Loader::new(options));
+    let zones =
+        roads.nodes.iter().zip(0..).map(|(node, number)| Zone { id: node.id.clone(), nodes: vec![number] });
+    let (mut file, mut table) = (Rows::open(path)?, OdTable::new(zones.collect(), options));
     let zone_node = |file: &Rows, text: &str| {
         let unknown =
             || file.error(format!("zone {} is not in the network", text.trim()), "correct the zone");
@@ -209,16 +219,14 @@ fn read_trips(path: &Path, options: &Options, roads: &Roads, notes: &mut Notes) 
                 return Err(file.error(format!("cannot read `{}`", pair.trim()), fix));
             };
             let volume = file.amount("the number of trips", volume)?;
-            let ends = [[origin], [zone_node(&file, destination)?]];
-            let [from, to] = ends.each_ref().map(|nodes| Zone { id: &roads.nodes[nodes[0]].id, nodes });
-            loader.add(from, to, volume, &file)?;
+            table.add([origin, zone_node(&file, destination)?], options.period, volume, &file)?;
             total += volume;
         }
     }
     if let Some(declared) = file.declared("TOTAL OD FLOW").filter(|declared| (declared - total).abs() > 1.0) {
         notes.remark(format!("{} declares {declared} trips, but holds {total:.1}", path.display()));
     }
-    Ok(loader.demand)
+    Ok(table.into_trips())
 }
 
 fn read_node_table(path: &Path) -> Result<HashMap<u32, Point>> {

@@ -58,3 +58,12 @@ fn the_same_input_compiles_to_the_same_bytes() {
     let compile = || crate::numbering::grid(12, |_| true).import(&[]).scenario("").files;
     assert_eq!(compile(), compile());
 }
+
+#[test]
+fn an_unknown_version_is_refused_by_name() {
+    let (mut scenario, mut file) = scenario_and_file();
+    file[7] = b'9';
+    scenario.files.insert("network".into(), file.into());
+    let error = ImportedTraffic::from_scenario(&scenario).err().unwrap().0;
+    assert!(error.contains("version 9"), "{error}");
+}

@@ -5,6 +5,7 @@ mod compiled_file;
 mod gmns;
 mod matsim;
 mod numbering;
+mod reproducibility;
 mod rig;
 mod scenarios;
 mod tntp;

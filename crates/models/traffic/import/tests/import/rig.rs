@@ -116,8 +116,15 @@ impl Import {
 
     /// Every trip of a run, in order of departure.
     pub fn run(&self, more: &str) -> Vec<Trip> {
-        let (labels, (_, tables)) =
-            (self.labels(), tidewarp_sequential::run(&self.model(more).unwrap()).unwrap());
+        self.run_with("seed=1", more)
+    }
+
+    /// The same, with a setting as `run --set` takes it.
+    pub fn run_with(&self, setting: &str, more: &str) -> Vec<Trip> {
+        let mut scenario = self.scenario(more);
+        scenario.overrides.push(setting.into());
+        let model = ImportedTraffic::from_scenario(&scenario).unwrap();
+        let (labels, (_, tables)) = (self.labels(), tidewarp_sequential::run(&model).unwrap());
         let mut routes = vec![Vec::new(); self.summary.trips];
         for &[_, _, link, trip] in tables[1].as_chunks().0 {
             routes[trip as usize].push(labels.links[link as usize].id.as_str());

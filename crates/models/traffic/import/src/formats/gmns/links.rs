@@ -15,7 +15,6 @@ const LONGEST_MEDIAN_M: f64 = 30_000.0;
 const DEFAULT_METRES_A_SECOND: f64 = 50.0 / 3.6;
 const CAR_USES: [&str; 9] = ["all", "auto", "car", "sov", "hov2", "hov3+", "motor", "vehicle", "c"];
 
-/// Adds the links, and returns the `facility_type` of each.
 pub fn read(
     path: &Path,
     geometry: Option<&Path>,
@@ -23,12 +22,11 @@ pub fn read(
     options: &Options,
     roads: &mut Roads,
     notes: &mut Notes,
-) -> Result<Vec<String>> {
+) -> Result<()> {
     let units = Units::settle(path, config, options, roads, notes)?;
     let shapes = geometry.map(read_geometry).transpose()?.unwrap_or_default();
     let mut table = Table::open(path)?;
     let columns = Columns::find(&table)?;
-    let mut facilities = Vec::new();
     while table.advance()? {
         let link = columns.link(&table, &units, &shapes, roads, notes)?;
         let for_cars = table.text(columns.uses).is_none_or(allows_cars);
@@ -43,9 +41,8 @@ pub fn read(
         for link in std::iter::once(link).chain(opposite) {
             roads.add_link(link, for_cars, &table, notes)?;
         }
-        facilities.resize(roads.links.len(), table.text(columns.facility).unwrap_or_default().to_lowercase());
     }
-    Ok(facilities)
+    Ok(())
 }
 
 fn allows_cars(uses: &str) -> bool {
@@ -200,6 +197,7 @@ impl Columns {
             capacity: per_lane * lanes,
             lanes,
             shape,
+            types: vec![row.text(self.facility).unwrap_or_default().to_lowercase()],
         })
     }
 }

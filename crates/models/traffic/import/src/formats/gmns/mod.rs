@@ -23,17 +23,18 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     };
     roads.crs = roads.crs.take().or(config.crs.clone());
     let no_nodes = || Place::whole(&folder.path).error("found no node.csv", "give a folder of GMNS tables");
-    let zone_ids = read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, roads, notes)?;
+    read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, roads, notes)?;
 
     let candidates = Vec::from_iter(table_named(folder, "link"));
     let links = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network")?;
     let geometry = table_named(folder, "geometry");
-    let facilities = links::read(&links, geometry.as_deref(), &config, options, roads, notes)?;
+    links::read(&links, geometry.as_deref(), &config, options, roads, notes)?;
+    roads.sort();
 
     let mut candidates = Vec::from_iter(table_named(folder, "demand").or(table_named(folder, "od")));
     candidates.extend(folder.named(|name| name.contains("demand") && name.ends_with(".csv")));
     let demand = folder.choose(options.demand.as_deref(), candidates, "demand.csv", "--demand")?;
-    zones::read_demand(&demand, &zone_ids, &facilities, options, roads, notes)
+    zones::read_demand(&demand, options, roads, notes)
 }
 
 /// A table under its name in the specification, or the plural of that.
@@ -69,20 +70,18 @@ impl Config {
     }
 }
 
-/// Adds the nodes, and returns the `zone_id` of each.
-fn read_nodes(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<Vec<Option<String>>> {
+fn read_nodes(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
     let mut table = Table::open(path)?;
     let id = table.required_column(&["node_id"])?;
     let [x, y, kind, zone] = ["x_coord", "y_coord", "node_type", "zone_id"].map(|name| table.column(&[name]));
-    let mut zone_ids = Vec::new();
     while table.advance()? {
         let node = Node {
             id: table.required_id(id)?.into(),
             position: table.number_in(x)?.zip(table.number_in(y)?).map(Into::into),
             centroid: table.text(kind).is_some_and(|kind| kind.to_lowercase().contains("centroid")),
+            zone: table.id(zone).map(String::from),
         };
         roads.add_node(node, &table, notes)?;
-        zone_ids.resize(roads.nodes.len(), table.id(zone).map(String::from));
     }
-    Ok(zone_ids)
+    Ok(())
 }

@@ -10,7 +10,7 @@ use rstar::primitives::{GeomWithData, Line};
 use tidewarp_model::Time;
 
 use super::plans::{Activity, Plan, PlannedLeg, Route};
-use crate::demand::{Demand, Journey, Leg, Reason, Target, Trip};
+use crate::demand::{Demand, Journey, Leg, Period, Reason, Target, Trip};
 use crate::problem::{Located, Notes, Place, Result};
 use crate::roads::{Point, Roads};
 use crate::routing::Router;
@@ -110,7 +110,12 @@ impl<'a> Legs<'a> {
             }
         };
         let route = given.map(|links| self.demand.add_route(links));
-        self.demand.trips.push(Trip { depart, journey, route, leg: Some(self.demand.legs.len()) });
+        self.demand.trips.push(Trip {
+            period: Period::new(depart..depart),
+            journey,
+            route,
+            leg: Some(self.demand.legs.len()),
+        });
         self.demand.legs.push(leg);
         Ok(travel)
     }

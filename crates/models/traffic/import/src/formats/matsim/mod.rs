@@ -15,7 +15,7 @@ use super::input::{Folder, Input, plain_name};
 use crate::demand::Demand;
 use crate::options::Options;
 use crate::problem::{Notes, Result};
-use crate::roads::{Roads, standard_crs};
+use crate::roads::{Roads, id_order, standard_crs};
 use xml::{Tag, Xml};
 
 pub fn read(
@@ -48,6 +48,7 @@ pub fn read(
     let plans = choose(&options.demand, &["population", "plans"], "inputPlansFile", "<plans>", "--plans")?;
 
     network::read(&network, roads, notes)?;
+    roads.sort();
     roads.crs = roads.crs.take().or_else(|| standard_crs(config.get("coordinateSystem")?));
     if options.sample.is_none()
         && let Some((sampled, source)) = sample(&config, &plans)
@@ -57,7 +58,9 @@ pub fn read(
     }
     let mut legs = legs::Legs::new(roads, notes);
     plans::read(&plans, |plan| legs.add(plan))?;
-    Ok(legs.demand)
+    let mut demand = legs.demand;
+    demand.trips.sort_by_key(|trip| trip.leg.map(|leg| id_order(&demand.legs[leg].person)));
+    Ok(demand)
 }
 
 /// File names vary too much to go by, so files are told apart by their outermost element.

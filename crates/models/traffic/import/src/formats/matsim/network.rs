@@ -13,8 +13,12 @@ pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
     while let Some(tag) = xml.next_tag()? {
         match tag {
             Tag::Open(name) if name == "node" => {
-                let node =
-                    Node { id: xml.required("id")?.into(), position: xml.position()?, centroid: false };
+                let node = Node {
+                    id: xml.required("id")?.into(),
+                    position: xml.position()?,
+                    centroid: false,
+                    zone: None,
+                };
                 roads.add_node(node, &xml, notes)?;
             }
             Tag::Open(name) if name == "links" => {
@@ -61,5 +65,6 @@ fn link(xml: &Xml, roads: &Roads, period_hours: f64) -> Result<Link> {
         capacity: unlimited("capacity", 1e9)? / period_hours,
         lanes: xml.amount("permlanes", xml.get("permlanes").unwrap_or("1"))?,
         shape: Vec::new(),
+        types: Vec::new(),
     })
 }
