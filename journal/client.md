@@ -40,7 +40,7 @@ adopts orphaned workers, so that after an orderly end it can wait until they are
 
 ## Runaway speculation, shown and prevented
 
-`crates/tidewarp/tests/end_to_end/pacing.rs` gives one of four workers all the slow LPs, with a budget of 32 MiB. This is the
+`crates/cli/tests/end_to_end/pacing.rs` gives one of four workers all the slow LPs, with a budget of 32 MiB. This is the
 largest peak resident memory among the other three, in MiB.
 
 | after | 1 s | 2 s | 3 s |

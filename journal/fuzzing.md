@@ -4,7 +4,7 @@
 submissions, frames, tiles, state pieces, manifests, file names, row blocks, Parquet parts, scenarios, and the files of the
 three import formats. A target fails on a panic, on memory past its limit (1 to 256 MiB), or when what it accepted does not
 survive the next step: a message must encode again, a tile must move again, a scenario must run its first events. HTTP is
-attacked through real agents, in `crates/tidewarp/tests/cluster/intruders.rs`.
+attacked through real agents, in `crates/cli/tests/cluster/intruders.rs`.
 
 ## Choices
 

@@ -22,7 +22,7 @@ fi
 
 need cc build-essential
 install_missing_packages
-cargo run --release --locked --manifest-path "$project/Cargo.toml" --package tidewarp -- \
+cargo run --release --locked --manifest-path "$project/Cargo.toml" --package tidewarp-cli -- \
     run "$project/scenarios/tidewater.toml" --out "$folder" "${options[@]}"
 
 for pin in "${pinned[@]}"; do

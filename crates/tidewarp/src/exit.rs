@@ -4,6 +4,7 @@ use std::error::Error;
 use std::fmt;
 use std::process::ExitCode;
 
+/// Why a command failed, as its exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     /// Nothing was started.
@@ -20,6 +21,7 @@ impl Exit {
         move |error| self.because(format!("{:#}", error.into()))
     }
 
+    /// Makes an error with this code.
     pub fn because(self, message: impl Into<String>) -> anyhow::Error {
         Marked(self, message.into()).into()
     }

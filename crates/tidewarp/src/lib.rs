@@ -14,6 +14,7 @@ mod commands;
 mod distributed;
 mod exit;
 mod finish;
+mod hooks;
 mod interrupt;
 mod models;
 mod options;
@@ -23,11 +24,16 @@ mod sequential;
 
 use std::process::ExitCode;
 
+pub use commands::run::{Launcher, Options as RunOptions};
+pub use exit::Exit;
+pub use hooks::{Commands, Hooks};
 pub use models::Models;
 pub use tidewarp_model::{
     ColumnKind, Context, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table, Time, Total,
     TotalFormat, Zeroable, hash,
 };
+pub use tidewarp_results::{Folder, Summary};
+pub use tidewarp_web::report;
 
 /// The whole command line, for one model. For several, see [`Models`].
 pub fn main<M: Model>() -> ExitCode {

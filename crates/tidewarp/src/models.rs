@@ -10,6 +10,7 @@ use tidewarp_sequential::{Fault, Oracle, Sequential};
 
 use crate::commands::CommandLine;
 use crate::exit::{self, Exit};
+use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
 
 /// A program's models. A scenario goes to the first that accepts it.
 #[derive(Default)]
@@ -21,24 +22,41 @@ struct Known {
     name: &'static str,
     accepts: fn(&Scenario) -> bool,
     build: fn(&Scenario) -> Result<Box<dyn AnyModel>, ScenarioError>,
+    hooks: &'static dyn Hooks,
 }
 
 impl Models {
+    /// Adds a model.
     #[must_use]
-    pub fn with<M: Model>(mut self) -> Self {
+    pub fn with<M: Model>(self) -> Self {
+        self.with_hooks::<M>(&NoHooks)
+    }
+
+    /// Adds a model that has label files, warnings or a report of its own.
+    #[must_use]
+    pub fn with_hooks<M: Model>(mut self, hooks: &'static dyn Hooks) -> Self {
         let build = |scenario: &Scenario| Ok(Box::new(M::from_scenario(scenario)?) as Box<dyn AnyModel>);
-        self.known.push(Known { name: M::NAME, accepts: M::accepts, build });
+        self.known.push(Known { name: M::NAME, accepts: M::accepts, build, hooks });
         self
     }
 
     /// Carries out the program's command line.
     pub fn main(self) -> ExitCode {
-        exit::conclude(CommandLine::parse().carry_out(self))
+        self.main_with::<NoCommands>()
+    }
+
+    /// Carries out the program's command line, which also has the subcommands `C`.
+    pub fn main_with<C: Commands>(self) -> ExitCode {
+        exit::conclude(CommandLine::<C>::parse().carry_out(self))
+    }
+
+    pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {
+        self.find(scenario).map_or(&NoHooks, |known| known.hooks)
     }
 
     /// Checks a scenario, and builds its model.
     pub(crate) fn build(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
-        let model = match self.known.iter().find(|known| (known.accepts)(scenario)) {
+        let model = match self.find(scenario) {
             Some(known) => (known.build)(scenario),
             None => scenario.root().and_then(|root| Err(self.unknown_model(&root.get("model")))),
         };
@@ -51,6 +69,10 @@ impl Models {
             Ok(model) => Ok(model.into_simulation()),
             Err(error) => Err(ScenarioError(error.to_string())),
         })
+    }
+
+    fn find(&self, scenario: &Scenario) -> Option<&Known> {
+        self.known.iter().find(|known| (known.accepts)(scenario))
     }
 
     fn unknown_model(&self, setting: &tidewarp_model::Setting) -> ScenarioError {

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{RunId, Settings};
-use tidewarp_import::Labels;
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
 
+use crate::Models;
 use crate::exit::Exit;
 
 /// The files that the scenario names, which are too large and too binary for JSON.
@@ -58,13 +58,13 @@ impl Request {
         read().map_err(Exit::BadInput.mark())
     }
 
-    pub fn save(&self, folder: &Writer) -> anyhow::Result<()> {
+    pub fn save(&self, folder: &Writer, models: &Models) -> anyhow::Result<()> {
         let mut scenario = self.scenario.clone();
         let files = std::mem::take(&mut scenario.files);
         if !files.is_empty() {
             folder.write(FILES, &postcard::to_stdvec(&files)?)?;
         }
-        for (name, table) in Labels::of(&self.scenario)?.iter().flat_map(Labels::tables) {
+        for (name, table) in models.hooks(&self.scenario).label_files(&self.scenario)? {
             folder.write(name, &table)?;
         }
         Ok(folder.write_json(Folder::REQUEST, &Self { engine: self.engine.clone(), scenario })?)

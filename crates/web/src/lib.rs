@@ -1,5 +1,7 @@
 //! Web pages that are each one file: the style, the charting library and the scripts are all inside.
 
+pub mod report;
+
 /// The browser itself then refuses to load anything from elsewhere, or to send anything there.
 const POLICY: &str = "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; \
                       img-src data:; connect-src 'self'; form-action 'none'; base-uri 'none'";

@@ -3,17 +3,16 @@
 mod cancel;
 mod credentials;
 mod follow;
-mod import;
 mod report;
 mod resume;
-mod run;
+pub mod run;
 mod salvage;
 mod status;
 mod verify;
 
 use clap::{Parser, Subcommand};
 
-use crate::Models;
+use crate::{Commands, Models};
 
 /// Runs a discrete-event simulation on many processes and machines, with the results of a sequential run.
 #[derive(Parser)]
@@ -22,13 +21,13 @@ use crate::Models;
     after_help = "Exit codes: 0 done; 2 bad input, nothing started; 3 stopped and said why; \
                   4 verify found a difference; 1 anything else."
 )]
-pub struct CommandLine {
+pub struct CommandLine<C: Commands> {
     #[command(subcommand)]
-    command: Command,
+    command: Command<C>,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum Command<C: Commands> {
     /// Runs a scenario to its end, on this machine or on a cluster
     Run(run::Options),
     /// Carries on a stopped or killed run from its last saved GVT
@@ -45,10 +44,10 @@ enum Command {
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
     Verify(verify::Options),
-    /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
-    Import(import::Options),
     /// Draws a run's maps and charts in one HTML file, or its differences from another run
     Report(report::Options),
+    #[command(flatten)]
+    Own(C),
     /// Makes this machine part of a cluster. The same line works on every machine
     Agent(tidewarp_node::AgentOptions),
     /// What an agent starts
@@ -56,7 +55,7 @@ enum Command {
     Worker,
 }
 
-impl CommandLine {
+impl<C: Commands> CommandLine<C> {
     pub fn carry_out(self, models: Models) -> anyhow::Result<()> {
         match self.command {
             Command::Run(options) => run::run(options, &models),
@@ -65,9 +64,9 @@ impl CommandLine {
             Command::Status(options) => status::status(&options, &models),
             Command::Follow(options) => follow::follow(&options, &models),
             Command::Cancel(options) => cancel::cancel(&options),
-            Command::Salvage(options) => salvage::salvage(&options),
+            Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => verify::verify(options, &models),
-            Command::Import(options) => import::import(&options),
+            Command::Own(command) => command.carry_out(&models),
             Command::Report(options) => report::report(&options, &models),
             Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),
             Command::Worker => tidewarp_node::run_worker(models.into_catalog()),

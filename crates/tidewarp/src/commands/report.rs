@@ -2,8 +2,8 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use tidewarp_report::{Follower, Incomparable, Run};
-use tidewarp_results::Folder;
+use tidewarp_results::{Folder, State};
+use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 
 use crate::Models;
 use crate::exit::Exit;
@@ -17,7 +17,7 @@ pub struct Options {
     /// Shows the differences from this other run, the baseline
     #[arg(long, value_name = "DIR")]
     against: Option<PathBuf>,
-    /// Writes links.fgb for a GIS. An imported network of up to 100,000 links gets it anyway
+    /// Writes the model's geometry for a GIS, if it has any. An imported road network of up to 100,000 links gets it anyway
     #[arg(long)]
     geometry: bool,
 }
@@ -25,9 +25,9 @@ pub struct Options {
 pub fn report(options: &Options, models: &Models) -> anyhow::Result<()> {
     let run = load(&options.dir, models)?;
     let baseline = options.against.as_deref().map(|dir| load(dir, models)).transpose()?;
-    let written =
-        tidewarp_report::write(&run, &tidewarp_report::Options { baseline, geometry: options.geometry });
-    let written = written
+    let options = report::Options { baseline, geometry: options.geometry };
+    let written = plan(&run, &options, models)
+        .and_then(|own| report::write(&run, &options, own, &warnings(&run, models)))
         .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
     Ok(written.iter().try_for_each(|path| writeln!(stdout(), "{}", path.display()))?)
 }
@@ -38,47 +38,79 @@ fn load(dir: &Path, models: &Models) -> anyhow::Result<Run> {
     Ok(Run { spec: models.build(&scenario)?.spec(), folder, scenario })
 }
 
-/// The report that `run` and `resume` leave behind.
-#[derive(clap::Args)]
+fn plan(
+    run: &Run,
+    options: &report::Options,
+    models: &Models,
+) -> anyhow::Result<Option<Box<dyn ModelReport>>> {
+    if options.baseline.as_ref().is_some_and(|baseline| baseline.scenario.model != run.scenario.model) {
+        return Err(Incomparable("they must be of the same model").into());
+    }
+    models.hooks(&run.scenario).report(run, options)
+}
+
+fn warnings(run: &Run, models: &Models) -> Vec<String> {
+    let finished = run.folder.summary().ok().flatten().filter(|summary| summary.state == State::Finished);
+    finished.map_or(Vec::new(), |summary| models.hooks(&run.scenario).warnings(run, &summary))
+}
+
+/// The report and the warnings that follow `run` and `resume`.
+#[derive(Clone, clap::Args)]
 pub struct AfterRun {
     /// Writes no report.html. `tidewarp report` can make it later
     #[arg(long)]
-    no_report: bool,
+    pub no_report: bool,
 }
 
 impl AfterRun {
     /// Sums the parts while `simulate` writes them.
-    pub fn follow(&self, run: Run, simulate: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
-        if self.no_report {
-            return simulate();
-        }
-        let (folder, follower) = (run.folder.clone(), Follower::start(run));
+    pub fn follow(
+        &self,
+        run: &Run,
+        models: &Models,
+        simulate: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let follower = (!self.no_report).then(|| {
+            let (run, hooks) = (run.clone(), models.hooks(&run.scenario));
+            Follower::start(move || hooks.report(&run, &report::Options::default()))
+        });
         let outcome = simulate();
-        write_if_ended(&folder, || follower.finish());
+        self.conclude(run, models, || follower.map_or(Ok(None), Follower::finish));
         outcome
     }
 
     /// Reads nothing until `simulate` has ended, since a resumed run may replace damaged parts.
-    pub fn wait_for(&self, run: &Run, simulate: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    pub fn wait_for(
+        &self,
+        run: &Run,
+        models: &Models,
+        simulate: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let outcome = simulate();
-        if !self.no_report {
-            write_if_ended(&run.folder, || tidewarp_report::write(run, &Default::default()));
-        }
+        self.conclude(run, models, || plan(run, &report::Options::default(), models));
         outcome
     }
-}
 
-/// The results are safe by now, so nothing here can fail the run.
-fn write_if_ended(folder: &Folder, write: impl FnOnce() -> anyhow::Result<Vec<PathBuf>>) {
-    if !matches!(folder.summary(), Ok(Some(_))) {
-        return;
-    }
-    let began = Instant::now();
-    match write() {
-        Ok(written) => {
-            let (page, seconds) = (written[0].display(), began.elapsed().as_secs_f64());
-            writeln!(stdout(), "  report   {page}, {seconds:.2} s later").ok();
+    /// The results are safe by now, so nothing here can fail the run.
+    fn conclude(
+        &self,
+        run: &Run,
+        models: &Models,
+        own: impl FnOnce() -> anyhow::Result<Option<Box<dyn ModelReport>>>,
+    ) {
+        if !matches!(run.folder.summary(), Ok(Some(_))) {
+            return;
         }
-        Err(error) => note(format_args!("warning: there is no report: {error:#}")),
+        let (began, warnings) = (Instant::now(), warnings(run, models));
+        if !self.no_report {
+            match own().and_then(|own| report::write(run, &report::Options::default(), own, &warnings)) {
+                Ok(written) => {
+                    let (page, seconds) = (written[0].display(), began.elapsed().as_secs_f64());
+                    writeln!(stdout(), "  report   {page}, {seconds:.2} s later").ok();
+                }
+                Err(error) => note(format_args!("warning: there is no report: {error:#}")),
+            }
+        }
+        warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
     }
 }

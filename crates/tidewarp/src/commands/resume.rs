@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
-use tidewarp_report::Run;
 use tidewarp_results::{Folder, State, Writer};
+use tidewarp_web::report::Run;
 
 use super::report::AfterRun;
 use crate::distributed::{self, Start};
@@ -42,12 +42,12 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
         return Ok(());
     }
     options.amend(&mut request.engine)?;
-    request.save(&folder)?;
+    request.save(&folder, models)?;
     // It is about to become untrue.
     folder.remove(Folder::SUMMARY)?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
     let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
-    options.report.wait_for(&run, || {
+    options.report.wait_for(&run, models, || {
         if matches!(request.engine, Engine::Sequential) {
             return sequential::run(&*model, &folder, &stopwatch);
         }

@@ -1,10 +1,10 @@
 use std::hash::{BuildHasher, RandomState};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
-use tidewarp_report::Run;
 use tidewarp_results::{Folder, Writer};
+use tidewarp_web::report::Run;
 
 use super::report::AfterRun;
 use crate::distributed::{self, Start};
@@ -14,16 +14,25 @@ use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
 use crate::{Models, sequential};
 
-#[derive(clap::Args)]
+/// All the options of `run`.
+#[derive(Clone, clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// The scenario's TOML file
-    scenario: PathBuf,
+    pub scenario: PathBuf,
     /// The folder for the results
     #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    pub out: PathBuf,
     /// Overrides a key of the scenario, such as city.intersections=20000. Repeatable
     #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<String>,
+    pub set: Vec<String>,
+    #[command(flatten)]
+    pub launcher: Launcher,
+}
+
+/// The options of `run` that say where and how to run, and not what.
+#[derive(Clone, clap::Args)]
+pub struct Launcher {
     /// Uses the reference engine, in one process
     #[arg(long, conflicts_with = "cluster")]
     sequential: bool,
@@ -37,22 +46,50 @@ pub struct Options {
 
 pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
     let stopwatch = Stopwatch::start();
-    let scenario = Scenario::load(&options.scenario, &options.set).map_err(Exit::BadInput.mark())?;
-    let model = models.build(&scenario)?;
-    let (request, spec) = (Request { engine: options.engine()?, scenario }, model.spec());
-    let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
-    request.save(&folder)?;
-    let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
-    options.report.follow(run, || {
-        if options.sequential {
-            return sequential::run(&*model, &folder, &stopwatch);
-        }
-        drop(model);
-        distributed::run(&request, &spec, folder, Start::Submit, &options.access, &stopwatch)
-    })
+    options.launcher.run_timed(options.load_scenario()?, &options.out, models, &stopwatch)
 }
 
 impl Options {
+    /// Reads the scenario, and applies `--set`.
+    pub fn load_scenario(&self) -> anyhow::Result<Scenario> {
+        Scenario::load(&self.scenario, &self.set).map_err(Exit::BadInput.mark())
+    }
+}
+
+impl Launcher {
+    /// Runs a scenario to its end, into a new results folder, as `run` does. It may be called many times.
+    pub fn run(&self, scenario: Scenario, out: &Path, models: &Models) -> anyhow::Result<()> {
+        self.run_timed(scenario, out, models, &Stopwatch::start())
+    }
+
+    /// The same options, with `--no-report`.
+    #[must_use]
+    pub fn without_report(&self) -> Self {
+        Self { report: AfterRun { no_report: true }, ..self.clone() }
+    }
+
+    fn run_timed(
+        &self,
+        scenario: Scenario,
+        out: &Path,
+        models: &Models,
+        stopwatch: &Stopwatch,
+    ) -> anyhow::Result<()> {
+        let model = models.build(&scenario)?;
+        let (request, spec) = (Request { engine: self.engine()?, scenario }, model.spec());
+        let folder = Writer::create(out, &spec.tables).map_err(Exit::BadInput.mark())?;
+        request.save(&folder, models)?;
+        let run =
+            Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
+        self.report.follow(&run, models, || {
+            if self.sequential {
+                return sequential::run(&*model, &folder, stopwatch);
+            }
+            drop(model);
+            distributed::run(&request, &spec, folder, Start::Submit, &self.access, stopwatch)
+        })
+    }
+
     fn engine(&self) -> anyhow::Result<Engine> {
         let Self { engine, access, .. } = self;
         let mut job = Job {

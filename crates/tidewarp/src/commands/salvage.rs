@@ -6,6 +6,7 @@ use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, Run
 use tidewarp_node::RealDisk;
 use tidewarp_results::{Writer, part_name};
 
+use crate::Models;
 use crate::distributed::summarise;
 use crate::exit::Exit;
 use crate::finish::closing_report;
@@ -28,13 +29,13 @@ pub struct Options {
     run: Option<RunId>,
 }
 
-pub fn salvage(options: &Options) -> anyhow::Result<()> {
+pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let disks = Disks::open(&options.data)?;
     let manifest = disks.newest_manifest(options.run)?;
     let spec = &manifest.spec;
     let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
     match disks.piece(&manifest.scenario).and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
-        Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder)?,
+        Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder, models)?,
         None => {
             note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
         }

@@ -12,7 +12,7 @@ use super::duration;
 use crate::exit::Exit;
 
 /// Whatever is left out keeps its default, or on `resume` the value that the run had.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Carrying it out (none of these changes the output)")]
 pub struct EngineOptions {
     /// Worker processes in all [default: one for each core]

@@ -263,3 +263,8 @@ class TrafficReport {
     );
   }
 }
+
+/** The page calls this. */
+function showSection({ traffic, runs }) {
+  new TrafficReport(traffic, runs);
+}

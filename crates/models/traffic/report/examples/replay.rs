@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use serde_json::Value;
 use tidewarp_model::{Model, Scenario};
-use tidewarp_report::{Follower, Run};
 use tidewarp_results::{Folder, part_name};
 use tidewarp_traffic::SyntheticTraffic;
+use tidewarp_web::report::{self, Follower, Options, Run};
 
 const RUN_LASTS: Duration = Duration::from_secs(10);
 
@@ -41,12 +41,16 @@ fn main() -> Result<()> {
             .map(|name| (source.path().join(name), target.path().join(name))),
     );
 
-    let follower = Follower::start(Run { folder: Folder::at(target.path()), scenario, spec });
+    let run = Run { folder: Folder::at(target.path()), scenario, spec };
+    let follower = Follower::start({
+        let run = run.clone();
+        move || tidewarp_report::plan(&run, &Options::default())
+    });
     early.iter().try_for_each(|(from, to)| symlink(from, to))?;
     std::thread::sleep(RUN_LASTS);
     late.iter().try_for_each(|(from, to)| symlink(from, to))?;
     let ended = Instant::now();
-    follower.finish()?;
+    report::write(&run, &Options::default(), follower.finish()?, &[])?;
     println!("{:.3} s after the run", ended.elapsed().as_secs_f64());
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! A run's road network, generated or imported, under the names that its user knows.
 
 use std::collections::HashMap;
-use std::fmt;
 use std::ops::Range;
 
 use anyhow::Result;
@@ -9,12 +8,9 @@ use serde::Serialize;
 use tidewarp_import::{ImportedTraffic, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
 use tidewarp_traffic::{Link, Network, SyntheticTraffic, Traffic};
+use tidewarp_web::report::Incomparable;
 
 pub type Point = [f64; 2];
-
-/// Why two runs cannot be set against each other.
-#[derive(Debug)]
-pub struct Incomparable(pub &'static str);
 
 pub struct Roads {
     pub span: Range<Time>,
@@ -131,14 +127,6 @@ impl Roads {
         move |id| matched.as_ref().map_or(Some(id), |matched| matched.get(&id).copied())
     }
 }
-
-impl fmt::Display for Incomparable {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "these runs cannot be compared: {}", self.0)
-    }
-}
-
-impl std::error::Error for Incomparable {}
 
 /// A [`Network`] without its type.
 trait AnyNetwork: Send + Sync {

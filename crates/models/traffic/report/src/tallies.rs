@@ -5,14 +5,14 @@ use std::thread;
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tidewarp_web::report::{Run, join};
 
-use crate::follower::outcome;
+use crate::bottlenecks;
 use crate::link_tally::LinkTally;
 use crate::map::Map;
 use crate::parts::Parts;
-use crate::roads::{Incomparable, Roads};
+use crate::roads::Roads;
 use crate::trip_tally::TripTally;
-use crate::{Run, bottlenecks};
 
 /// More would only wait for memory.
 const MOST_THREADS: usize = 8;
@@ -35,9 +35,6 @@ pub struct Morning {
 impl Tallies {
     /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
     pub fn plan(run: &Run, baseline: Option<&Run>) -> Result<Option<Self>> {
-        if baseline.is_some_and(|baseline| baseline.scenario.model != run.scenario.model) {
-            return Err(Incomparable("they must be of the same model").into());
-        }
         let Some(roads) = Roads::of(&run.scenario)? else { return Ok(None) };
         let other = baseline.map(|baseline| Roads::of(&baseline.scenario)).transpose()?.flatten();
         other.iter().try_for_each(|other| roads.check_comparable(other))?;
@@ -92,7 +89,7 @@ impl Morning {
         };
         let outcomes: Vec<Result<()>> = thread::scope(|scope| {
             let readers: Vec<_> = (0..threads).map(|_| scope.spawn(read)).collect();
-            readers.into_iter().map(outcome).collect()
+            readers.into_iter().map(join).collect()
         });
         outcomes.into_iter().collect()
     }

@@ -1,13 +1,15 @@
 // Lays out the report from the data that page.rs put in it.
 "use strict";
 
-const { runs, traffic } = JSON.parse(byId("data").textContent);
+const report = JSON.parse(byId("data").textContent);
+const { runs } = report;
+const hasSection = typeof showSection === "function";
 
 function showHeader([{ name, model, scenario, overrides, spec }, baseline]) {
   byId("title").textContent = baseline ? `${name} against ${baseline.name}` : name;
   document.title = `${byId("title").textContent} · Tidewarp`;
   const time = spec.time_of_day ? (ms) => format.clock(ms) : format.count;
-  const size = `${format.count(spec.lps)} ${traffic ? "intersections" : `LPs of ${model}`}`;
+  const size = `${format.count(spec.lps)} ${report.lp_noun ?? `LPs of ${model}`}`;
   byId("subtitle").textContent = [
     scenario,
     ...overrides,
@@ -26,8 +28,9 @@ function warnIfIncomplete({ name, summary, spec }) {
 
 showHeader(runs);
 runs.forEach(warnIfIncomplete);
-if (traffic) new TrafficReport(traffic, runs);
-byId("engine-title").hidden = !traffic || !runs[0].summary;
+byId("warnings").append(...report.warnings.map((warning) => element("p.warning", warning)));
+if (hasSection) showSection(report);
+byId("engine-title").hidden = !hasSection || !runs[0].summary;
 showEngineFigures(runs);
 showEngineCharts(runs);
 showResults(runs);

@@ -1,6 +1,5 @@
+use tidewarp::Exit;
 pub use tidewarp_import::Options;
-
-use crate::exit::Exit;
 
 pub fn import(options: &Options) -> anyhow::Result<()> {
     let summary = tidewarp_import::import(options).map_err(Exit::BadInput.mark())?;

@@ -1,26 +1,33 @@
-//! Puts the sums into the page, whose scripts are in `assets/`.
+//! Puts the sums into the page, whose scripts are in `assets/report`.
 
 use std::path::{Component, Path};
 
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use crate::Run;
-use crate::engine::Engine;
+use super::engine::Engine;
+use super::{Run, Section};
 
-const SCRIPTS: [&str; 5] = [
-    include_str!("../assets/marks.js"),
-    include_str!("../assets/map.js"),
-    include_str!("../assets/traffic.js"),
-    include_str!("../assets/engine.js"),
-    include_str!("../assets/report.js"),
-];
+const BODY: &str = include_str!("../../assets/report/report.html");
+const PLACE_OF_SECTION: &str = "<!-- the model's section -->\n";
+const SCRIPTS: [&str; 2] =
+    [include_str!("../../assets/report/engine.js"), include_str!("../../assets/report/report.js")];
 
-pub fn html(run: &Run, baseline: Option<&Run>, traffic: Value) -> Result<String> {
+pub fn html(
+    run: &Run,
+    baseline: Option<&Run>,
+    section: Option<Section>,
+    warnings: &[String],
+) -> Result<String> {
     let runs = std::iter::once(run).chain(baseline).map(describe).collect::<Result<Vec<_>>>()?;
-    let mut data = json!({ "runs": runs });
-    data["traffic"] = traffic;
-    Ok(tidewarp_web::page(include_str!("../assets/report.html"), &serde_json::to_string(&data)?, &SCRIPTS))
+    let mut data = json!({ "runs": runs, "warnings": warnings });
+    let (html, scripts) = section.as_ref().map_or(("", &[][..]), |section| (section.html, section.scripts));
+    if let Some(section) = section {
+        data["lp_noun"] = section.lp_noun.into();
+        data[&run.scenario.model] = section.data;
+    }
+    let body = BODY.replace(PLACE_OF_SECTION, html);
+    Ok(crate::page(&body, &serde_json::to_string(&data)?, &[scripts, &SCRIPTS].concat()))
 }
 
 fn describe(Run { folder, scenario, spec }: &Run) -> Result<Value> {

@@ -1,4 +1,4 @@
-//! The timeline, boiled down to what a few charts can show. This part of a report suits any model.
+//! The timeline, boiled down to what a few charts can show.
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,47 @@
+//! What a model may add to the command line and to a results folder. None of it can change a run's tables.
+
+use tidewarp_model::Scenario;
+use tidewarp_results::Summary;
+use tidewarp_web::report::{ModelReport, Options, Run};
+
+use crate::Models;
+
+/// Additions to the results of one model. Register them with [`Models::with_hooks`].
+pub trait Hooks: Sync {
+    /// The names and contents of files that explain the numbers in the tables, such as the user's own ids.
+    /// They are written into the results folder before the run starts.
+    fn label_files(&self, _scenario: &Scenario) -> anyhow::Result<Vec<(&'static str, Vec<u8>)>> {
+        Ok(Vec::new())
+    }
+
+    /// Prepares the model's own section of `report.html`, without reading any rows yet.
+    fn report(&self, _run: &Run, _options: &Options) -> anyhow::Result<Option<Box<dyn ModelReport>>> {
+        Ok(None)
+    }
+
+    /// Reasons to doubt a finished run, as full sentences. They are printed after it, and head its report.
+    fn warnings(&self, _run: &Run, _summary: &Summary) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+/// A program's own subcommands, beside those that every program has. Pass them to [`Models::main_with`].
+///
+/// One that starts runs can flatten [`crate::RunOptions`] or [`crate::Launcher`] into its own options.
+pub trait Commands: clap::Subcommand {
+    /// An error exits with 1, unless it is marked with an [`crate::Exit`].
+    fn carry_out(self, models: &Models) -> anyhow::Result<()>;
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum NoCommands {}
+
+impl Commands for NoCommands {
+    fn carry_out(self, _models: &Models) -> anyhow::Result<()> {
+        match self {}
+    }
+}
+
+pub(crate) struct NoHooks;
+
+impl Hooks for NoHooks {}
