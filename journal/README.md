@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem and how we knew, the options with their figures, the choice, and the wrong
 guesses. The figures are those of the day on which the entry was written. [ARCHITECTURE.md](../ARCHITECTURE.md) shows how
-the decisions fit together, and [docs/performance.md](../docs/performance.md) has the present figures.
+the decisions fit together, and [docs/evidence/performance.md](../docs/evidence/performance.md) has the present figures.
 
 ## The engine
 

@@ -52,7 +52,7 @@ A seed's number says how soon the bug showed. It replays the failure only on the
    is away. If the absent machines are enough to have gone on alone, and between them hold every piece of the manifest
    that was found, the coordinator now waits for them or for `resume` (`d5cc578`). Planted again as
    `trust-a-fresh-register`. Seed 410372 then had a lone machine with an old disk record a stop at an old GVT, so fewer
-   machines than copies are never believed while others are away (`266682b`). What is left of this case is in [the guarantees](../docs/guarantees.md).
+   machines than copies are never believed while others are away (`266682b`). What is left of this case is in [the guarantees](../docs/reference/guarantees.md).
 8. **A repeated submission could start a run again from nothing** (also by reading), if etcd had been formed afresh in
    between. The disks are now asked first (`d5cc578`).
 9. **A repeated submission was confirmed before the run was in the record** (seed 1065). A new coordinator had found

@@ -94,4 +94,4 @@ whose history is checked for linearizability.
   from a partition that had just healed. The leader's log shows it waiting for that write to fail.
 - Forming a new etcd while one of its hosts is frozen took 7 to 9 s, since each starting member waits on that host.
 - A host that was declared dead and returns where it hears nobody else cannot know. A majority of such hosts forms a second
-  etcd. No protocol can prevent that; `docs/cluster.md` warns of it.
+  etcd. No protocol can prevent that; `docs/guide/cluster.md` warns of it.

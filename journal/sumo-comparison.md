@@ -1,7 +1,7 @@
 # Checking the traffic model against SUMO
 
 **Problem.** Hand calculations check one queue at a time. An independent simulator checks a network of them.
-The aims were a mean trip within 5% in free flow and 15% when congested. The figures are in `docs/sumo.md`.
+The aims were a mean trip within 5% in free flow and 15% when congested. The figures are in `docs/evidence/sumo.md`.
 
 **What counts as the same input.** SUMO has no capacities. With its default gaps a lane passes far more than these
 networks allow: a bottleneck that takes Tidewarp 1080 s a trip takes it 384 s. With a gap worked out from each

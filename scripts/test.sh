@@ -50,7 +50,7 @@ stage_cargo() { cargo_test; }
 
 stage_networks() {
     if [ -z "${TIDEWARP_NETWORKS:-}" ]; then
-        echo "TIDEWARP_NETWORKS names no folder of published networks: see docs/importing.md"
+        echo "TIDEWARP_NETWORKS names no folder of published networks: see docs/guide/importing.md"
         return $skipped
     fi
     cargo_test --test end_to_end -- --ignored --nocapture importing::

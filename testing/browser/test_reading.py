@@ -1,4 +1,4 @@
-"""The examples of docs/results.md, as they stand there, and the geometry as GDAL sees it."""
+"""The examples of docs/reference/results.md, as they stand there, and the geometry as GDAL sees it."""
 
 import csv
 import io
@@ -12,7 +12,7 @@ from rig import BRIDGE, ROOT, SMALL, tidewarp
 
 
 def example(language):
-    (code,) = re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs/results.md").read_text(), re.DOTALL)
+    (code,) = re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs/reference/results.md").read_text(), re.DOTALL)
     return code
 
 

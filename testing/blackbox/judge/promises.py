@@ -1,6 +1,6 @@
 """Each promise as a function of a run's history. It yields, for every chance to break it, whether it held and the evidence.
 
-docs/guarantees.md says where each promise is made.
+docs/reference/guarantees.md says where each promise is made.
 """
 
 import math

@@ -1,4 +1,4 @@
-//! The bodies of the agents' HTTP API (`docs/http.md`), which the agents and the client share.
+//! The bodies of the agents' HTTP API (`docs/reference/http.md`), which the agents and the client share.
 
 mod answers;
 mod requests;

@@ -1,4 +1,4 @@
-//! The user's side of the agents' API (`docs/http.md`).
+//! The user's side of the agents' API (`docs/reference/http.md`).
 //!
 //! [`Agents`] gets each question answered by whichever agent can. A [`Run`] is the requests about one run,
 //! and a [`Watch`] keeps up with its published manifest. Results are immutable parts, listed in order and

@@ -3,7 +3,7 @@
 //!
 //! [`place`] deals the tiles out, and [`inherit`] mends the result when workers come or go. During a run
 //! a [`Balancer`] estimates each tile's *demand* and each machine's *capacity* apart from each other, and
-//! a [`Planner`] lowers the largest demand / capacity. `docs/balancing.md` gives the reasons.
+//! a [`Planner`] lowers the largest demand / capacity. `docs/reference/balancing.md` gives the reasons.
 
 mod balancer;
 mod capacity;

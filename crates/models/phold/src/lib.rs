@@ -1,4 +1,4 @@
-//! PHOLD, the standard benchmark: each event sends one more, mostly to its own LP. `docs/scenarios.md`
+//! PHOLD, the standard benchmark: each event sends one more, mostly to its own LP. `docs/reference/scenarios.md`
 //! defines it to the bit.
 
 use std::time::{Duration, Instant};

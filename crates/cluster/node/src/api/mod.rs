@@ -1,4 +1,4 @@
-//! The HTTP API, as `docs/http.md` describes it.
+//! The HTTP API, as `docs/reference/http.md` describes it.
 
 mod commands;
 mod failure;

@@ -2,7 +2,7 @@
 //!
 //! [`import`] reads GMNS, MATSim or TNTP files, routes the trips that have no route, and compiles it all into
 //! one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
-//! user's ids and coordinates for the numbers in its output. `docs/importing.md` is the user's guide.
+//! user's ids and coordinates for the numbers in its output. `docs/guide/importing.md` is the user's guide.
 
 mod command;
 mod compiled;

@@ -1,7 +1,7 @@
 //! Road traffic as queues on a directed graph, and a synthetic city to run it in.
 //!
 //! [`Traffic`] is the model. It sees roads and trips through a [`Network`], so the same rules move vehicles
-//! in a generated city and in an imported one. `docs/traffic.md` describes the rules.
+//! in a generated city and in an imported one. `docs/reference/traffic.md` describes the rules.
 
 mod incident;
 mod network;
