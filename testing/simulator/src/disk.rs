@@ -29,11 +29,11 @@ struct State {
     backup: Files,
     is_full: bool,
     /// How many more changes go through before the process dies.
-    fuse: Option<usize>,
+    changes_until_crash: Option<usize>,
     /// Removed since [`FakeDisk::take_removed`].
     removed: Vec<String>,
     /// Durable files that a fault took away, and the cluster's epoch at the time.
-    robbed: BTreeMap<String, u64>,
+    lost: BTreeMap<String, u64>,
 }
 
 impl FakeDisk {
@@ -43,8 +43,8 @@ impl FakeDisk {
     }
 
     /// Whether it held the file until a fault struck, in this epoch or a later one.
-    pub fn was_robbed_of(&self, name: &str, epoch: u64) -> bool {
-        self.0.borrow().robbed.get(name).is_some_and(|&then| then >= epoch)
+    pub fn has_lost(&self, name: &str, epoch: u64) -> bool {
+        self.0.borrow().lost.get(name).is_some_and(|&then| then >= epoch)
     }
 
     pub fn take_removed(&mut self) -> Vec<String> {
@@ -55,8 +55,8 @@ impl FakeDisk {
         self.0.get_mut().is_full = is_full;
     }
 
-    pub fn set_fuse(&mut self, changes: Option<usize>) {
-        self.0.get_mut().fuse = changes;
+    pub fn crash_after(&mut self, changes: Option<usize>) {
+        self.0.get_mut().changes_until_crash = changes;
     }
 
     /// Says whether anything unsynced was lost.
@@ -108,7 +108,7 @@ impl FakeDisk {
         let state = self.0.get_mut();
         for (name, old) in std::mem::replace(&mut state.files, files) {
             if old.is_durable() && !state.files.get(&name).is_some_and(File::is_durable) {
-                state.robbed.insert(name, epoch);
+                state.lost.insert(name, epoch);
             }
         }
         state.half_removed.clear();
@@ -116,8 +116,8 @@ impl FakeDisk {
 
     fn change(&self, change: impl FnOnce(&mut State) -> io::Result<()>) -> io::Result<()> {
         let mut state = self.0.borrow_mut();
-        if let Some(fuse) = &mut state.fuse {
-            *fuse = fuse.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        if let Some(left) = &mut state.changes_until_crash {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
         }
         change(&mut state)
     }

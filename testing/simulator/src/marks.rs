@@ -38,7 +38,7 @@ pub enum Mark {
     FaultDuringRecovery,
     FaultDuringMigration,
     FaultDuringSaving,
-    ChoreCutShort,
+    TaskCutShort,
     UnsyncedWriteLost,
     DiskRefusedWrite,
     DamageFoundByReader,

@@ -26,7 +26,7 @@ pub struct Plan {
     pub subject: Subject,
     pub settings: Settings,
     pub cluster: Cluster,
-    pub blows: Vec<PlannedFault>,
+    pub faults: Vec<PlannedFault>,
 }
 
 /// The durations are usual ones. Machines differ, and each use varies.
@@ -35,7 +35,7 @@ pub struct Cluster {
     pub machines: usize,
     pub cores: u32,
     pub latency: Duration,
-    pub chore_time: Duration,
+    pub task_time: Duration,
     /// How much later a worker's clock is each time that it looks.
     pub work_time: Duration,
 }
@@ -118,7 +118,7 @@ impl Plan {
             machines: machines as usize,
             cores,
             latency: Duration::from_micros(rng.pick(&[200, 2000, 5000, 15_000])),
-            chore_time: Duration::from_micros(rng.pick(&[300, 5000, 30_000])),
+            task_time: Duration::from_micros(rng.pick(&[300, 5000, 30_000])),
             work_time: Duration::from_micros(rng.pick(&[30, 200, 600])),
         };
         let mut settings = draw_settings(rng, &cluster);
@@ -135,8 +135,9 @@ impl Plan {
         settings.step = rng.one_in(3).then(|| (typical_delay * rng.pick(&[2, 4, 1])).div_ceil(2));
         // A few kinds of fault at a time meet each other more often than all kinds would.
         let kinds: Vec<_> = (0..rng.pick(&[2, 3, 5, 30])).map(|_| rng.pick(&Fault::ALL)).collect();
-        let blows = (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_blow(rng, &kinds)).collect();
-        Self { seed, subject, settings, cluster, blows }
+        let faults =
+            (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_fault(rng, &kinds)).collect();
+        Self { seed, subject, settings, cluster, faults }
     }
 }
 
@@ -164,7 +165,7 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
     }
 }
 
-fn draw_blow(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
+fn draw_fault(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
     use Mark::*;
     let moments =
         [Gathering, Loading, Repair, Cut, Cut, Assembly, ManifestSent, Published, Published, Migration];
@@ -181,6 +182,6 @@ fn draw_blow(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         writeln!(formatter, "{}\n{:?}\n{:?}", self.subject.scenario.text, self.cluster, self.settings)?;
-        self.blows.iter().try_for_each(|blow| writeln!(formatter, "{blow:?}"))
+        self.faults.iter().try_for_each(|fault| writeln!(formatter, "{fault:?}"))
     }
 }

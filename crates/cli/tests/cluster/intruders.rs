@@ -19,25 +19,25 @@ use crate::rig::{Cluster, eventually};
 type Tls = StreamOwned<ClientConnection, TcpStream>;
 
 /// A way in: an address, and what is said before the handshake.
-type Door = (String, &'static [u8]);
+type Listener = (String, &'static [u8]);
 
 fn credentials(cluster: &Cluster) -> Credentials {
     Credentials::load(&cluster.path("credentials")).unwrap()
 }
 
-/// The first machine's doors for other nodes. The API shares its port with two of them.
-fn doors_for_nodes(cluster: &Cluster) -> Vec<Door> {
+/// The first machine's listeners for other nodes. The API shares its port with two of them.
+fn listeners_for_nodes(cluster: &Cluster) -> Vec<Listener> {
     let api = &cluster.api.addresses[0];
     let is_further = |address: &String| address != api && address.split(':').next() == api.split(':').next();
-    let mut doors: Vec<Door> = vec![(api.clone(), b"\xf0"), (api.clone(), b"\xf1")];
-    doors.extend(
+    let mut listeners: Vec<Listener> = vec![(api.clone(), b"\xf0"), (api.clone(), b"\xf1")];
+    listeners.extend(
         cluster.listening_addresses().into_iter().filter(is_further).map(|address| (address, &b""[..])),
     );
-    assert_eq!(doors.len(), 5, "two lanes, the supervisor, etcd and a worker: {doors:?}");
-    doors
+    assert_eq!(listeners.len(), 5, "two lanes, the supervisor, etcd and a worker: {listeners:?}");
+    listeners
 }
 
-fn knock((address, opening): &Door) -> TcpStream {
+fn connect((address, opening): &Listener) -> TcpStream {
     let mut socket = TcpStream::connect(address).unwrap();
     socket.set_nodelay(true).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
@@ -46,10 +46,10 @@ fn knock((address, opening): &Door) -> TcpStream {
     socket
 }
 
-fn dial(door: &Door, config: &Arc<ClientConfig>) -> Tls {
+fn dial(listener: &Listener, config: &Arc<ClientConfig>) -> Tls {
     StreamOwned::new(
         ClientConnection::new(config.clone(), tidewarp_credentials::node_name()).unwrap(),
-        knock(door),
+        connect(listener),
     )
 }
 
@@ -81,19 +81,22 @@ fn is_alert(error: io::Error) -> bool {
 }
 
 #[test]
-fn only_this_clusters_certificate_opens_a_door_for_nodes() {
+fn only_this_clusters_certificate_opens_a_listener_for_nodes() {
     let cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
-    let (doors, ours) = (doors_for_nodes(&cluster), credentials(&cluster));
+    let (listeners, ours) = (listeners_for_nodes(&cluster), credentials(&cluster));
     cluster.signal_machine(0, Signal::CONT);
     let none = showing(&cluster, &ours.client().unwrap().api_client());
     let foreign = showing(&cluster, &Credentials::generate(&["localhost"]).unwrap().node_client());
     let (own, minute) = (showing(&cluster, &ours.node_client()), Duration::from_secs(60));
-    for door in &doors {
-        assert!(is_refused(dial(door, &none), minute), "{door:?} took no certificate");
-        assert!(is_refused(dial(door, &foreign), minute), "{door:?} took a foreign certificate");
-        assert!(!is_refused(dial(door, &own), Duration::from_millis(300)), "{door:?} refuses everyone");
-        assert!(is_heard_out(dial(door, &own)), "{door:?} refuses everyone");
+    for listener in &listeners {
+        assert!(is_refused(dial(listener, &none), minute), "{listener:?} took no certificate");
+        assert!(is_refused(dial(listener, &foreign), minute), "{listener:?} took a foreign certificate");
+        assert!(
+            !is_refused(dial(listener, &own), Duration::from_millis(300)),
+            "{listener:?} refuses everyone"
+        );
+        assert!(is_heard_out(dial(listener, &own)), "{listener:?} refuses everyone");
     }
     hold.release();
     assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
@@ -129,7 +132,7 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
     // The other machines' workers stay frozen, so that the run cannot end before the attack has begun.
     let (mut job, hold) = Job::held(&cluster, &settings());
     cluster.signal_machine(0, Signal::CONT);
-    let (doors, agent) = (doors_for_nodes(&cluster), cluster.agent(0));
+    let (listeners, agent) = (listeners_for_nodes(&cluster), cluster.agent(0));
     let pids = [&agent["pid"], &agent["etcd_pid"], &agent["worker_pids"][0]].map(|pid| pid.as_u64().unwrap());
     let before = pids.map(peak_memory_mib);
 
@@ -142,10 +145,12 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
     }
     let unfinished_record = [&b"\x16\x03\x01\x3f\xff"[..], &[1; 16_000]].concat();
     let mut crowd = Vec::new();
-    for door in doors.iter().skip(1).chain([&api]) {
-        flood(knock(door), "\x16\x03\x01\x3f\x7f\x01\x7f\x7f\x7f");
+    for listener in listeners.iter().skip(1).chain([&api]) {
+        flood(connect(listener), "\x16\x03\x01\x3f\x7f\x01\x7f\x7f\x7f");
         crowd.extend(
-            (0..CROWD).map(|_| knock(door)).inspect(|mut socket| _ = socket.write_all(&unfinished_record)),
+            (0..CROWD)
+                .map(|_| connect(listener))
+                .inspect(|mut socket| _ = socket.write_all(&unfinished_record)),
         );
     }
     let growth = [0, 1, 2].map(|process| peak_memory_mib(pids[process]) - before[process]);
@@ -193,7 +198,7 @@ fn sample_requests() -> Vec<Vec<u8>> {
 }
 
 /// Names, the token and the body's length go in after the damage. So the mutants are the same every time, and most
-/// get past the door.
+/// get past the handshake.
 fn complete(request: &[u8], run: &str, piece: &str, token: &str) -> Vec<u8> {
     let read = str::from_utf8(request).ok().filter(|text| text.starts_with("GET"));
     let named = read.map(|text| text.replacen("/RUN", run, 1).replacen("PIECE", piece, 1));

@@ -16,7 +16,7 @@ use crate::{Agents, Error};
 /// How long an agent holds a request for a newer manifest. Short, since it delays noticing a frozen agent.
 const LONG_POLL: Duration = Duration::from_millis(500);
 /// For what is only watched, and can be asked for again later.
-const GLANCE: Duration = Duration::from_secs(1);
+const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
 const COMMAND_NEEDS: Duration = Duration::from_secs(1);
 /// A slow link's speed, below which a large scenario is sent to a second agent as well.
 const BYTES_A_SECOND: u64 = 2_000_000;
@@ -87,13 +87,13 @@ impl Run {
     }
 
     pub async fn overview(&self) -> Result<Overview, Error> {
-        from_json(&self.agents.ask(&self.get("/overview"), GLANCE).await?)
+        from_json(&self.agents.ask(&self.get("/overview"), BRIEF_PATIENCE).await?)
     }
 
     /// The present coordinator's timeline, from this position.
     pub async fn timeline(&self, from: usize) -> Result<Vec<TimelineRow>, Error> {
         let question = self.get(&format!("/timeline?from={from}&postcard=true"));
-        from_postcard(&self.agents.ask(&question, GLANCE).await?)
+        from_postcard(&self.agents.ask(&question, BRIEF_PATIENCE).await?)
     }
 
     fn get(&self, path: &str) -> Question<'static> {

@@ -3,14 +3,19 @@
 //! [`run_agent`] is the process that each machine runs. It owns the disk, the links to other agents and the HTTP
 //! API, and starts processes that call [`run_worker`]. Nothing here decides anything about a run: it carries
 //! bytes, and says when it could not.
+//!
+//! Each module uses only those before it in this list: `os`, `transport`, `worker`, `agent`, `http`, `listener`,
+//! `agent_main`.
 
 mod agent;
-mod api;
-mod framing;
-mod net;
+mod agent_main;
+mod http;
+mod listener;
 mod os;
+mod transport;
 mod worker;
 
-pub use agent::{AgentOptions, run_agent};
+pub use agent::AgentOptions;
+pub use agent_main::run_agent;
 pub use os::disk::RealDisk;
 pub use worker::run_worker;

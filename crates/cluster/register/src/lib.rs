@@ -14,15 +14,14 @@
 mod etcd;
 mod file;
 mod register;
-mod supervision;
-pub mod supervisor;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use etcd::{EtcdTls, History};
+pub use etcd::client::{EtcdTls, History};
+pub use etcd::driver::{Host, Supervision, SupervisionSettings, find_etcd};
+pub use etcd::supervisor;
 pub use register::{Register, Swap};
-pub use supervision::{Host, Supervision, SupervisionSettings, find_etcd};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

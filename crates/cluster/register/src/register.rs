@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::etcd::{EtcdRegister, EtcdTls, History};
+use crate::etcd::client::{EtcdRegister, EtcdTls, History};
 use crate::file::FileRegister;
 use crate::{Error, Result};
 

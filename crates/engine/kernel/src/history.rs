@@ -94,7 +94,7 @@ impl<M: Model> History<M> {
     }
 
     /// Starts loading the ends of the logs, which a visit begins with.
-    pub fn foresee_visit(&self) {
+    pub fn prefetch_visit(&self) {
         self.visits.front().into_iter().chain(self.visits.back()).for_each(|visit| prefetch(visit));
         self.log.back().inspect(|last| prefetch_run(*last, LOOK_AHEAD));
         self.journal.cells.back().inspect(|last| prefetch_run(*last, 2 * LOOK_AHEAD));

@@ -9,7 +9,7 @@ use tidewarp_model::{Journal, LpId, Memory, Model, QueueChange, prefetch, prefet
 use crate::codec::{Garbled, Reader, Writer};
 
 /// A visit to a larger tile reads too few of its LPs for all to be worth loading.
-const FORESEEN_LPS: usize = 80;
+const PREFETCHED_LPS: usize = 80;
 
 pub struct Lps<M: Model> {
     first: LpId,
@@ -62,8 +62,8 @@ impl<M: Model> Lps<M> {
         Memory { id, constants, state: &mut self.states[index], cells, queues: &mut self.queues[index] }
     }
 
-    pub fn foresee_visit(&self) {
-        prefetch_run(self.cell_starts.as_ptr(), self.cell_starts.len().min(FORESEEN_LPS));
+    pub fn prefetch_visit(&self) {
+        prefetch_run(self.cell_starts.as_ptr(), self.cell_starts.len().min(PREFETCHED_LPS));
     }
 
     /// Starts loading what an event will read.

@@ -12,7 +12,7 @@ use crate::envelope::Envelope;
 
 /// Events within this many steps are scanned at every visit, and the rest about once in this many visits.
 const SOON_STEPS: Time = 10;
-const FORESEEN_EVENTS: usize = 160;
+const PREFETCHED_EVENTS: usize = 160;
 
 pub struct Pending<E> {
     /// Behind the last horizon, so that a visit for a straggler scans nothing else.
@@ -53,8 +53,8 @@ impl<E: Pod + Ord> Pending<E> {
     }
 
     /// Starts loading the first events that a visit scans. The processor follows a longer run by itself.
-    pub fn foresee_visit(&self) {
-        prefetch_run(self.soon.events.as_ptr(), self.soon.events.len().min(FORESEEN_EVENTS));
+    pub fn prefetch_visit(&self) {
+        prefetch_run(self.soon.events.as_ptr(), self.soon.events.len().min(PREFETCHED_EVENTS));
     }
 
     /// Moves the events before the horizon to the due events.

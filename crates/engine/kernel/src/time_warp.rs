@@ -205,7 +205,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
             };
             self.cursor = slot + 1;
             if self.next_times.get(self.cursor).is_some_and(|&time| time < sweep.horizon) {
-                self.tiles[self.cursor].foresee_visit();
+                self.tiles[self.cursor].prefetch_visit();
             }
             now = self.visit(slot, sweep, now, clock);
             if now >= deadline {

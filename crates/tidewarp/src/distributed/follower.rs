@@ -47,11 +47,11 @@ impl RunFollower<'_> {
             interruption = self.cancel_when_interrupted() => Err(interruption),
         };
         match begun {
-            Ok(watch) => self.see_through(&watch, None).await,
+            Ok(watch) => self.follow_to_end(&watch, None).await,
             Err(refusal @ Error::Refused(_)) => self.restore_folder().and(Err(from_client(refusal))),
             Err(failure) => match timeout(STOPPING_LIMIT, Watch::start(&self.run)).await {
                 // It cannot go on, but what it had saved may still be there to copy.
-                Ok(Ok(watch)) if watch.has_ended() => self.see_through(&watch, Some(failure)).await,
+                Ok(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await,
                 _ => {
                     let earlier = self.earlier().cloned().unwrap_or_default();
                     Ok(Summary { state: State::Stopped, reason: Some(self.explain(failure)), ..earlier })
@@ -79,7 +79,7 @@ impl RunFollower<'_> {
     }
 
     /// `cause` replaces the cluster's reason for a stop, which may be an older one.
-    async fn see_through(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
+    async fn follow_to_end(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
         let mut monitor = Monitor::new(&self.run, watch, self.folder.timeline().unwrap_or_default());
         let mut saved_s = None;
         let failure = {

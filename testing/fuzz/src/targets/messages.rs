@@ -41,7 +41,7 @@ pub fn supervisor_report(input: &[u8]) -> bool {
     let mut supervisor = Supervisor::new(Duration::ZERO, 0, HOSTS, VoterSet::first(HOSTS), 0);
     supervisor.handle_report(Duration::ZERO, report);
     (0..3).for_each(|second| supervisor.handle_tick(Duration::from_secs(second)));
-    assert!(supervisor.council().fits(HOSTS));
+    assert!(supervisor.voter_set().fits(HOSTS));
     true
 }
 

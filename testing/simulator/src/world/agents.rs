@@ -10,7 +10,7 @@ use super::register::Operation;
 use super::{Event, RUN, World};
 use crate::{Mark, logs};
 
-const SLOW_CHORE: Duration = Duration::from_millis(400);
+const SLOW_TASK: Duration = Duration::from_millis(400);
 
 impl World<'_> {
     pub(super) fn tell(&mut self, delay: Duration, life: Life, input: AgentInput) {
@@ -32,20 +32,20 @@ impl World<'_> {
         self.carry_out(life);
     }
 
-    /// Does any one of the agent's chores, since a pool of threads keeps no order.
-    pub(super) fn do_chore(&mut self, life: Life) {
+    /// Does any one of the agent's tasks, since a pool of threads keeps no order.
+    pub(super) fn do_task(&mut self, life: Life) {
         let choice = self.rng.word() as usize;
         let Some(agent) = self.agent(life) else { return };
-        let chore = agent.chores.swap_remove(choice % agent.chores.len());
-        let result = self.run_chore(life.machine, chore);
-        let delay = self.rng.up_to(self.plan.cluster.chore_time / 2);
+        let task = agent.tasks.swap_remove(choice % agent.tasks.len());
+        let result = self.run_task(life.machine, task);
+        let delay = self.rng.up_to(self.plan.cluster.task_time / 2);
         self.tell(delay, life, AgentInput::TaskDone(result));
     }
 
-    pub(super) fn run_chore(&mut self, id: MachineId, chore: BlockingTask) -> TaskResult {
+    pub(super) fn run_task(&mut self, id: MachineId, task: BlockingTask) -> TaskResult {
         let machine = &mut self.machines[id];
         machine.disk.set_full(self.now < machine.full_until);
-        let result = chore.run(&machine.disk, &self.catalog);
+        let result = task.run(&machine.disk, &self.catalog);
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
         self.read_logs(id);
@@ -57,13 +57,13 @@ impl World<'_> {
         while let Some(output) = self.agent(life).and_then(|agent| agent.state.poll_output()) {
             match output {
                 AgentOutput::Send { to, message } => {
-                    self.overhear(&message);
+                    self.observe_message(&message);
                     self.send_message(life, machine_at(&to), message);
                 }
                 AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
                 AgentOutput::Order(order) => self.order_workers(life.machine, order),
                 AgentOutput::StopWorkers => self.stop_workers(life.machine, true),
-                AgentOutput::BlockingTask(chore) => self.queue_chore(life, chore),
+                AgentOutput::BlockingTask(task) => self.queue_task(life, task),
                 AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
                 AgentOutput::SwapRegister { expected, new } => {
                     self.ask_register(life, Operation::Swap { expected, new });
@@ -81,10 +81,10 @@ impl World<'_> {
         }
     }
 
-    fn queue_chore(&mut self, life: Life, chore: BlockingTask) {
+    fn queue_task(&mut self, life: Life, task: BlockingTask) {
         let is_slow = self.now < self.machines[life.machine].slow_disk_until;
-        let delay = self.rng.around(if is_slow { SLOW_CHORE } else { self.plan.cluster.chore_time });
-        self.agent(life).expect("it has just spoken").chores.push(chore);
+        let delay = self.rng.around(if is_slow { SLOW_TASK } else { self.plan.cluster.task_time });
+        self.agent(life).expect("it has just spoken").tasks.push(task);
         self.after(delay, Event::BlockingTask(life));
     }
 
@@ -102,7 +102,7 @@ impl World<'_> {
         }
     }
 
-    fn overhear(&mut self, message: &Message) {
+    fn observe_message(&mut self, message: &Message) {
         match message {
             Message::Gather { epoch, .. } => self.enter_phase(Mark::Gathering, *epoch, 0),
             Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {

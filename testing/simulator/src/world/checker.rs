@@ -154,7 +154,7 @@ impl World<'_> {
         // The system cannot know of a fault that struck after the epoch took stock, so such a copy still counts.
         let check = |name: String, since: u64, wanted: u32| {
             let disks = self.machines.iter().map(|machine| &machine.disk);
-            let copies = disks.filter(|disk| disk.holds(&name) || disk.was_robbed_of(&name, since)).count();
+            let copies = disks.filter(|disk| disk.holds(&name) || disk.has_lost(&name, since)).count();
             assert!(copies >= wanted as usize, "{name} was published with {copies} durable copies");
         };
         let (is_stopped, copies) =

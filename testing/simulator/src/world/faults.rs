@@ -1,4 +1,4 @@
-//! Deals the plan's blows. Each fault ends by itself, at a time drawn when it strikes.
+//! Deals the plan's faults. Each fault ends by itself, at a time drawn when it strikes.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use super::machine::{MachineId, machine_at};
 use super::{Event, World};
 use crate::{Fault, Mark};
 
-/// A blow waits no longer than this for its moment.
+/// A fault waits no longer than this for its moment.
 const LONGEST_AIM: Duration = Duration::from_secs(3);
 /// An agent may take this long to try a disk again after it was full.
 const DISK_DISTRUST: Duration = Duration::from_secs(25);
@@ -16,7 +16,7 @@ const LONG_FAULT: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct FaultInjector {
-    /// The number of the next blow, and the moment that it is still waiting for.
+    /// The number of the next fault, and the moment that it is still waiting for.
     pub next: usize,
     awaited: Option<Mark>,
     pub struck_at: Duration,
@@ -28,39 +28,39 @@ pub struct FaultInjector {
 
 impl World<'_> {
     pub(super) fn is_calm(&self) -> bool {
-        self.injector.next == self.plan.blows.len() && self.now >= self.injector.calm_at
+        self.injector.next == self.plan.faults.len() && self.now >= self.injector.calm_at
     }
 
-    pub(super) fn arm_next_blow(&mut self) {
-        let Some(&blow) = self.plan.blows.get(self.injector.next) else { return };
-        self.injector.awaited = blow.after;
-        let delay = if blow.after.is_some() { LONGEST_AIM } else { blow.delay };
+    pub(super) fn arm_next_fault(&mut self) {
+        let Some(&fault) = self.plan.faults.get(self.injector.next) else { return };
+        self.injector.awaited = fault.after;
+        let delay = if fault.after.is_some() { LONGEST_AIM } else { fault.delay };
         self.after(delay, Event::Strike(self.injector.next));
     }
 
     pub(super) fn aim_at(&mut self, moment: Mark) {
         if self.injector.awaited.take_if(|awaited| *awaited == moment).is_some() {
-            self.after(self.plan.blows[self.injector.next].delay, Event::Strike(self.injector.next));
+            self.after(self.plan.faults[self.injector.next].delay, Event::Strike(self.injector.next));
         }
     }
 
-    /// Called at the closing cut, which is a blow's last chance to find the run at work.
+    /// Called at the closing cut, which is a fault's last chance to find the run at work.
     pub(super) fn hurry(&mut self) {
-        if self.plan.blows.get(self.injector.next).is_some_and(|blow| !blow.may_follow_finish) {
+        if self.plan.faults.get(self.injector.next).is_some_and(|fault| !fault.may_follow_finish) {
             let delay = self.rng.up_to(4 * self.plan.cluster.latency);
             self.after(delay, Event::Strike(self.injector.next));
         }
     }
 
-    pub(super) fn strike(&mut self, blow: usize) {
-        if blow != self.injector.next {
+    pub(super) fn strike(&mut self, number: usize) {
+        if number != self.injector.next {
             return;
         }
-        let fault = self.plan.blows[blow].fault;
+        let fault = self.plan.faults[number].fault;
         let lengths =
             self.rng.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)]);
         let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
-        (self.injector.next, self.injector.awaited) = (blow + 1, None);
+        (self.injector.next, self.injector.awaited) = (number + 1, None);
         self.injector.struck_at = self.now;
         self.mark_circumstances();
         let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
@@ -70,7 +70,7 @@ impl World<'_> {
         let until = self.now + length + if fault == Fault::FullDisk { DISK_DISTRUST } else { Duration::ZERO };
         self.injector.calm_at = self.injector.calm_at.max(until);
         touched.into_iter().for_each(|machine| extend(&mut self.machines[machine].disturbed_until, until));
-        self.arm_next_blow();
+        self.arm_next_fault();
     }
 
     /// The coordinator more often than chance would have it.

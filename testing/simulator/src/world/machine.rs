@@ -45,7 +45,7 @@ pub struct AgentProcess {
     pub born: Duration,
     pub paused_until: Duration,
     pub tick_at: Duration,
-    pub chores: Vec<BlockingTask>,
+    pub tasks: Vec<BlockingTask>,
 }
 
 impl Machine {
@@ -94,24 +94,24 @@ impl World<'_> {
             born: self.now,
             paused_until: Duration::ZERO,
             tick_at: self.now,
-            chores: Vec::new(),
+            tasks: Vec::new(),
         });
         self.narrate(format_args!("m{id} starts"));
         self.after(Duration::ZERO, Event::Tick(life));
     }
 
-    /// Kills the agent and its workers, some chores half done. Without power, nobody is told.
+    /// Kills the agent and its workers, some tasks half done. Without power, nobody is told.
     pub(super) fn bring_down(&mut self, id: MachineId, until: Duration, has_power: bool) {
         self.stop_workers(id, has_power);
         let machine = &mut self.machines[id];
         machine.down_until = machine.down_until.max(until);
         self.calendar.add(until, Event::Boot(id));
-        for chore in machine.agent.take().into_iter().flat_map(|agent| agent.chores) {
+        for task in machine.agent.take().into_iter().flat_map(|agent| agent.tasks) {
             let changes = self.rng.below(4);
-            self.machines[id].disk.set_fuse(Some(changes));
-            self.run_chore(id, chore);
-            self.machines[id].disk.set_fuse(None);
-            self.mark_times(Mark::ChoreCutShort, (changes > 0).into());
+            self.machines[id].disk.crash_after(Some(changes));
+            self.run_task(id, task);
+            self.machines[id].disk.crash_after(None);
+            self.mark_times(Mark::TaskCutShort, (changes > 0).into());
         }
         if has_power {
             for peer in self.living_agents() {

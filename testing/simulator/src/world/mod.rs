@@ -73,7 +73,7 @@ enum Event {
     Ask(usize),
     Read(Question),
     Answer(Question),
-    /// The plan's blow of this number.
+    /// The plan's fault of this number.
     Strike(usize),
     Review,
 }
@@ -131,7 +131,7 @@ impl<'a> World<'a> {
         (0..self.plan.cluster.machines).for_each(|_| self.add_machine());
         (0..self.clients.len()).for_each(|client| self.after(Duration::ZERO, Event::Ask(client)));
         self.after(Duration::ZERO, Event::Review);
-        self.arm_next_blow();
+        self.arm_next_fault();
     }
 
     fn step(&mut self) {
@@ -151,7 +151,7 @@ impl<'a> World<'a> {
             Event::Boot(machine) => self.boot(machine),
             Event::Tick(life) => self.tick(life),
             Event::Input(life, input) => self.input(life, *input),
-            Event::BlockingTask(life) => self.do_chore(life),
+            Event::BlockingTask(life) => self.do_task(life),
             Event::Link(link) => self.deliver_message(link),
             Event::Channel(channel) => self.deliver_frame(channel),
             Event::Orders(pid) => self.deliver_order(pid),
@@ -161,7 +161,7 @@ impl<'a> World<'a> {
             Event::Ask(client) => self.ask(client),
             Event::Read(question) => self.read_for(question),
             Event::Answer(question) => self.answer(question),
-            Event::Strike(blow) => self.strike(blow),
+            Event::Strike(number) => self.strike(number),
             Event::Review => self.review(),
         }
     }

@@ -34,14 +34,14 @@ pub struct Channel {
     pub port: u16,
 }
 
-struct Letter {
+struct Packet {
     sender: Life,
     receiver: Option<Life>,
     message: Box<Message>,
 }
 
 pub struct Network {
-    links: Streams<Link, Letter>,
+    links: Streams<Link, Packet>,
     /// `None` closes the channel.
     channels: Streams<Channel, Option<Vec<u8>>>,
     cut_until: BTreeMap<(MachineId, MachineId), Duration>,
@@ -93,8 +93,8 @@ impl World<'_> {
     pub(super) fn send_message(&mut self, sender: Life, to: MachineId, message: Message) {
         let link = Link { from: sender.machine, to, is_bulk: message.is_bulk() };
         let due = self.now + self.latency(link.from, to) * if link.is_bulk { 3 } else { 1 };
-        let letter = Letter { sender, receiver: self.machines[to].life(), message: Box::new(message) };
-        if self.network.links.push(link, due, letter) {
+        let packet = Packet { sender, receiver: self.machines[to].life(), message: Box::new(message) };
+        if self.network.links.push(link, due, packet) {
             self.calendar.add(due, Event::Link(link));
         }
     }
@@ -107,9 +107,9 @@ impl World<'_> {
             }
             self.break_link(link);
         }
-        let (letter, next) = self.network.links.pop(link);
+        let (packet, next) = self.network.links.pop(link);
         self.follow_on(next, Event::Link(link));
-        let Some(Letter { sender, receiver, message }) = letter else { return };
+        let Some(Packet { sender, receiver, message }) = packet else { return };
         match receiver.filter(|&receiver| self.agent(receiver).is_some()) {
             Some(receiver) => {
                 if let Message::ToAgent { epoch, .. } | Message::ToCoordinator { epoch, .. } = *message {

@@ -227,7 +227,7 @@ impl World<'_> {
             is_repaired &= holders.count() >= manifest.settings.copies as usize;
         }
         if is_repaired && self.clients.iter().all(|client| client.gvt == manifest.gvt) {
-            let was_undisturbed = self.plan.blows.is_empty() && !self.script.has_tampered();
+            let was_undisturbed = self.plan.faults.is_empty() && !self.script.has_tampered();
             let gatherings = self.story.marks[&Mark::Gathering];
             let was_stopped = self.story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)));
             assert!(!was_undisturbed || was_stopped || gatherings == 1, "{gatherings} epochs with no fault");

@@ -18,7 +18,7 @@ impl World<'_> {
     pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &str) {
         let subject = &self.plan.subject;
         // A coordinator that is itself in trouble may act on old news, but one partition alone must not mislead it.
-        let is_merely_cut_off = self.injector.next == 1 && self.plan.blows[0].fault == Fault::CutFromPeers;
+        let is_merely_cut_off = self.injector.next == 1 && self.plan.faults[0].fault == Fault::CutFromPeers;
         let is_confused = !self.is_sound(&self.machines[coordinator]) && !is_merely_cut_off;
         let (stop, is_true) = if reason.starts_with(CANCELLED) {
             (Stop::Cancelled, self.operator.has_cancelled)
@@ -26,7 +26,7 @@ impl World<'_> {
             let fault = subject.truth.fault.as_ref();
             (Stop::ModelFault, fault.is_some_and(|fault| reason.starts_with(&fault.to_string())))
         } else if reason.contains("no room") {
-            (Stop::NoRoom, self.is_cramped())
+            (Stop::NoRoom, self.is_short_of_memory())
         } else if reason.starts_with("too few machines") {
             (
                 Stop::TooFewMachines,
@@ -55,10 +55,10 @@ impl World<'_> {
             && self.now > self.register.down_until.max(self.register.flaky_until)
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()
-            && !self.is_cramped()
+            && !self.is_short_of_memory()
     }
 
-    fn is_cramped(&self) -> bool {
+    fn is_short_of_memory(&self) -> bool {
         let subject = &self.plan.subject;
         let tiles_each = subject.truth.spec.tiles().div_ceil(self.checker.workers);
         u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2

@@ -19,26 +19,26 @@ fn seeds_that_once_failed_pass() {
 
 /// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. Gives the number
 /// of plans that reached all the marks.
-fn sweep(plans: impl Iterator<Item = Plan>, blow: PlannedFault, marks: &[Mark]) -> usize {
-    let stories = plans.map(|plan| simulate(Plan { blows: vec![blow], ..plan }, &mut Unscripted, false));
+fn sweep(plans: impl Iterator<Item = Plan>, fault: PlannedFault, marks: &[Mark]) -> usize {
+    let stories = plans.map(|plan| simulate(Plan { faults: vec![fault], ..plan }, &mut Unscripted, false));
     stories.filter(|story| marks.iter().all(|mark| story.marks.contains_key(mark))).count()
 }
 
 #[test]
 fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
-    let blow = PlannedFault {
+    let fault = PlannedFault {
         after: Some(Mark::Cut),
         delay: Duration::ZERO,
         fault: Fault::CutFromPeers,
         may_follow_finish: false,
     };
     let plans = (1..).map(Plan::draw).filter(|plan| (3..=6).contains(&plan.cluster.machines));
-    assert!(sweep(plans.take(120), blow, &[Mark::CoordinatorDeposed]) >= 5);
+    assert!(sweep(plans.take(120), fault, &[Mark::CoordinatorDeposed]) >= 5);
 }
 
 #[test]
 fn workers_may_retreat_while_recomputing() {
-    let blow = PlannedFault {
+    let fault = PlannedFault {
         after: None,
         delay: Duration::from_secs(30),
         fault: Fault::LostPiece,
@@ -48,7 +48,7 @@ fn workers_may_retreat_while_recomputing() {
         let has_many_cuts = plan.settings.checkpoint_interval <= Duration::from_millis(30);
         plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
     });
-    assert!(sweep(plans.take(120), blow, &[Mark::Recomputing, Mark::Retreat]) >= 5);
+    assert!(sweep(plans.take(120), fault, &[Mark::Recomputing, Mark::Retreat]) >= 5);
 }
 
 /// The first run finishes, a second takes minutes, and the fault strikes early in that. The simulation ends once the
@@ -60,13 +60,13 @@ fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
         (plan.cluster.latency, plan.cluster.work_time) =
             (Duration::from_millis(15), Duration::from_millis(20));
         plan.settings.checkpoint_interval = Duration::from_secs(10);
-        let blow = |fault, seconds| PlannedFault {
+        let planned = |fault, seconds| PlannedFault {
             after: None,
             delay: Duration::from_secs(seconds),
             fault,
             may_follow_finish: true,
         };
-        plan.blows = vec![blow(Fault::OtherRun, 480), blow(fault, 5)];
+        plan.faults = vec![planned(Fault::OtherRun, 480), planned(fault, 5)];
         let marks = finish(plan, &mut Unscripted).marks;
         assert!(
             marks.contains_key(&Mark::LiveRunSteppedAside) && !marks.contains_key(&Mark::OtherRunFinished),

@@ -56,10 +56,10 @@ pub fn quiet_plan(seed: u64) -> Plan {
         machines: WORKERS as usize,
         cores: 1,
         latency: Duration::from_millis(2),
-        chore_time: Duration::from_millis(2),
+        task_time: Duration::from_millis(2),
         work_time: Duration::from_micros(100),
     };
-    Plan { seed, subject, settings, cluster, blows: Vec::new() }
+    Plan { seed, subject, settings, cluster, faults: Vec::new() }
 }
 
 pub fn first_owners(plan: &Plan) -> Vec<WorkerId> {

@@ -14,7 +14,7 @@ pub(crate) struct Coordination {
 }
 
 impl Coordination {
-    pub(super) fn start(
+    pub(crate) fn start(
         options: &AgentOptions,
         identity: &Identity,
         credentials: &Credentials,

@@ -4,97 +4,36 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use prometheus_client::metrics::counter::Counter;
 use tidewarp_checkpoint::{Address, Manifest};
 use tidewarp_kernel::Catalog;
-use tidewarp_protocol::{Agent, AgentInput, AgentOutput, Command, Refusal, Swapped};
+use tidewarp_protocol::{Agent, AgentInput, AgentOutput, Refusal, Swapped};
 use tidewarp_register::{Register, Swap};
 use tokio::runtime::Handle as Runtime;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
-use super::workers::{Pids, Workers};
-use crate::RealDisk;
+use super::workers::Workers;
+use crate::os::disk::RealDisk;
 
-/// When this many wait, those who bring more must wait too, and so sockets fill and senders slow.
-const MOST_EVENTS: usize = 1024;
 const CPU_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-type Question = Box<dyn FnOnce(&Agent) + Send>;
-
-pub(super) enum Event {
-    Input(AgentInput),
-    FromWorker { generation: u64, input: AgentInput },
-    Command(Command, oneshot::Sender<Result<(), Refusal>>),
-    Inspect(Question),
-}
-
-#[derive(Default)]
-pub(crate) struct LinkCounters {
-    pub messages_received: Counter,
-    pub bytes_sent: Counter,
-    pub links_broken: Counter,
-}
-
-/// How the rest of the process reaches the state machine.
-#[derive(Clone)]
-pub(crate) struct Handle {
-    events: mpsc::Sender<Event>,
-    /// The manifest that was last seen published. It is a hint: answers rest on the record.
-    pub published: watch::Sender<Option<Arc<Manifest>>>,
-    pub worker_pids: Pids,
-    pub traffic: Arc<LinkCounters>,
-}
-
-impl Handle {
-    pub(super) fn new() -> (Self, mpsc::Receiver<Event>) {
-        let (events, inbox) = mpsc::channel(MOST_EVENTS);
-        let published = watch::Sender::new(None);
-        (Self { events, published, worker_pids: Pids::default(), traffic: Arc::default() }, inbox)
-    }
-
-    pub(super) async fn post(&self, event: Event) {
-        // The driver ends only with the process.
-        self.events.send(event).await.ok();
-    }
-
-    pub(crate) async fn tell(&self, input: AgentInput) {
-        self.post(Event::Input(input)).await;
-    }
-
-    pub(crate) async fn command(&self, command: Command) -> Result<(), Refusal> {
-        let (sender, answer) = oneshot::channel();
-        self.post(Event::Command(command, sender)).await;
-        answer.await.unwrap_or(Err(Refusal::NotCoordinator))
-    }
-
-    /// Looks at the state machine between two of its steps.
-    pub(crate) async fn inspect<T: Send + 'static>(
-        &self,
-        look: impl FnOnce(&Agent) -> T + Send + 'static,
-    ) -> T {
-        let (sender, answer) = oneshot::channel();
-        self.post(Event::Inspect(Box::new(|agent| drop(sender.send(look(agent)))))).await;
-        answer.await.expect("the driver answers every question")
-    }
-}
-
 /// What the state machine's outputs act on.
-pub(super) struct Io {
+pub(crate) struct Io {
     pub handle: Handle,
     pub links: Arc<Links>,
     pub workers: Workers,
     pub register: Register,
     pub disk: RealDisk,
     pub catalog: Catalog,
-    /// Its blocking threads do the chores and nothing else.
-    pub chores: Runtime,
+    /// Its blocking threads do the tasks and nothing else.
+    pub tasks: Runtime,
 }
 
-pub(super) struct Driver {
+pub(crate) struct Driver {
     agent: Agent,
-    around: Io,
+    io: Io,
     began: Instant,
     requests: u64,
     unanswered: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
@@ -103,18 +42,11 @@ pub(super) struct Driver {
 
 impl Driver {
     /// The agent's clock starts now.
-    pub(super) fn new(agent: Agent, around: Io) -> Self {
-        Self {
-            agent,
-            around,
-            began: Instant::now(),
-            requests: 0,
-            unanswered: HashMap::new(),
-            coordinator: None,
-        }
+    pub(crate) fn new(agent: Agent, io: Io) -> Self {
+        Self { agent, io, began: Instant::now(), requests: 0, unanswered: HashMap::new(), coordinator: None }
     }
 
-    pub(super) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) {
+    pub(crate) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) {
         let (mut events, mut cpu_reported) = (Vec::new(), (Duration::ZERO, 0));
         let timer = tokio::time::sleep_until(self.began);
         tokio::pin!(timer);
@@ -147,7 +79,7 @@ impl Driver {
     fn take(&mut self, event: Event) {
         let now = self.began.elapsed();
         let input = match event {
-            Event::FromWorker { generation, .. } if generation != self.around.workers.generation => return,
+            Event::FromWorker { generation, .. } if generation != self.io.workers.generation => return,
             Event::Input(input) | Event::FromWorker { input, .. } => input,
             Event::Command(command, answer) => {
                 self.requests += 1;
@@ -163,33 +95,33 @@ impl Driver {
 
     fn carry_out(&mut self) {
         while let Some(output) = self.agent.poll_output() {
-            let around = &mut self.around;
+            let io = &mut self.io;
             match output {
                 AgentOutput::Send { to, message } => {
-                    if !around.links.send(&to, message) {
-                        around.tell_when_done(async { AgentInput::LinkBroken { peer: to } });
+                    if !io.links.send(&to, message) {
+                        io.tell_when_done(async { AgentInput::LinkBroken { peer: to } });
                     }
                 }
-                AgentOutput::StartWorker(assignment) => around.workers.start(assignment),
-                AgentOutput::Order(order) => around.workers.order(&order),
-                AgentOutput::StopWorkers => around.workers.stop(),
-                AgentOutput::BlockingTask(chore) => {
-                    let (disk, catalog) = (around.disk.clone(), around.catalog.clone());
-                    let done = around.chores.spawn_blocking(move || chore.run(&disk, &catalog));
-                    // The state machine would wait for ever on a chore that panicked. A dead agent is recovered from.
-                    around.tell_when_done(async {
+                AgentOutput::StartWorker(assignment) => io.workers.start(assignment),
+                AgentOutput::Order(order) => io.workers.order(&order),
+                AgentOutput::StopWorkers => io.workers.stop(),
+                AgentOutput::BlockingTask(task) => {
+                    let (disk, catalog) = (io.disk.clone(), io.catalog.clone());
+                    let done = io.tasks.spawn_blocking(move || task.run(&disk, &catalog));
+                    // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
+                    io.tell_when_done(async {
                         AgentInput::TaskDone(done.await.unwrap_or_else(|_| std::process::exit(1)))
                     });
                 }
                 AgentOutput::ReadRegister => {
-                    let register = around.register.clone();
-                    around.tell_when_done(async move {
+                    let register = io.register.clone();
+                    io.tell_when_done(async move {
                         AgentInput::RegisterRead(register.read().await.map_err(|error| error.to_string()))
                     });
                 }
                 AgentOutput::SwapRegister { expected, new } => {
-                    let register = around.register.clone();
-                    around.tell_when_done(async move {
+                    let register = io.register.clone();
+                    io.tell_when_done(async move {
                         AgentInput::RegisterSwapped(match register.swap(expected, new).await {
                             Ok(Swap::Done) => Ok(Swapped::Done),
                             Ok(Swap::Conflict(value)) => Ok(Swapped::Conflict(value)),
@@ -205,7 +137,7 @@ impl Driver {
                 AgentOutput::Published(manifest) => {
                     let Manifest { run, id, gvt, outcome, .. } = &*manifest;
                     tracing::info!(%run, id.epoch, id.sequence, gvt, ?outcome, "published");
-                    around.handle.published.send_replace(Some(manifest));
+                    io.handle.published.send_replace(Some(manifest));
                 }
             }
         }

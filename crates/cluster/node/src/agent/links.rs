@@ -19,10 +19,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use super::Handle;
-use super::unauthenticated::Guest;
-use crate::framing::{self, LARGEST_FRAME, LARGEST_GREETING};
-use crate::net;
+use super::handle::Handle;
+use crate::transport::framing::{self, LARGEST_FRAME, LARGEST_GREETING};
+use crate::transport::net;
+use crate::transport::unauthenticated::Admission;
 
 const MOST_QUEUED: usize = 16_384;
 /// Small messages that are queued together share a write, up to about one TLS record.
@@ -33,7 +33,7 @@ const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
 
 /// The values open a connection, and can begin neither TLS nor HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Lane {
+pub(crate) enum Lane {
     /// Served by the state machine's own thread, so that a poll passes through without waking another.
     Control = 0xf0,
     Bulk = 0xf1,
@@ -42,7 +42,7 @@ pub(super) enum Lane {
 impl Lane {
     const BOTH: [Self; 2] = [Self::Control, Self::Bulk];
 
-    pub(super) fn announced_by(byte: u8) -> Option<Self> {
+    pub(crate) fn announced_by(byte: u8) -> Option<Self> {
         Self::BOTH.into_iter().find(|&lane| lane as u8 == byte)
     }
 
@@ -53,7 +53,7 @@ impl Lane {
 
 /// The dialler greets, and sends messages only once it is greeted back.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Greeting {
+pub(crate) struct Greeting {
     pub address: Address,
     pub incarnation: u64,
 }
@@ -66,7 +66,7 @@ struct Peer {
     heard_from: watch::Sender<Option<u64>>,
 }
 
-pub(super) struct Links {
+pub(crate) struct Links {
     me: Greeting,
     agent: Handle,
     connector: TlsConnector,
@@ -78,7 +78,7 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub(super) fn new(
+    pub(crate) fn new(
         me: Greeting,
         agent: Handle,
         credentials: &Credentials,
@@ -98,12 +98,12 @@ impl Links {
     }
 
     /// Dials ahead of need, so that a run does not begin with handshakes. The peer dials back.
-    pub(super) fn introduce(self: &Arc<Self>, address: &Address) {
+    pub(crate) fn introduce(self: &Arc<Self>, address: &Address) {
         self.with_peer(address, |_| ());
     }
 
     /// Returns false if the message had to be dropped at once.
-    pub(super) fn send(self: &Arc<Self>, to: &Address, message: Message) -> bool {
+    pub(crate) fn send(self: &Arc<Self>, to: &Address, message: Message) -> bool {
         self.with_peer(to, |peer| {
             if message.is_bulk() { &peer.bulk } else { &peer.control }.try_send(message).is_ok()
         })
@@ -133,18 +133,18 @@ impl Links {
         if lane == Lane::Control { &self.control_runtime } else { &self.bulk_runtime }
     }
 
-    pub(super) async fn accept(
+    pub(crate) async fn accept(
         self: &Arc<Self>,
         lane: Lane,
         socket: TcpStream,
-        guest: Arc<Guest>,
+        admission: Arc<Admission>,
     ) -> io::Result<()> {
-        // A socket belongs to the runtime that registered it. The set ends the task if the guest is turned out.
+        // A socket belongs to the runtime that registered it. The set ends the task if the connection is not admitted.
         let (links, socket, mut task) = (self.clone(), socket.into_std()?, JoinSet::new());
         let welcome = async move {
             let mut stream = links.acceptor.accept(TcpStream::from_std(socket)?).await?;
             let greeting: Greeting = framing::receive(&mut stream, LARGEST_GREETING).await?;
-            guest.admit();
+            admission.admit();
             links.with_peer(&greeting.address, |peer| {
                 peer.heard_from.send_replace(Some(greeting.incarnation))
             });
@@ -240,12 +240,12 @@ impl Outbound {
                     Some(message) => message,
                     None => self.queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
                 };
-                let mut batch = framing::encode_politely(message).await?;
+                let mut batch = framing::encode_without_blocking(message).await?;
                 while batch.len() < BATCH_BYTES
                     && self.lane == Lane::Control
                     && let Ok(message) = self.queue.try_recv()
                 {
-                    batch.extend(framing::encode_politely(message).await?);
+                    batch.extend(framing::encode_without_blocking(message).await?);
                 }
                 write(&mut writer, &batch).await?;
                 traffic.bytes_sent.inc_by(batch.len() as u64);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use tidewarp_checkpoint::Address;
 
-use crate::net;
+use crate::transport::net;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct AgentOptions {
@@ -83,7 +83,7 @@ impl Identity {
 }
 
 impl AgentOptions {
-    pub(super) fn identity(&self) -> anyhow::Result<Identity> {
+    pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
         let hosts: Vec<Address> = self.hosts.iter().map(|host| with_port(host, self.port)).collect();
         if let Some(twice) =
             hosts.iter().find(|&host| hosts.iter().filter(|&other| other == host).count() > 1)
@@ -128,7 +128,7 @@ fn any_address(like: SocketAddr) -> IpAddr {
     if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
-pub(super) fn split(address: &str) -> anyhow::Result<(&str, u16)> {
+pub(crate) fn split(address: &str) -> anyhow::Result<(&str, u16)> {
     let parts = address
         .rsplit_once(':')
         .and_then(|(name, port)| Some((name.trim_matches(['[', ']']), port.parse().ok()?)));

@@ -1,12 +1,11 @@
 //! The agent's worker processes.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Stdio;
-use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use tidewarp_process::EXECUTABLE;
 use tidewarp_protocol::{AgentInput, Assignment, Order};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -15,11 +14,9 @@ use tokio::process::{Child, ChildStderr, Command};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::Handle;
-use super::driver::Event;
-use crate::framing::{self, LARGEST_FRAME};
+use super::handle::{Event, Handle};
+use crate::transport::framing::{self, LARGEST_FRAME};
 use crate::worker::Setup;
-use tidewarp_process::EXECUTABLE;
 
 /// Left alone, glibc raises both thresholds as far as 32 MiB after a large block is freed, and then keeps such
 /// blocks resident. A worker's resident memory has to follow what it uses.
@@ -28,28 +25,18 @@ const ALLOCATOR_SETTINGS: &str = "glibc.malloc.mmap_threshold=1048576:glibc.mall
 const LEAST_BUDGET_FOR_HUGE_PAGES: u64 = 256 << 20;
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
-const LAST_WORDS_BYTES: usize = 2048;
+const STDERR_TAIL_BYTES: usize = 2048;
 
-struct Birth {
+struct SpawnRequest {
     budget_bytes: u64,
     news: oneshot::Sender<io::Result<(Child, UnixStream)>>,
 }
 
-/// The ids of the workers that are running.
-#[derive(Clone, Default)]
-pub(crate) struct Pids(Arc<Mutex<BTreeSet<u32>>>);
-
-impl Pids {
-    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<u32>> {
-        self.0.lock().expect("nothing panics while holding the lock")
-    }
-}
-
-pub(super) struct Workers {
+pub(crate) struct Workers {
     agent: Handle,
     setup: Bytes,
-    births: std::sync::mpsc::Sender<Birth>,
-    /// Rises when all are stopped, so that their last words can be told from their successors' first.
+    spawner: std::sync::mpsc::Sender<SpawnRequest>,
+    /// Rises when all are stopped, so that their late messages can be told from those of their successors.
     pub generation: u64,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     /// Dropping a task kills its process.
@@ -57,8 +44,8 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub(super) fn new(agent: Handle, setup: &Setup) -> io::Result<Self> {
-        let (births, wanted) = std::sync::mpsc::channel::<Birth>();
+    pub(crate) fn new(agent: Handle, setup: &Setup) -> io::Result<Self> {
+        let (spawner, wanted) = std::sync::mpsc::channel::<SpawnRequest>();
         let runtime = tokio::runtime::Handle::current();
         // A worker dies with the thread that started it, so that thread must last as long as the agent.
         std::thread::Builder::new().name("spawner".into()).spawn(move || {
@@ -68,12 +55,12 @@ impl Workers {
             }
         })?;
         let setup = framing::encode(setup).into();
-        Ok(Self { agent, setup, births, generation: 0, orders: Vec::new(), tasks: JoinSet::new() })
+        Ok(Self { agent, setup, spawner, generation: 0, orders: Vec::new(), tasks: JoinSet::new() })
     }
 
-    pub(super) fn start(&mut self, assignment: Box<Assignment>) {
+    pub(crate) fn start(&mut self, assignment: Box<Assignment>) {
         let (news, born) = oneshot::channel();
-        self.births.send(Birth { budget_bytes: assignment.settings.memory, news }).ok();
+        self.spawner.send(SpawnRequest { budget_bytes: assignment.settings.memory, news }).ok();
         let (orders, queue) = mpsc::unbounded_channel();
         self.orders.push(orders);
         let (agent, setup, generation) = (self.agent.clone(), self.setup.clone(), self.generation);
@@ -91,15 +78,15 @@ impl Workers {
                         tell(AgentInput::Notice { epoch, worker, notice }).await;
                     }
                 };
-                let hear_out = async { tokio::join!(listen, last_words(errors)).1 };
+                let hear_out = async { tokio::join!(listen, stderr_tail(errors)).1 };
                 tokio::pin!(hear_out);
-                let last_words = tokio::select! {
+                let stderr_tail = tokio::select! {
                     words = &mut hear_out => words,
                     _ = instruct(writer, setup, assignment, queue) => hear_out.await,
                 };
                 let status = child.wait().await?;
                 agent.worker_pids.lock().retain(|&other| Some(other) != pid);
-                io::Result::Ok(if last_words.is_empty() { status.to_string() } else { last_words })
+                io::Result::Ok(if stderr_tail.is_empty() { status.to_string() } else { stderr_tail })
             };
             let reason = life.await.unwrap_or_else(|error| format!("it could not be started: {error}"));
             tracing::warn!(epoch, worker, reason, "worker ended");
@@ -108,14 +95,14 @@ impl Workers {
     }
 
     /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
-    pub(super) fn order(&self, order: &Order) {
+    pub(crate) fn order(&self, order: &Order) {
         let frame = Bytes::from(framing::encode(order));
         for orders in &self.orders {
             orders.send(frame.clone()).ok();
         }
     }
 
-    pub(super) fn stop(&mut self) {
+    pub(crate) fn stop(&mut self) {
         self.generation += 1;
         self.tasks = JoinSet::new();
         self.orders.clear();
@@ -151,7 +138,7 @@ async fn instruct(
 ) -> io::Result<()> {
     let files: Vec<_> = assignment.scenario.files.values_mut().map(std::mem::take).collect();
     writer.write_all(&setup).await?;
-    writer.write_all(&framing::encode_politely(assignment).await?).await?;
+    writer.write_all(&framing::encode_without_blocking(assignment).await?).await?;
     for file in files {
         writer.write_all(&framing::header(file.len())).await?;
         writer.write_all(&file).await?;
@@ -163,11 +150,11 @@ async fn instruct(
 }
 
 /// The end of what a worker wrote to its standard error.
-async fn last_words(errors: Option<ChildStderr>) -> String {
+async fn stderr_tail(errors: Option<ChildStderr>) -> String {
     let mut words = Vec::new();
     if let Some(mut errors) = errors {
         while errors.read_buf(&mut words).await.is_ok_and(|count| count > 0) {
-            words.drain(..words.len().saturating_sub(LAST_WORDS_BYTES));
+            words.drain(..words.len().saturating_sub(STDERR_TAIL_BYTES));
         }
     }
     String::from_utf8_lossy(&words).trim().into()

@@ -7,12 +7,14 @@ use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, Bytes};
 use mio::unix::SourceFd;
-use mio::{Interest, Registry};
+use mio::{Interest, Registry, Token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::AGENT;
-use crate::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+use crate::transport::drain::drain;
+use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+
+pub(super) const AGENT: Token = Token(usize::MAX - 1);
 
 pub(super) struct AgentLink {
     socket: UnixStream,
@@ -57,7 +59,7 @@ impl AgentLink {
         mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         // The end of the stream needs no care: this process is killed when the agent's ends.
-        super::drain(&mut self.socket, buffer, false, |mut bytes| {
+        drain(&mut self.socket, buffer, false, |mut bytes| {
             while !bytes.is_empty() {
                 self.splitter.advance(&mut bytes, LARGEST_FRAME, &mut deliver)?;
             }

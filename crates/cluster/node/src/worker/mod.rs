@@ -1,9 +1,6 @@
 //! The worker process: one thread that takes turns between its sockets and its simulation.
 
 mod agent_link;
-mod channels;
-mod connection;
-mod host_sample;
 
 use std::io;
 use std::net::{IpAddr, TcpListener};
@@ -11,22 +8,20 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use mio::{Events, Poll, Token};
+use mio::{Events, Poll};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
+use tidewarp_process::Priority;
 use tidewarp_protocol::{Assignment, Host, Rest, Worker, WorkerOutput};
 
-use self::agent_link::AgentLink;
-use self::channels::{Arrival, PeerSockets};
-use self::host_sample::HostSampler;
-use crate::{framing, net};
-use tidewarp_process::Priority;
+use self::agent_link::{AGENT, AgentLink};
+use crate::os::host_sample::HostSampler;
+use crate::transport::peer_sockets::{Arrival, LISTENER, PeerSockets};
+use crate::transport::{framing, net};
 
-const AGENT: Token = Token(usize::MAX - 1);
-const LISTENER: Token = Token(usize::MAX - 2);
 /// One read takes in whatever a socket usually has.
 const READ_BYTES: usize = 128 << 10;
 const MOST_PORTS_TRIED: usize = 1024;
@@ -160,27 +155,6 @@ fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) -> 
     match poll.poll(events, timeout) {
         Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
         result => result,
-    }
-}
-
-/// Reads all that a socket has. A read that leaves room in the buffer shows that without a further call, unless the
-/// peer has `closed` and the end of the stream is still to be met.
-fn drain(
-    socket: &mut impl io::Read,
-    buffer: &mut [u8],
-    closed: bool,
-    mut take: impl FnMut(&[u8]) -> io::Result<()>,
-) -> io::Result<()> {
-    loop {
-        let count = match socket.read(buffer) {
-            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-            count => count?,
-        };
-        take(&buffer[..count])?;
-        if count < buffer.len() && !closed {
-            return Ok(());
-        }
     }
 }
 

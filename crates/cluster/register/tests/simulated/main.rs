@@ -70,10 +70,10 @@ fn mend(world: &mut World, living: &[HostId]) {
     world.stragglers = false;
     living.iter().for_each(|&host| world.boot(host));
     world.run(TIME_TO_MEND);
-    let council = world.machines[living[0]].supervisor.as_ref().unwrap().council().clone();
+    let voter_set = world.machines[living[0]].supervisor.as_ref().unwrap().voter_set().clone();
     assert!(!world.reigns.is_empty());
     for host in living {
-        let expected = world.reigns.last().copied().filter(|_| council.voters().contains(host));
+        let expected = world.reigns.last().copied().filter(|_| voter_set.voters().contains(host));
         assert_eq!(world.serving(*host), expected, "on host {host}");
     }
 }

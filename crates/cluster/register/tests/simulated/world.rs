@@ -33,7 +33,7 @@ enum Event {
     },
     MemberList {
         asker: Identity,
-        survey: Option<MemberList>,
+        member_list: Option<MemberList>,
     },
     FetchMembers {
         identity: Identity,
@@ -74,10 +74,10 @@ impl World {
     pub fn boot(&mut self, host: HostId) {
         let (hosts, machine) = (self.machines.len(), &mut self.machines[host]);
         machine.paused = false;
-        let council = machine.disk.clone().unwrap_or_else(|| VoterSet::first(hosts));
+        let voter_set = machine.disk.clone().unwrap_or_else(|| VoterSet::first(hosts));
         machine
             .supervisor
-            .get_or_insert_with(|| Supervisor::new(self.now, host, hosts, council, self.random.u64(..)));
+            .get_or_insert_with(|| Supervisor::new(self.now, host, hosts, voter_set, self.random.u64(..)));
     }
 
     pub fn crash(&mut self, host: HostId) {
@@ -181,11 +181,11 @@ impl World {
                 let etcd = self.serving(host).filter(|_| self.connected(host, asker.host));
                 self.post(
                     asker.host,
-                    Event::MemberList { asker, survey: etcd.map(|etcd| self.etcds[etcd].state.clone()) },
+                    Event::MemberList { asker, member_list: etcd.map(|etcd| self.etcds[etcd].state.clone()) },
                 );
             }
-            Event::MemberList { asker, survey } => {
-                self.tell(host, |supervisor, now| supervisor.handle_survey(now, asker, survey));
+            Event::MemberList { asker, member_list } => {
+                self.tell(host, |supervisor, now| supervisor.handle_member_list(now, asker, member_list));
             }
             Event::FetchMembers { identity, expected } => self.fetch_members(identity, &expected),
         }
@@ -241,7 +241,7 @@ impl World {
                 if self.connected(host, via) {
                     self.post(via, Event::TakeSurvey { asker });
                 } else {
-                    self.post(host, Event::MemberList { asker, survey: None });
+                    self.post(host, Event::MemberList { asker, member_list: None });
                 }
             }
             Action::Start { identity, members, founding } => {
@@ -258,7 +258,7 @@ impl World {
                 self.check();
             }
             Action::Stop => self.machines[host].member = None,
-            Action::Remember(council) => self.machines[host].disk = Some(council),
+            Action::Remember(voter_set) => self.machines[host].disk = Some(voter_set),
         }
     }
 

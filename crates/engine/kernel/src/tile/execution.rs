@@ -26,10 +26,10 @@ pub struct Visited {
 
 impl<M: Model> Tile<M> {
     /// Starts loading what a visit reads first, while another tile has its turn.
-    pub fn foresee_visit(&self) {
-        self.history.foresee_visit();
-        self.lps.foresee_visit();
-        self.pending.foresee_visit();
+    pub fn prefetch_visit(&self) {
+        self.history.prefetch_visit();
+        self.lps.prefetch_visit();
+        self.pending.prefetch_visit();
     }
 
     /// Runs the events before the horizon.

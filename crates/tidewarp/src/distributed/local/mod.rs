@@ -27,7 +27,7 @@ const CREDENTIALS: &str = "local/credentials";
 const FILE_INTERVAL: Duration = Duration::from_millis(50);
 const AGENT_LIMIT: Duration = Duration::from_millis(500);
 /// How long agents get, at the end, to finish the streams that other clients are reading.
-const PARTING_LIMIT: Duration = Duration::from_secs(5);
+const DRAIN_LIMIT: Duration = Duration::from_secs(5);
 
 /// Dropping it ends every process, and waits until they are gone.
 pub struct LocalCluster {
@@ -137,7 +137,7 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.agent_processes.iter().for_each(AgentProcess::ask_to_end);
-        let deadline = Instant::now() + PARTING_LIMIT;
+        let deadline = Instant::now() + DRAIN_LIMIT;
         self.agent_processes.drain(..).for_each(|agent_process| agent_process.end_by(deadline));
         // Its process ids may soon be somebody else's.
         self.folder.remove(ClusterFile::NAME).ok();

@@ -2,7 +2,7 @@
 //! best ways through each plan can be worked out in advance.
 
 use super::lattice::{Heading, Point};
-use super::{Dice, fraction};
+use super::{KeyedRng, fraction};
 
 /// The blocks along a district's side, which is the spacing of the arterials.
 pub const SIDE: u32 = 4;
@@ -47,8 +47,8 @@ pub struct Plan {
 
 impl Plan {
     /// Draws streets until every place can reach every other.
-    pub fn draw(dice: Dice) -> Self {
-        let attempt = |attempt| Self::with_paths(draw_streets(Dice(dice.roll(attempt))));
+    pub fn draw(rng: KeyedRng) -> Self {
+        let attempt = |attempt| Self::with_paths(draw_streets(KeyedRng(rng.roll(attempt))));
         (0..).find_map(attempt).expect("the attempts never end")
     }
 
@@ -88,14 +88,14 @@ impl Plan {
     }
 }
 
-fn draw_streets(dice: Dice) -> [u8; PLACES] {
+fn draw_streets(rng: KeyedRng) -> [u8; PLACES] {
     let mut exits = [0; PLACES];
     for (from, heading) in segments() {
         let (axis, to) = (heading.axis(), heading.step(from));
-        let street = dice.roll_at([axis as u32, from[1 - axis]]);
+        let street = rng.roll_at([axis as u32, from[1 - axis]]);
         let is_wrong_way =
             fraction(street, 0) < ONE_WAY_STREETS && (fraction(street, 1) < 0.5) == (from < to);
-        let is_missing = fraction(Dice(street).roll_at(from.min(to)), 0) < MISSING_BLOCKS;
+        let is_missing = fraction(KeyedRng(street).roll_at(from.min(to)), 0) < MISSING_BLOCKS;
         if is_arterial(from, heading) || !(is_wrong_way || is_missing) {
             exits[place(from)] |= 1 << heading.0;
         }

@@ -111,9 +111,9 @@ impl Network for City {
 
 /// A stream of random numbers for one purpose, in which each is found by its name.
 #[derive(Clone, Copy)]
-struct Dice(u64);
+struct KeyedRng(u64);
 
-impl Dice {
+impl KeyedRng {
     fn new(seed: u64, purpose: &str) -> Self {
         Self(purpose.bytes().fold(mix(seed), |hash, byte| mix(hash ^ u64::from(byte))))
     }

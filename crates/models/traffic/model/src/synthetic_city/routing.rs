@@ -95,7 +95,7 @@ fn next_leg(streets: &Streets, here: Point, goal: Point) -> Option<u32> {
         streets,
         here,
         target,
-        streets.route_dice.roll_at([here[0] << 16 | here[1], goal[0] << 16 | goal[1]]),
+        streets.route_rng.roll_at([here[0] << 16 | here[1], goal[0] << 16 | goal[1]]),
     );
     Some(STRAIGHT | here[axis].abs_diff(stop) << 2 | u32::from(Heading::along(axis, here[axis], stop).0))
 }

@@ -6,7 +6,7 @@ use tidewarp_model::{LpId, ScenarioError, Setting, Time};
 
 use super::district::{Plan, SIDE, is_arterial};
 use super::lattice::{Heading, Lattice, MAX_SIDE, Point};
-use super::{Dice, fraction};
+use super::{KeyedRng, fraction};
 use crate::{Link, RoadClass, Signal};
 
 /// Columns and rows from one freeway to the next. The first lies half as far from the edge.
@@ -53,11 +53,11 @@ pub struct Streets {
     rivers: Vec<u32>,
     plans: Vec<Plan>,
     short_links: f64,
-    plan_dice: Dice,
-    gap_dice: Dice,
-    quad_dice: Dice,
-    signal_dice: Dice,
-    pub route_dice: Dice,
+    plan_rng: KeyedRng,
+    gap_rng: KeyedRng,
+    quad_rng: KeyedRng,
+    signal_rng: KeyedRng,
+    pub route_rng: KeyedRng,
 }
 
 impl Streets {
@@ -68,17 +68,17 @@ impl Streets {
         if lattice.columns.max(lattice.full_rows) > MAX_SIDE {
             return Err(aspect.error(format!("expected a city of at most {MAX_SIDE} blocks on each side")));
         }
-        let plan_dice = Dice::new(seed, "plans");
+        let plan_rng = KeyedRng::new(seed, "plans");
         Ok(Self {
             lattice,
             short_links: city.get("short_links").or(0.05).number(0.0..=0.5)?,
             rivers: rivers(city.get("rivers").or(0).integer(0..=1000)?, lattice.columns),
-            plans: (0..PLANS).map(|plan| Plan::draw(Dice(plan_dice.roll(!plan as u64)))).collect(),
-            plan_dice,
-            gap_dice: Dice::new(seed, "gaps"),
-            quad_dice: Dice::new(seed, "quads"),
-            signal_dice: Dice::new(seed, "signals"),
-            route_dice: Dice::new(seed, "routes"),
+            plans: (0..PLANS).map(|plan| Plan::draw(KeyedRng(plan_rng.roll(!plan as u64)))).collect(),
+            plan_rng,
+            gap_rng: KeyedRng::new(seed, "gaps"),
+            quad_rng: KeyedRng::new(seed, "quads"),
+            signal_rng: KeyedRng::new(seed, "signals"),
+            route_rng: KeyedRng::new(seed, "routes"),
         })
     }
 
@@ -97,13 +97,13 @@ impl Streets {
     pub fn location(&self, point: Point) -> [f64; 2] {
         // Quads start at odd coordinates, so that short links join tiles too.
         let quad = point.map(|coordinate| coordinate.div_ceil(2));
-        let roll = self.quad_dice.roll_at(quad);
+        let roll = self.quad_rng.roll_at(quad);
         [0, 1].map(|axis| {
             let squeeze = fraction(roll, axis) / (2.0 * self.short_links);
             let gap = if squeeze < 1.0 {
                 between(SHORT_BLOCK_M, squeeze)
             } else {
-                between(BLOCK_M, fraction(self.gap_dice.roll(quad[axis].into()), axis))
+                between(BLOCK_M, fraction(self.gap_rng.roll(quad[axis].into()), axis))
             };
             let middle =
                 f64::from(2 * quad[axis]) * MEAN_BLOCK_M + between(JITTER_M, fraction(roll, 2 + axis));
@@ -135,7 +135,7 @@ impl Streets {
     /// there is no district, and all streets are there and two-way.
     pub fn plan(&self, corner: Point) -> Option<&Plan> {
         let is_enclosed = self.has_next_arterial(0, corner[0]) && self.has_next_arterial(1, corner[1]);
-        is_enclosed.then(|| &self.plans[self.plan_dice.roll_at(corner) as usize % PLANS])
+        is_enclosed.then(|| &self.plans[self.plan_rng.roll_at(corner) as usize % PLANS])
     }
 
     pub fn links(&self, lps: Range<LpId>) -> Vec<Link> {
@@ -214,7 +214,7 @@ impl Streets {
     fn signal(&self, at: Point, heading: Heading) -> Option<Signal> {
         const LOST_S: u8 = 3;
         at.iter().all(|&line| line.is_multiple_of(SIDE) && !is_freeway(line)).then(|| {
-            let roll = self.signal_dice.roll_at(at);
+            let roll = self.signal_rng.roll_at(at);
             let half_s = 30 + (roll % 16) as u8;
             let offset_s = ((roll >> 8) % u64::from(2 * half_s)) as u8 + half_s * heading.axis() as u8;
             Signal { cycle_s: 2 * half_s, offset_s, green_s: half_s - LOST_S }

@@ -14,7 +14,7 @@ use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, ScenarioError, Setting, Time};
 
 use super::lattice::{Lattice, Point};
-use super::{Dice, fraction};
+use super::{KeyedRng, fraction};
 use crate::Settings;
 use keys::{Curve, HotSpot, Role};
 use wave::{Origins, Pull, Timing, Wave};
@@ -35,8 +35,8 @@ pub struct Demand {
     /// Each wave's last trip and one, packed close for searching.
     wave_ends: Vec<u32>,
     pub hot_spot_trips: Vec<Range<u32>>,
-    trip_dice: Dice,
-    wave_dice: Dice,
+    trip_rng: KeyedRng,
+    wave_rng: KeyedRng,
 }
 
 impl Demand {
@@ -68,33 +68,29 @@ impl Demand {
         }
         hot_spot_trips.truncate(spots.len());
         let wave_ends = waves.iter().map(|wave| wave.trips.end).collect();
-        let (trip_dice, wave_dice) = (Dice::new(settings.seed, "trips"), Dice::new(settings.seed, "waves"));
-        Ok(Self { lattice, reaches, waves, wave_ends, hot_spot_trips, trip_dice, wave_dice })
+        let (trip_rng, wave_rng) =
+            (KeyedRng::new(settings.seed, "trips"), KeyedRng::new(settings.seed, "waves"));
+        Ok(Self { lattice, reaches, waves, wave_ends, hot_spot_trips, trip_rng, wave_rng })
     }
 
     /// A trip's first two rolls decide its time, its origin within a lot and its kind.
     fn rolls(&self, trip: u32) -> [u64; 2] {
-        let first = self.trip_dice.roll(trip.into());
+        let first = self.trip_rng.roll(trip.into());
         [first, mix(first)]
     }
 
     pub fn timetable(&self, lps: Range<LpId>) -> Timetable {
         let mut departures = Vec::new();
         for wave in &self.waves {
-            wave.deal(
-                &self.lattice,
-                &lps,
-                self.wave_dice.roll(wave.trips.start.into()),
-                &mut |lot, trips| {
-                    for trip in trips {
-                        let rolls = self.rolls(trip);
-                        let origin = lot.start + (fraction(rolls[1], 2) * lot.len() as f64) as u32;
-                        if lps.contains(&origin) {
-                            departures.push((origin - lps.start, wave.timing.draw(rolls), trip));
-                        }
+            wave.deal(&self.lattice, &lps, self.wave_rng.roll(wave.trips.start.into()), &mut |lot, trips| {
+                for trip in trips {
+                    let rolls = self.rolls(trip);
+                    let origin = lot.start + (fraction(rolls[1], 2) * lot.len() as f64) as u32;
+                    if lps.contains(&origin) {
+                        departures.push((origin - lps.start, wave.timing.draw(rolls), trip));
                     }
-                },
-            );
+                }
+            });
         }
         Timetable::new(lps, &departures)
     }
@@ -102,7 +98,7 @@ impl Demand {
     pub fn time_and_destination(&self, trip: u32, origin: LpId) -> (Time, Point) {
         let wave = &self.waves[self.wave_ends.partition_point(|&end| end <= trip)];
         let (rolls, start) = (self.rolls(trip), self.lattice.point(origin));
-        let mut chance = fraction(Dice(rolls[1]).roll(2), 0);
+        let mut chance = fraction(KeyedRng(rolls[1]).roll(2), 0);
         let kind = KINDS.iter().position(|(part, _)| {
             chance -= part;
             chance < 0.0
@@ -115,7 +111,7 @@ impl Demand {
                 }
                 None => (from, self.reaches[kind.unwrap_or(0)][axis]),
             };
-            mean + deviation * bell::draw(Dice(rolls[1]).roll(axis as u64))
+            mean + deviation * bell::draw(KeyedRng(rolls[1]).roll(axis as u64))
         });
         (wave.timing.draw(rolls), self.destination_near(place, origin))
     }

@@ -15,17 +15,17 @@
 //! None of this rests on time or on a disk; the timers only decide how soon things mend. An
 //! operator's declaration changes the voters, and that does rest on its being true (see [`VoterSet`]).
 
-mod council;
 mod replacement;
 mod report;
+mod voters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-pub use council::VoterSet;
 use replacement::Step;
 pub use replacement::{Change, Claim, Member, MemberList};
 pub use report::{HostId, Identity, Report, Standing};
+pub use voters::VoterSet;
 
 /// How often to call [`Supervisor::handle_tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -44,7 +44,7 @@ const STAGGER: Duration = Duration::from_millis(200);
 /// Time for another host's new member to start, before taking the next turn anyway.
 const TURN: Duration = Duration::from_secs(4);
 /// How long a member may be without a quorum when the other hosts' reports explain why.
-const HOPELESS: Duration = Duration::from_secs(2);
+const EXPLAINED_LOSS_OF_QUORUM: Duration = Duration::from_secs(2);
 /// The same when they do not: it may be starting, or merely starved.
 const STUCK: Duration = Duration::from_secs(20);
 
@@ -52,8 +52,8 @@ const STUCK: Duration = Duration::from_secs(20);
 pub enum Action {
     /// Send this host our report, and hand its answer to `handle_report`.
     Ask(HostId),
-    /// Try `change` through the member on `via`, and take a survey there whether or not it worked.
-    /// Always answer with `handle_survey`.
+    /// Try `change` through the member on `via`, and list the members there whether or not it worked.
+    /// Always answer with `handle_member_list`.
     Consult { asker: Identity, via: HostId, change: Option<Change> },
     /// Start a member on an empty folder.
     Start { identity: Identity, members: Vec<Identity>, founding: bool },
@@ -83,7 +83,7 @@ struct Running {
 pub struct Supervisor {
     me: HostId,
     hosts: usize,
-    council: VoterSet,
+    voter_set: VoterSet,
     phase: Phase,
     /// The latest from each other voter, while it is fresh.
     heard: BTreeMap<HostId, (Duration, Standing)>,
@@ -98,14 +98,14 @@ pub struct Supervisor {
 impl Supervisor {
     /// No member from an earlier life of this host may be running. A machine that is not in the
     /// list passes `hosts` as `me`. `seed` must never repeat.
-    pub fn new(now: Duration, me: HostId, hosts: usize, council: VoterSet, seed: u64) -> Self {
-        let is_voter = council.voters().contains(&me);
+    pub fn new(now: Duration, me: HostId, hosts: usize, voter_set: VoterSet, seed: u64) -> Self {
+        let is_voter = voter_set.voters().contains(&me);
         let others = (0..hosts).filter(|&host| is_voter && host != me);
         Self {
             me,
             hosts,
             actions: others.clone().map(Action::Ask).collect(),
-            council,
+            voter_set,
             phase: Phase::Introducing { unheard: others.collect(), until: now + INTRODUCTION },
             heard: BTreeMap::new(),
             false_starts: 0,
@@ -119,8 +119,8 @@ impl Supervisor {
         self.actions.pop_front()
     }
 
-    pub fn council(&self) -> &VoterSet {
-        &self.council
+    pub fn voter_set(&self) -> &VoterSet {
+        &self.voter_set
     }
 
     pub fn report(&self, now: Duration) -> Report {
@@ -134,48 +134,48 @@ impl Supervisor {
                 Standing::Member { serving: self.is_serving(now), founders: member.founders.clone() }
             }
         };
-        Report { from: self.me, council: self.council.clone(), standing }
+        Report { from: self.me, voter_set: self.voter_set.clone(), standing }
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.heard.retain(|_, (at, _)| now < *at + FRESH);
-        if self.council.voters().contains(&self.me) && !self.is_serving(now) {
+        if self.voter_set.voters().contains(&self.me) && !self.is_serving(now) {
             self.advance(now);
-            self.ask(self.council.voters() | self.council.awaited());
+            self.ask(self.voter_set.voters() | self.voter_set.awaited());
         } else if let Phase::Running(member) = &mut self.phase {
             member.doubted_since = None;
         }
         if now >= self.next_gossip {
             self.next_gossip = now + GOSSIP;
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
-            let undecided = !self.council.awaited().is_empty();
-            self.ask(if undecided { self.council.voters().clone() } else { [self.gossip_turn].into() });
+            let undecided = !self.voter_set.awaited().is_empty();
+            self.ask(if undecided { self.voter_set.voters().clone() } else { [self.gossip_turn].into() });
         }
     }
 
     pub fn handle_report(&mut self, now: Duration, report: Report) {
-        if !report.council.fits(self.hosts) || report.council.rank() < self.council.rank() {
+        if !report.voter_set.fits(self.hosts) || report.voter_set.rank() < self.voter_set.rank() {
             return;
         }
-        if report.council.rank() > self.council.rank() {
-            self.adopt(now, report.council.clone());
-        } else if !self.council.awaited().is_empty() {
-            self.council.merge(&report.council);
-            if self.council.awaited().is_empty() {
-                self.actions.push_back(Action::Remember(self.council.clone()));
+        if report.voter_set.rank() > self.voter_set.rank() {
+            self.adopt(now, report.voter_set.clone());
+        } else if !self.voter_set.awaited().is_empty() {
+            self.voter_set.merge(&report.voter_set);
+            if self.voter_set.awaited().is_empty() {
+                self.actions.push_back(Action::Remember(self.voter_set.clone()));
             }
         }
         if let (Phase::Offering { identity, .. }, Standing::Member { founders, .. }) =
             (&self.phase, &report.standing)
             && founders.contains(identity)
         {
-            let at = now + STAGGER * self.council.voters().range(..self.me).count() as u32;
+            let at = now + STAGGER * self.voter_set.voters().range(..self.me).count() as u32;
             self.phase = Phase::Founding { identity: *identity, founders: founders.clone(), at };
         }
         if let Phase::Introducing { unheard, .. } = &mut self.phase {
             unheard.remove(&report.from);
         }
-        if report.from != self.me && self.council.voters().contains(&report.from) {
+        if report.from != self.me && self.voter_set.voters().contains(&report.from) {
             self.heard.insert(report.from, (now, report.standing));
         }
     }
@@ -184,28 +184,28 @@ impl Supervisor {
     pub fn handle_declaration(&mut self, now: Duration, dead: &[HostId]) {
         let living: BTreeSet<HostId> = (0..self.hosts).filter(|host| !dead.contains(host)).collect();
         if !living.is_empty() {
-            self.adopt(now, self.council.successor(living.clone()));
+            self.adopt(now, self.voter_set.successor(living.clone()));
             self.ask(living);
         }
     }
 
     /// `None` if the member that was consulted did not reach a quorum in time.
-    pub fn handle_survey(&mut self, now: Duration, asker: Identity, survey: Option<MemberList>) {
+    pub fn handle_member_list(&mut self, now: Duration, asker: Identity, member_list: Option<MemberList>) {
         let Phase::Joining { identity, via, since, consulting } = &mut self.phase else { return };
         if *identity != asker {
             return;
         }
-        let Some(survey) = survey.filter(|_| now < *since + STUCK) else {
+        let Some(member_list) = member_list.filter(|_| now < *since + STUCK) else {
             self.phase = Phase::Resting { until: now };
             return;
         };
-        match survey.next_step(asker, now < *since + TURN) {
+        match member_list.next_step(asker, now < *since + TURN) {
             Step::Make(change) => {
                 self.actions.push_back(Action::Consult { asker, via: *via, change: Some(change) })
             }
             Step::Wait => *consulting = false,
             Step::Start => {
-                self.start(asker, survey.members.iter().map(|member| member.identity).collect(), false)
+                self.start(asker, member_list.members.iter().map(|member| member.identity).collect(), false)
             }
         }
     }
@@ -236,7 +236,7 @@ impl Supervisor {
             self.phase = Phase::Resting { until: now };
         }
         match &mut self.phase {
-            Phase::Resting { until } if now >= *until && self.council.awaited().is_empty() => {
+            Phase::Resting { until } if now >= *until && self.voter_set.awaited().is_empty() => {
                 self.phase = Phase::Offering { identity: self.draw_identity(self.me), majority_since: None };
                 self.join_or_found(now);
             }
@@ -268,13 +268,14 @@ impl Supervisor {
             Standing::Offering(offer) if offer.host == host => Some((host, *offer)),
             _ => None,
         }));
-        *majority_since = (offers.len() >= self.council.majority()).then(|| majority_since.unwrap_or(now));
+        *majority_since = (offers.len() >= self.voter_set.majority()).then(|| majority_since.unwrap_or(now));
 
         // Earlier hosts propose first, so that rivals rarely split the offers between them.
-        let waits = offers.range(..self.me).count() + usize::from(offers.len() < self.council.voters().len());
+        let waits =
+            offers.range(..self.me).count() + usize::from(offers.len() < self.voter_set.voters().len());
         if majority_since.is_some_and(|since| now >= since + GRACE * waits as u32) {
             // An absent voter gets an identity that nobody holds, and replaces it when it comes.
-            let voters = self.council.voters().clone().into_iter();
+            let voters = self.voter_set.voters().clone().into_iter();
             let founders =
                 voters.map(|host| offers.get(&host).copied().unwrap_or_else(|| self.draw_identity(host)));
             let founders = founders.collect();
@@ -285,7 +286,7 @@ impl Supervisor {
     /// Killing a member is always safe, but may cost the record. So one that is cut off from most
     /// hosts is kept for ever: its quorum may be on the other side.
     fn retire_if_useless(&mut self, now: Duration) {
-        let majority = self.council.majority();
+        let majority = self.voter_set.majority();
         let members = 1 + self
             .heard
             .values()
@@ -297,22 +298,22 @@ impl Supervisor {
             (1 + self.heard.len() >= majority).then(|| member.doubted_since.unwrap_or(now));
 
         let left_behind = others_serve && member.served_at.is_some();
-        let patience = if members < majority || left_behind { HOPELESS } else { STUCK };
+        let patience = if members < majority || left_behind { EXPLAINED_LOSS_OF_QUORUM } else { STUCK };
         if member.doubted_since.is_some_and(|since| now >= since + patience) {
             self.actions.push_back(Action::Stop);
             self.handle_exit(now);
         }
     }
 
-    fn adopt(&mut self, now: Duration, council: VoterSet) {
+    fn adopt(&mut self, now: Duration, voter_set: VoterSet) {
         if let Phase::Running(_) = self.phase {
             self.actions.push_back(Action::Stop);
         }
         self.phase = Phase::Resting { until: now };
         self.heard.clear();
-        self.council = council;
-        self.council.acknowledge(self.me);
-        self.actions.push_back(Action::Remember(self.council.clone()));
+        self.voter_set = voter_set;
+        self.voter_set.acknowledge(self.me);
+        self.actions.push_back(Action::Remember(self.voter_set.clone()));
     }
 
     fn start(&mut self, identity: Identity, members: Vec<Identity>, founding: bool) {

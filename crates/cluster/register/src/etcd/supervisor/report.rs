@@ -18,7 +18,7 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub from: HostId,
-    pub council: VoterSet,
+    pub voter_set: VoterSet,
     pub standing: Standing,
 }
 

@@ -19,17 +19,17 @@ use tidewarp_checkpoint::Address;
 use tidewarp_credentials::Credentials;
 use tidewarp_model::WorkerId;
 
-use super::LISTENER;
 use super::connection::Connection;
-use crate::framing::{self, HEADER_BYTES};
-use crate::net;
+use crate::transport::framing::{self, HEADER_BYTES};
+use crate::transport::net;
 
-/// Connections that have not said who they are. A further one turns out the oldest.
+pub(crate) const LISTENER: Token = Token(usize::MAX - 2);
+/// Connections that have not said who they are. A further one closes the oldest.
 const MOST_STRANGERS: usize = 512;
-/// A worker that is turned out by a flood of strangers dials again.
+/// A worker whose connection is closed by a flood of strangers dials again.
 const MOST_DIALS: u32 = 8;
 
-pub(super) enum Arrival<'a> {
+pub(crate) enum Arrival<'a> {
     Frame { from: WorkerId, bytes: &'a [u8] },
     Broken(WorkerId),
 }
@@ -62,7 +62,7 @@ enum Channel {
     Broken,
 }
 
-pub(super) struct PeerSockets {
+pub(crate) struct PeerSockets {
     epoch: u64,
     me: WorkerId,
     registry: Registry,
@@ -78,7 +78,7 @@ pub(super) struct PeerSockets {
 }
 
 impl PeerSockets {
-    pub(super) fn new(
+    pub(crate) fn new(
         registry: &Registry,
         listener: std::net::TcpListener,
         credentials: &Credentials,
@@ -102,13 +102,13 @@ impl PeerSockets {
         })
     }
 
-    pub(super) fn buffered_bytes(&self) -> usize {
+    pub(crate) fn buffered_bytes(&self) -> usize {
         self.held_bytes
             + self.connections.iter().map(|(_, (_, connection))| connection.buffered_bytes()).sum::<usize>()
     }
 
     /// Fails when the channel breaks. After that, frames for it are dropped without a word.
-    pub(super) fn send(
+    pub(crate) fn send(
         &mut self,
         to: WorkerId,
         frame: Vec<u8>,
@@ -130,7 +130,7 @@ impl PeerSockets {
         sent.inspect_err(|_| drop(self.abandon(to)))
     }
 
-    pub(super) fn accept(&mut self) {
+    pub(crate) fn accept(&mut self) {
         while let Ok((socket, _)) = self.listener.accept() {
             if self.strangers.len() == MOST_STRANGERS {
                 self.close(self.strangers[0]);
@@ -142,7 +142,7 @@ impl PeerSockets {
         }
     }
 
-    pub(super) fn handle(&mut self, event: &Event, buffer: &mut [u8], mut deliver: impl FnMut(Arrival)) {
+    pub(crate) fn handle(&mut self, event: &Event, buffer: &mut [u8], mut deliver: impl FnMut(Arrival)) {
         let Token(slot) = event.token();
         if !self.connections.contains(slot) || self.serve(slot, event, buffer, &mut deliver).is_ok() {
             return;

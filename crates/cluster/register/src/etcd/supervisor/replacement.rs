@@ -63,7 +63,7 @@ impl MemberList {
             Some(old) => {
                 Step::Make(Change::Claim { expected: self.claim, new: Claim { remove: old.id, add: me } })
             }
-            // The members are newer than the claim, or this is another council's etcd: look again.
+            // The members are newer than the claim, or this is another voter set's etcd: look again.
             None => Step::Wait,
         }
     }

@@ -10,7 +10,7 @@ use tidewarp_api::{Cancellation, Resumption, Submission};
 use tidewarp_protocol::{Command, Refusal};
 use tokio::time::{Instant, sleep};
 
-use super::peers::Original;
+use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
 /// Outlasts an election.
@@ -20,7 +20,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) async fn submit(
     State(api): Shared,
     Run(run): Run,
-    request: Original,
+    request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let content_type = request.headers.get(header::CONTENT_TYPE);
     let Submission { scenario, settings } =
@@ -37,7 +37,7 @@ pub(super) async fn submit(
 pub(super) async fn cancel(
     State(api): Shared,
     Run(run): Run,
-    request: Original,
+    request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Cancellation { reason } = json(&request)?;
     // The reason goes into the record, which must stay small.
@@ -48,7 +48,7 @@ pub(super) async fn cancel(
 pub(super) async fn resume(
     State(api): Shared,
     Run(run): Run,
-    request: Original,
+    request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Resumption { settings, recompute, dead } = json(&request)?;
     if !dead.is_empty() && !request.was_passed_on() {
@@ -62,13 +62,13 @@ pub(super) async fn resume(
     api.command(Command::Resume { run, settings, recompute }, &request).await
 }
 
-fn json<T: DeserializeOwned>(request: &Original) -> Result<T, Failure> {
+fn json<T: DeserializeOwned>(request: &BufferedRequest) -> Result<T, Failure> {
     serde_json::from_slice(if request.body.is_empty() { b"{}" } else { &request.body })
         .map_err(Failure::bad_input)
 }
 
 impl Api {
-    async fn command(&self, command: Command, request: &Original) -> Result<Response, Failure> {
+    async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
         let began = Instant::now();
         loop {
             let response = self.try_command(&command, request).await.into_response();
@@ -80,7 +80,7 @@ impl Api {
         }
     }
 
-    async fn try_command(&self, command: &Command, request: &Original) -> Result<Response, Failure> {
+    async fn try_command(&self, command: &Command, request: &BufferedRequest) -> Result<Response, Failure> {
         if let Some(response) = self.pass_on(request).await? {
             return Ok(response);
         }

@@ -14,22 +14,22 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Api, Context};
-use crate::agent::Guest;
+use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
 const BUFFER_BYTES: usize = 32 << 10;
-const LONGEST_FAREWELL: Duration = Duration::from_secs(4);
+const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 
 /// A request's way back to its connection.
 #[derive(Clone)]
-pub(super) struct Visit {
-    guest: Arc<Guest>,
+pub(super) struct ConnectionHandle {
+    admission: Arc<Admission>,
     demoted: Arc<Notify>,
 }
 
-impl Visit {
+impl ConnectionHandle {
     pub(super) fn admit(&self) {
-        self.guest.admit();
+        self.admission.admit();
     }
 
     /// Moves the connection for good, with its copying and encryption, to threads that give way to the run.
@@ -67,28 +67,30 @@ impl Server {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(LONGEST_FAREWELL, wait).await.ok();
+        tokio::time::timeout(LONGEST_DRAIN, wait).await.ok();
     }
 
-    pub(crate) async fn serve(&self, socket: TcpStream, guest: Arc<Guest>) -> io::Result<()> {
+    pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {
         // Finds clients that vanished. One that is merely slow answers, and may stay.
         socket2::SockRef::from(&socket).set_keepalive(true)?;
         match &self.tls {
-            Some(tls) => self.converse(tls.accept(socket).await?, guest).await,
-            None => self.converse(socket, guest).await,
+            Some(tls) => self.serve_http(tls.accept(socket).await?, admission).await,
+            None => self.serve_http(socket, admission).await,
         }
     }
 
-    async fn converse(
+    async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        guest: Arc<Guest>,
+        admission: Arc<Admission>,
     ) -> io::Result<()> {
         let demoted = Arc::new(Notify::new());
-        let (router, visit) =
-            (TowerToHyperService::new(self.router.clone()), Visit { guest, demoted: demoted.clone() });
+        let (router, handle) = (
+            TowerToHyperService::new(self.router.clone()),
+            ConnectionHandle { admission, demoted: demoted.clone() },
+        );
         let service = service_fn(move |mut request: hyper::Request<_>| {
-            request.extensions_mut().insert(visit.clone());
+            request.extensions_mut().insert(handle.clone());
             router.call(request)
         });
         let mut http = hyper::server::conn::http1::Builder::new();

@@ -8,7 +8,7 @@ use tidewarp_api::AgentStatus;
 use tidewarp_checkpoint::RunId;
 use tidewarp_protocol::{Agent, encode};
 
-use super::peers::Original;
+use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
@@ -35,7 +35,7 @@ pub(super) async fn agent(State(api): Shared) -> Json<AgentStatus> {
 pub(super) async fn overview(
     State(api): Shared,
     Run(run): Run,
-    request: Original,
+    request: BufferedRequest,
 ) -> Result<Response, Failure> {
     api.ask_coordinator(run, &request, Json, move |agent| {
         agent.overview().filter(|overview| overview.run == run)
@@ -43,7 +43,11 @@ pub(super) async fn overview(
     .await
 }
 
-pub(super) async fn tiles(State(api): Shared, Run(run): Run, request: Original) -> Result<Response, Failure> {
+pub(super) async fn tiles(
+    State(api): Shared,
+    Run(run): Run,
+    request: BufferedRequest,
+) -> Result<Response, Failure> {
     let look = move |agent: &Agent| {
         agent.overview().filter(|overview| overview.run == run).and_then(|_| agent.tile_map())
     };
@@ -62,7 +66,7 @@ pub(super) async fn timeline(
     State(api): Shared,
     Run(run): Run,
     Query(query): Query<TimelineQuery>,
-    request: Original,
+    request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let present = |rows: Vec<_>| {
         if query.postcard { encode(&rows).into_response() } else { Json(rows).into_response() }
@@ -76,7 +80,7 @@ impl Api {
     async fn ask_coordinator<T: Send + 'static, R: IntoResponse>(
         &self,
         run: RunId,
-        request: &Original,
+        request: &BufferedRequest,
         present: impl FnOnce(T) -> R,
         look: impl FnOnce(&Agent) -> Option<T> + Send + 'static,
     ) -> Result<Response, Failure> {

@@ -13,14 +13,14 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use super::hosts::fingerprint;
-use super::membership::{consult, probe};
+use super::membership::{change_and_list, probe};
 use super::port::{Caller, Port};
 use super::process::MemberProcess;
 use super::{SupervisionSettings, View};
-use crate::etcd::{Channel, Endpoint};
-use crate::supervisor::{Action, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet};
+use crate::etcd::client::{Channel, Endpoint};
+use crate::etcd::supervisor::{Action, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet};
 
-const COUNCIL_FILE: &str = "council";
+const VOTER_SET_FILE: &str = "council";
 /// For one exchange with another supervisor or with a member.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
@@ -35,7 +35,7 @@ enum Outcome {
     Probed(Identity, Option<Channel>),
 }
 
-pub(super) struct Shell {
+pub(super) struct EventLoop {
     settings: Arc<SupervisionSettings>,
     supervisor: Supervisor,
     origin: Instant,
@@ -48,14 +48,14 @@ pub(super) struct Shell {
     pub endpoints: watch::Sender<Vec<Endpoint>>,
 }
 
-impl Shell {
+impl EventLoop {
     pub fn new(settings: Arc<SupervisionSettings>, private_folder: File) -> Self {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
-        let council = recall(&settings.folder, fingerprint).filter(|council| council.fits(hosts));
-        let council = council.unwrap_or_else(|| VoterSet::first(hosts));
+        let voter_set = recall(&settings.folder, fingerprint).filter(|voter_set| voter_set.fits(hosts));
+        let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
         let me = settings.me.unwrap_or(hosts);
-        let shell = Self {
-            supervisor: Supervisor::new(Duration::ZERO, me, hosts, council.clone(), fastrand::u64(..)),
+        let event_loop = Self {
+            supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..)),
             origin: Instant::now(),
             port: Arc::new(Port::new(&settings.credentials, fingerprint, private_folder)),
             settings,
@@ -63,11 +63,11 @@ impl Shell {
             tasks: JoinSet::new(),
             asking: BTreeSet::new(),
             strangers: VecDeque::new(),
-            view: watch::Sender::new(View { council, member_pid: None }),
+            view: watch::Sender::new(View { voter_set, member_pid: None }),
             endpoints: watch::Sender::default(),
         };
-        shell.publish_endpoints();
-        shell
+        event_loop.publish_endpoints();
+        event_loop
     }
 
     /// Runs until the sender of declarations is dropped.
@@ -92,7 +92,7 @@ impl Shell {
                 self.perform(action);
             }
             let member_pid = self.member.as_ref().map(|(_, process)| process.id());
-            self.view.send_replace(View { council: self.supervisor.council().clone(), member_pid });
+            self.view.send_replace(View { voter_set: self.supervisor.voter_set().clone(), member_pid });
         }
     }
 
@@ -116,7 +116,9 @@ impl Shell {
             }
             Outcome::Admitted(Some(caller)) => self.answer(*caller),
             Outcome::Asked(_, None) | Outcome::Admitted(None) | Outcome::Answered(None) => {}
-            Outcome::Consulted(asker, survey) => self.supervisor.handle_survey(now, asker, survey),
+            Outcome::Consulted(asker, member_list) => {
+                self.supervisor.handle_member_list(now, asker, member_list)
+            }
             Outcome::Probed(identity, channel) => {
                 if channel.is_some() {
                     self.supervisor.handle_served(now, identity);
@@ -134,7 +136,10 @@ impl Shell {
             Action::Consult { asker, via, change } => {
                 let (endpoint, settings) = (self.endpoint(via), self.settings.clone());
                 self.tasks.spawn(async move {
-                    Outcome::Consulted(asker, in_time(consult(&endpoint, &settings.hosts, change)).await)
+                    Outcome::Consulted(
+                        asker,
+                        in_time(change_and_list(&endpoint, &settings.hosts, change)).await,
+                    )
                 });
             }
             Action::Start { identity, members, founding } => {
@@ -154,9 +159,9 @@ impl Shell {
                 tracing::warn!("giving up the member of etcd");
                 self.member = None;
             }
-            Action::Remember(council) => {
+            Action::Remember(voter_set) => {
                 self.publish_endpoints();
-                if let Err(error) = remember(&self.settings.folder, self.port.fingerprint, &council) {
+                if let Err(error) = remember(&self.settings.folder, self.port.fingerprint, &voter_set) {
                     tracing::warn!(%error, "cannot save which hosts run etcd; the others will remind us");
                 }
             }
@@ -203,7 +208,7 @@ impl Shell {
 
     fn publish_endpoints(&self) {
         self.endpoints.send_replace(
-            self.supervisor.council().voters().iter().map(|&host| self.endpoint(host)).collect(),
+            self.supervisor.voter_set().voters().iter().map(|&host| self.endpoint(host)).collect(),
         );
     }
 
@@ -233,16 +238,16 @@ async fn in_time<T, E: std::fmt::Display>(exchange: impl Future<Output = Result<
 }
 
 fn recall(folder: &Path, fingerprint: u64) -> Option<VoterSet> {
-    let (saved_for, council): (u64, VoterSet) =
-        postcard::from_bytes(&fs::read(folder.join(COUNCIL_FILE)).ok()?).ok()?;
-    (saved_for == fingerprint).then_some(council)
+    let (saved_for, voter_set): (u64, VoterSet) =
+        postcard::from_bytes(&fs::read(folder.join(VOTER_SET_FILE)).ok()?).ok()?;
+    (saved_for == fingerprint).then_some(voter_set)
 }
 
-fn remember(folder: &Path, fingerprint: u64, council: &VoterSet) -> io::Result<()> {
-    let draft = folder.join(COUNCIL_FILE).with_extension("draft");
+fn remember(folder: &Path, fingerprint: u64, voter_set: &VoterSet) -> io::Result<()> {
+    let draft = folder.join(VOTER_SET_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
-    file.write_all(&postcard::to_stdvec(&(fingerprint, council)).map_err(io::Error::other)?)?;
+    file.write_all(&postcard::to_stdvec(&(fingerprint, voter_set)).map_err(io::Error::other)?)?;
     file.sync_all()?;
-    fs::rename(draft, folder.join(COUNCIL_FILE))?;
+    fs::rename(draft, folder.join(VOTER_SET_FILE))?;
     File::open(folder)?.sync_all()
 }

@@ -7,17 +7,19 @@ use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::links::{Lane, Links};
-use super::unauthenticated::{Guest, Unauthenticated};
-use crate::api::Server;
+use crate::agent::{Lane, Links};
+use crate::http::Server;
+use crate::transport::unauthenticated::{Admission, Unauthenticated};
 
-pub(super) async fn keep(listener: TcpListener, links: Arc<Links>, server: Arc<Server>) {
+pub(crate) async fn accept_all(listener: TcpListener, links: Arc<Links>, server: Arc<Server>) {
     let mut unauthenticated = Unauthenticated::default();
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                let (guest, links, server) = (unauthenticated.enter(), links.clone(), server.clone());
-                tokio::spawn(async move { guest.attend(route(socket, &guest, &links, &server)).await });
+                let (admission, links, server) = (unauthenticated.enter(), links.clone(), server.clone());
+                tokio::spawn(
+                    async move { admission.supervise(route(socket, &admission, &links, &server)).await },
+                );
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -29,7 +31,7 @@ pub(super) async fn keep(listener: TcpListener, links: Arc<Links>, server: Arc<S
 
 async fn route(
     mut socket: TcpStream,
-    guest: &Arc<Guest>,
+    admission: &Arc<Admission>,
     links: &Arc<Links>,
     server: &Server,
 ) -> io::Result<()> {
@@ -39,8 +41,8 @@ async fn route(
     match Lane::announced_by(first[0]) {
         Some(lane) => {
             socket.read_u8().await?;
-            links.accept(lane, socket, guest.clone()).await
+            links.accept(lane, socket, admission.clone()).await
         }
-        None => server.serve(socket, guest.clone()).await,
+        None => server.serve(socket, admission.clone()).await,
     }
 }

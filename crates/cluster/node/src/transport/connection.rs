@@ -6,8 +6,8 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use crate::framing::{self, HEADER_BYTES, LARGEST_FRAME, LARGEST_GREETING, Splitter};
-use crate::net;
+use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, LARGEST_GREETING, Splitter};
+use crate::transport::net;
 
 /// Frames are never sent again, so a break costs an epoch. This outlasts four retransmissions.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -75,7 +75,7 @@ impl Connection {
         mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         // Left to itself, rustls would read the socket 4 KiB at a time.
-        super::drain(&mut self.socket, buffer, closed, |mut encrypted| {
+        super::drain::drain(&mut self.socket, buffer, closed, |mut encrypted| {
             while !encrypted.is_empty() {
                 let count = self.tls.read_tls(&mut encrypted)?;
                 self.handshake_bytes += if self.greeted { 0 } else { count };

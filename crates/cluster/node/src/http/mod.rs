@@ -14,7 +14,7 @@ mod watching;
 
 use std::sync::Arc;
 
-use crate::RealDisk;
+use crate::os::disk::RealDisk;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
@@ -28,8 +28,8 @@ use tidewarp_credentials::Credentials;
 use tokio::runtime::Handle as Runtime;
 
 use self::failure::Failure;
+use self::server::ConnectionHandle;
 pub(crate) use self::server::Server;
-use self::server::Visit;
 use crate::agent::{Coordination, Handle, Identity};
 
 /// An imported city travels in its scenario.
@@ -98,8 +98,8 @@ fn router(api: Arc<Api>) -> Router {
 async fn demand_token(State(api): Shared, request: Request, next: Next) -> Response {
     let presented = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     if presented.is_some_and(|presented| api.context.credentials.token().accepts_header(presented)) {
-        if let Some(visit) = request.extensions().get::<Visit>() {
-            visit.admit();
+        if let Some(handle) = request.extensions().get::<ConnectionHandle>() {
+            handle.admit();
         }
         return next.run(request).await;
     }

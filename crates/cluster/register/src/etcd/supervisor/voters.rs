@@ -11,7 +11,7 @@ pub struct VoterSet {
     /// How many declarations led here. The highest wins.
     serial: u64,
     voters: BTreeSet<HostId>,
-    /// Hosts that were not declared dead, and may still run a member for an earlier council.
+    /// Hosts that were not declared dead, and may still run a member for an earlier voter set.
     awaited: BTreeSet<HostId>,
 }
 
@@ -36,7 +36,7 @@ impl VoterSet {
         self.voters.len() / 2 + 1
     }
 
-    /// Whether a council from a disk or the wire makes sense among this many hosts.
+    /// Whether a voter set from a disk or the wire makes sense among this many hosts.
     pub fn fits(&self, hosts: usize) -> bool {
         self.voters.len() % 2 == 1 && self.voters.union(&self.awaited).all(|&host| host < hosts)
     }
@@ -45,7 +45,7 @@ impl VoterSet {
         (self.serial, &self.voters)
     }
 
-    /// Pools what two hosts know of the same council.
+    /// Pools what two hosts know of the same voter set.
     pub(super) fn merge(&mut self, other: &Self) {
         self.awaited.retain(|host| other.awaited.contains(host));
     }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 
 use super::{Api, Failure};
-use crate::net;
+use crate::transport::net;
 
 /// Marks a request that has been passed on once, and must not be again.
 const PASSED_ON: &str = "tidewarp-passed-on";
@@ -22,14 +22,14 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_millis(300);
 
 /// A client's request, kept in case it has to be passed on.
-pub(super) struct Original {
+pub(super) struct BufferedRequest {
     pub method: Method,
     pub uri: Uri,
     pub headers: HeaderMap,
     pub body: Bytes,
 }
 
-impl<S: Send + Sync> axum::extract::FromRequest<S> for Original {
+impl<S: Send + Sync> axum::extract::FromRequest<S> for BufferedRequest {
     type Rejection = Failure;
 
     async fn from_request(request: Request<Body>, state: &S) -> Result<Self, Failure> {
@@ -40,7 +40,7 @@ impl<S: Send + Sync> axum::extract::FromRequest<S> for Original {
     }
 }
 
-impl Original {
+impl BufferedRequest {
     pub(super) fn was_passed_on(&self) -> bool {
         self.headers.contains_key(PASSED_ON)
     }
@@ -57,7 +57,7 @@ impl Api {
 
     /// Has the coordinator answer a request, or returns `None` if that is this agent. It gives up when another
     /// takes over, since the old one may be frozen.
-    pub(super) async fn pass_on(&self, request: &Original) -> Result<Option<Response<Body>>, Failure> {
+    pub(super) async fn pass_on(&self, request: &BufferedRequest) -> Result<Option<Response<Body>>, Failure> {
         let coordinator = self.coordinator().await.ok_or_else(|| {
             Failure::unsure(self.context.coordination.explain("the cluster has no coordinator"))
         })?;
@@ -91,7 +91,7 @@ impl Api {
         path: &str,
         check: impl Fn(Bytes) -> Option<T> + Sync,
     ) -> Option<T> {
-        let request = Original {
+        let request = BufferedRequest {
             method: Method::GET,
             uri: path.parse().ok()?,
             headers: HeaderMap::new(),
@@ -114,7 +114,7 @@ impl Api {
         }
     }
 
-    async fn ask(&self, agent: &str, original: &Original) -> anyhow::Result<Response<Bytes>> {
+    async fn ask(&self, agent: &str, original: &BufferedRequest) -> anyhow::Result<Response<Bytes>> {
         let mut request = Request::builder()
             .method(&original.method)
             .uri(&original.uri)

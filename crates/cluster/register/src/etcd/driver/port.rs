@@ -17,7 +17,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::CLIENT_SOCKET;
-use crate::supervisor::Report;
+use crate::etcd::supervisor::Report;
 
 const RELAY_BYTES: usize = 16 << 10;
 

@@ -1,10 +1,10 @@
-//! An etcd that the agents run themselves: the I/O around [`crate::supervisor`].
+//! An etcd that the agents run themselves: the I/O around [`crate::etcd::supervisor`].
 
+mod event_loop;
 mod hosts;
 mod membership;
 mod port;
 mod process;
-mod shell;
 
 use std::fs::File;
 use std::net::{IpAddr, TcpListener};
@@ -13,14 +13,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use event_loop::EventLoop;
 pub use hosts::Host;
 pub use process::find_etcd;
-use shell::Shell;
 use tidewarp_credentials::Credentials;
 use tokio::sync::{mpsc, watch};
 
-use crate::etcd::{EtcdRegister, History};
-use crate::supervisor::{HostId, VoterSet};
+use crate::etcd::client::{EtcdRegister, History};
+use crate::etcd::supervisor::{HostId, VoterSet};
 use crate::{Error, Register, Result};
 
 /// Only its owner may enter. It holds the member's keys and its socket for clients.
@@ -59,7 +59,7 @@ impl SupervisionSettings {
 }
 
 struct View {
-    council: VoterSet,
+    voter_set: VoterSet,
     member_pid: Option<u32>,
 }
 
@@ -82,10 +82,13 @@ impl Supervision {
         let private_folder = settings.prepare_private_folder()?;
 
         let settings = Arc::new(settings);
-        let shell = Shell::new(settings.clone(), private_folder);
-        let register =
-            Register::in_etcd(EtcdRegister::new(shell.endpoints.subscribe(), "supervised", History::Compact));
-        let view = shell.view.subscribe();
+        let event_loop = EventLoop::new(settings.clone(), private_folder);
+        let register = Register::in_etcd(EtcdRegister::new(
+            event_loop.endpoints.subscribe(),
+            "supervised",
+            History::Compact,
+        ));
+        let view = event_loop.view.subscribe();
         let (declarations, inbox) = mpsc::unbounded_channel();
 
         // A thread of its own, because the member dies with the thread that started it.
@@ -93,7 +96,7 @@ impl Supervision {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.expect("the system grants an event loop").block_on(async {
                 let listener = listener.map(tokio::net::TcpListener::from_std).transpose();
-                shell.run(listener.expect("the event loop takes a listener"), inbox).await;
+                event_loop.run(listener.expect("the event loop takes a listener"), inbox).await;
             });
         };
         thread::Builder::new().name("etcd-supervisor".into()).spawn(supervise).map_err(Error::unreachable)?;
@@ -110,11 +113,11 @@ impl Supervision {
 
     /// What etcd needs in order to answer, for telling the operator when it does not.
     pub fn requirement(&self) -> String {
-        let council = self.view.borrow().council.clone();
-        if !council.awaited().is_empty() {
-            return Error::Silent(self.names(council.awaited())).to_string();
+        let voter_set = self.view.borrow().voter_set.clone();
+        if !voter_set.awaited().is_empty() {
+            return Error::Silent(self.names(voter_set.awaited())).to_string();
         }
-        let (majority, voters) = (council.majority(), self.names(council.voters()).join(", "));
+        let (majority, voters) = (voter_set.majority(), self.names(voter_set.voters()).join(", "));
         format!(
             "etcd needs {majority} of these hosts: {voters}; if they are gone for good, declare them dead"
         )
@@ -134,7 +137,7 @@ impl Supervision {
         loop {
             let Err(error) = self.register.read().await else { return Ok(()) };
             if Instant::now() > deadline {
-                let silent = self.names(self.view.borrow().council.awaited());
+                let silent = self.names(self.view.borrow().voter_set.awaited());
                 return Err(if silent.is_empty() { error } else { Error::Silent(silent) });
             }
         }

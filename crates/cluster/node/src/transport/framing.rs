@@ -35,7 +35,7 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
 }
 
 /// [`encode`] for a task, whose thread has others to serve.
-pub(crate) async fn encode_politely(value: impl Serialize + Send + 'static) -> io::Result<Vec<u8>> {
+pub(crate) async fn encode_without_blocking(value: impl Serialize + Send + 'static) -> io::Result<Vec<u8>> {
     if postcard::to_io(&value, Allowance(QUICK_BYTES)).is_ok() {
         Ok(encode(&value))
     } else {

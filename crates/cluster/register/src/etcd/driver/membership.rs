@@ -5,14 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::hosts::{Host, identity_in, peer_urls};
-use crate::etcd::messages::{AddMember, ListMembers, RemoveMember, Transaction};
-use crate::etcd::{Channel, Endpoint};
-use crate::supervisor::{Change, Claim, Member, MemberList};
+use crate::etcd::client::messages::{AddMember, ListMembers, RemoveMember, Transaction};
+use crate::etcd::client::{Channel, Endpoint};
+use crate::etcd::supervisor::{Change, Claim, Member, MemberList};
 use crate::{Error, Result};
 
 const CLAIM_KEY: Bytes = Bytes::from_static(b"/tidewarp/replacement");
 
-pub(super) async fn consult(
+pub(super) async fn change_and_list(
     endpoint: &Endpoint,
     hosts: &[Host],
     change: Option<Change>,
@@ -21,7 +21,7 @@ pub(super) async fn consult(
     if let Some(change) = change
         && let Err(error) = apply(&channel, hosts, change).await
     {
-        // Usually another host made the same change first. The survey will tell.
+        // Usually another host made the same change first. The member list will tell.
         tracing::debug!(%error, ?change, "etcd refused a change");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

@@ -11,8 +11,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{Api, Context, Failure};
 
-/// A disk is ahead of the record for a moment at every checkpoint, so doubt is first waited out.
-const LONGEST_DOUBT: Duration = Duration::from_secs(2);
+/// A disk is ahead of the record for a moment at every checkpoint, so an agent that is unsure first tries again.
+const LONGEST_RETRY: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(15);
 /// Waiting readers look again this often, since neither a stop nor a run elsewhere is announced here.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,11 +26,11 @@ pub(super) struct Memory {
 impl Memory {
     pub(super) fn new(context: &Context) -> Self {
         let (news, mut published) = (watch::Sender::new(()), context.agent.published.subscribe());
-        let herald = news.clone();
+        let sender = news.clone();
         context.foreground.spawn(async move {
             loop {
                 timeout(LOOK_INTERVAL, published.changed()).await.ok();
-                herald.send_replace(());
+                sender.send_replace(());
             }
         });
         let manifests =
@@ -52,7 +52,7 @@ pub(super) struct Published {
 impl Api {
     /// Fails with [`Failure::stopped`] if the run is stopped and its manifest is lost.
     pub(super) async fn published(&self, run: RunId) -> Result<Published, Failure> {
-        outwait_doubt(|| async move {
+        retry_while_unsure(|| async move {
             let entry = self.entry(run).await?;
             match (self.manifest(run, entry.manifest).await, &entry.outcome) {
                 (Some(manifest), _) => Ok(Published { entry, manifest }),
@@ -122,20 +122,20 @@ impl Api {
 }
 
 /// Tries until the answer is anything but "unsure", or that has lasted too long.
-pub(super) async fn outwait_doubt<T, F>(attempt: impl Fn() -> F) -> Result<T, Failure>
+pub(super) async fn retry_while_unsure<T, F>(attempt: impl Fn() -> F) -> Result<T, Failure>
 where
     F: Future<Output = Result<T, Failure>>,
 {
-    let mut doubt = Failure::unsure("the cluster's record cannot be read in time");
+    let mut unsure = Failure::unsure("the cluster's record cannot be read in time");
     let attempts = async {
         loop {
             match attempt().await {
-                Err(failure) if failure.is_unsure() => doubt = failure,
+                Err(failure) if failure.is_unsure() => unsure = failure,
                 answer => return answer,
             }
             sleep(RETRY_INTERVAL).await;
         }
     };
-    let answer = timeout(LONGEST_DOUBT, attempts).await;
-    answer.unwrap_or(Err(doubt))
+    let answer = timeout(LONGEST_RETRY, attempts).await;
+    answer.unwrap_or(Err(unsure))
 }

@@ -10,7 +10,7 @@ use tidewarp_process::die_with_this_thread;
 
 use super::hosts::{member_name, peer_urls};
 use super::{CLIENT_SOCKET, PRIVATE_FOLDER, SupervisionSettings};
-use crate::supervisor::Identity;
+use crate::etcd::supervisor::Identity;
 use crate::{Error, Result};
 
 /// Looks at `TIDEWARP_ETCD`, then in a `.tools` folder above this program, then on the `PATH`.

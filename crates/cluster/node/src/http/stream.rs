@@ -23,12 +23,12 @@ use tokio::time::Instant;
 
 use super::published::Published;
 use super::results::{positioned, table_number};
-use super::server::Visit;
+use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared, ipc};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-const LONGEST_DOUBT: Duration = Duration::from_secs(10);
+const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
 /// A part's batches from some row of it on, as IPC messages.
 pub(super) type Cache = moka::future::Cache<(PieceId, u64), Arc<[Bytes]>>;
@@ -57,7 +57,7 @@ pub(super) async fn rows(
     Run(run): Run,
     Path((_, table)): Path<(String, String)>,
     Query(start): Query<Start>,
-    Extension(visit): Extension<Visit>,
+    Extension(handle): Extension<ConnectionHandle>,
 ) -> Result<Response, Failure> {
     let news = api.published.news();
     let published = api.published(run).await?;
@@ -68,7 +68,7 @@ pub(super) async fn rows(
     let mut reader = Reader { api, table, schema, published, news, position, heartbeat, ready, ending: None };
     // What can be foreseen is better said by a status than by a cut connection.
     reader.take_saved().await?;
-    visit.demote();
+    handle.demote();
     let messages =
         futures_util::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
     let headers =
@@ -129,7 +129,7 @@ impl Reader {
                     return Ok(());
                 }
                 Ok(()) => last_sure = Instant::now(),
-                Err(failure) if failure.is_unsure() && last_sure.elapsed() < LONGEST_DOUBT => {}
+                Err(failure) if failure.is_unsure() && last_sure.elapsed() < LONGEST_RETRY => {}
                 Err(failure) => return Err(failure),
             }
             self.news.changed().await.ok();

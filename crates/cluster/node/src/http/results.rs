@@ -12,7 +12,7 @@ use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part};
 use tidewarp_protocol::{Entry, encode};
 use tokio::time::{Instant, timeout_at};
 
-use super::published::{Published, outwait_doubt};
+use super::published::{Published, retry_while_unsure};
 use super::{Failure, Run, Shared};
 
 const LONGEST_WAIT_MS: u64 = 30_000;
@@ -28,7 +28,7 @@ fn describe(entry: &Entry) -> RunStatus {
 }
 
 pub(super) async fn list(State(api): Shared) -> Result<Json<Vec<RunStatus>>, Failure> {
-    let entries = outwait_doubt(|| api.entries()).await?;
+    let entries = retry_while_unsure(|| api.entries()).await?;
     Ok(Json(entries.iter().map(describe).collect()))
 }
 
@@ -36,7 +36,7 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response
     let Published { entry, manifest } = match api.published(run).await {
         // The manifest is lost, but the record still says how far the run came and why it stopped.
         Err(failure) if failure.status == StatusCode::GONE => {
-            return Ok(Json(describe(&outwait_doubt(|| api.entry(run)).await?)).into_response());
+            return Ok(Json(describe(&retry_while_unsure(|| api.entry(run)).await?)).into_response());
         }
         published => published?,
     };

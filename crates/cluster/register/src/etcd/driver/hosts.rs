@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::supervisor::{HostId, Identity};
+use crate::etcd::supervisor::{HostId, Identity};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Host {

@@ -1,0 +1,80 @@
+//! How the rest of the process reaches the agent's state machine.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use prometheus_client::metrics::counter::Counter;
+use tidewarp_checkpoint::Manifest;
+use tidewarp_protocol::{Agent, AgentInput, Command, Refusal};
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// When this many wait, those who bring more must wait too, and so sockets fill and senders slow.
+pub(crate) const MOST_EVENTS: usize = 1024;
+
+type Question = Box<dyn FnOnce(&Agent) + Send>;
+
+pub(crate) enum Event {
+    Input(AgentInput),
+    FromWorker { generation: u64, input: AgentInput },
+    Command(Command, oneshot::Sender<Result<(), Refusal>>),
+    Inspect(Question),
+}
+
+#[derive(Default)]
+pub(crate) struct LinkCounters {
+    pub messages_received: Counter,
+    pub bytes_sent: Counter,
+    pub links_broken: Counter,
+}
+
+#[derive(Clone)]
+pub(crate) struct Handle {
+    events: mpsc::Sender<Event>,
+    /// The manifest that was last seen published. It is a hint: answers rest on the record.
+    pub published: watch::Sender<Option<Arc<Manifest>>>,
+    pub worker_pids: Pids,
+    pub traffic: Arc<LinkCounters>,
+}
+
+impl Handle {
+    pub(crate) fn new() -> (Self, mpsc::Receiver<Event>) {
+        let (events, inbox) = mpsc::channel(MOST_EVENTS);
+        let published = watch::Sender::new(None);
+        (Self { events, published, worker_pids: Pids::default(), traffic: Arc::default() }, inbox)
+    }
+
+    pub(crate) async fn post(&self, event: Event) {
+        // The driver ends only with the process.
+        self.events.send(event).await.ok();
+    }
+
+    pub(crate) async fn tell(&self, input: AgentInput) {
+        self.post(Event::Input(input)).await;
+    }
+
+    pub(crate) async fn command(&self, command: Command) -> Result<(), Refusal> {
+        let (sender, answer) = oneshot::channel();
+        self.post(Event::Command(command, sender)).await;
+        answer.await.unwrap_or(Err(Refusal::NotCoordinator))
+    }
+
+    /// Looks at the state machine between two of its steps.
+    pub(crate) async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Agent) -> T + Send + 'static,
+    ) -> T {
+        let (sender, answer) = oneshot::channel();
+        self.post(Event::Inspect(Box::new(|agent| drop(sender.send(look(agent)))))).await;
+        answer.await.expect("the driver answers every question")
+    }
+}
+
+/// The ids of the workers that are running.
+#[derive(Clone, Default)]
+pub(crate) struct Pids(Arc<Mutex<BTreeSet<u32>>>);
+
+impl Pids {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+        self.0.lock().expect("nothing panics while holding the lock")
+    }
+}

@@ -1,0 +1,176 @@
+//! The agent process.
+//!
+//! It has three sets of threads, so that slow work never delays urgent work:
+//! - the **main** thread runs the state machine, with the control lanes and the workers' sockets;
+//! - **transfer** threads serve the bulk lanes and the API, and their blocking threads do the work that blocks;
+//! - **background** threads, which give way to workers, stream rows to readers.
+
+use std::fs::{self, File};
+use std::hash::BuildHasher;
+use std::io::{self, BufRead, BufReader, IsTerminal};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use tidewarp_checkpoint::PieceStore;
+use tidewarp_credentials::Credentials;
+use tidewarp_kernel::Catalog;
+use tidewarp_process::Priority;
+use tidewarp_protocol::{Agent, AgentConfig};
+use tidewarp_register::Host;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+
+use crate::agent::{AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Workers};
+use crate::http::{Context, Server};
+use crate::listener;
+use crate::os::disk::RealDisk;
+use crate::transport::net;
+use crate::worker::Setup;
+
+/// How long an agent's last life may take to let go of its folder and its port.
+const HANDOVER: Duration = Duration::from_secs(5);
+
+/// Serves until the process is killed or gets SIGTERM. It returns only if it cannot start. Workers are started as
+/// this same program with the one argument `worker`, which must lead to [`crate::run_worker`].
+pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> {
+    options.parent.map(tidewarp_process::die_with_parent).transpose()?;
+    tidewarp_process::allow_many_files()?;
+    start_logging(options.log_format);
+    let identity = options.identity()?;
+    let mut credentials = Credentials::load(&options.credentials)?;
+    if options.local.is_none() {
+        credentials = credentials
+            .for_hosts(&[&identity.hosts[..], std::slice::from_ref(&identity.address)].concat())?;
+    }
+    let _lock = claim(&options.data).with_context(|| format!("cannot take {}", options.data.display()))?;
+    let listener = retry_while(io::ErrorKind::AddrInUse, || net::listen(identity.listen))
+        .with_context(|| format!("cannot listen on {}", identity.listen))?;
+    let coordination = Coordination::start(&options, &identity, &credentials)?;
+
+    let disk = RealDisk::inside(&options.data);
+    PieceStore(&disk).remove_drafts()?;
+    let cores = std::thread::available_parallelism()?.get();
+    let config = AgentConfig {
+        address: identity.address.clone(),
+        hosts: identity.hosts.clone(),
+        incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
+        build: build()?,
+        cores: options.cores.unwrap_or(cores as u32),
+    };
+    let greeting = Greeting { address: config.address.clone(), incarnation: config.incarnation };
+    let agent = Agent::new(config, PieceStore(&disk).contents()?, Duration::ZERO);
+
+    let main = Builder::new_current_thread().enable_all().build()?;
+    let transfer = Builder::new_multi_thread()
+        .thread_name("transfer")
+        .worker_threads(cores.clamp(2, 4))
+        .enable_all()
+        .build()?;
+    // Blocking tasks wait for the disk as much as they compute, so there are more threads than cores.
+    let tasks = Builder::new_current_thread().thread_name("task").max_blocking_threads(cores + 6).build()?;
+    let background = Builder::new_multi_thread()
+        .thread_name("background")
+        .worker_threads(cores.min(4))
+        .max_blocking_threads(cores.min(4))
+        .on_thread_start(|| tidewarp_process::lower_priority(Priority::Background))
+        .enable_all()
+        .build()?;
+
+    let (handle, inbox) = Handle::new();
+    let links =
+        Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
+    identity.hosts.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
+    let setup = Setup {
+        agent_pid: std::process::id(),
+        credentials: options.credentials,
+        listen: identity.listen.ip(),
+        first_port: options.local.is_none().then(|| identity.listen.port().saturating_add(1 + Host::PORTS)),
+    };
+    let register = coordination.register.clone();
+    tracing::info!(address = %identity.address, listen = %identity.listen, "agent started");
+
+    let context = Context {
+        identity,
+        agent: handle.clone(),
+        disk: disk.clone(),
+        coordination,
+        credentials,
+        local: options.local.is_some(),
+        foreground: transfer.handle().clone(),
+        background: background.handle().clone(),
+    };
+    let server = Arc::new(Server::new(context));
+    transfer.block_on(async {
+        tokio::spawn(listener::accept_all(
+            tokio::net::TcpListener::from_std(listener)?,
+            links.clone(),
+            server.clone(),
+        ));
+        // With a handler, a write past a limit on file size fails like one to a full disk, and does not kill.
+        drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
+        let mut terminated = signal(SignalKind::terminate())?;
+        tokio::spawn(async move {
+            terminated.recv().await;
+            server.let_streams_end().await;
+            // Nothing needs saving: whatever was promised is already synced.
+            std::process::exit(0)
+        });
+        io::Result::Ok(())
+    })?;
+    main.block_on(async {
+        let workers = Workers::new(handle.clone(), &setup)?;
+        let outputs = Io { handle, links, workers, register, disk, catalog, tasks: tasks.handle().clone() };
+        Driver::new(agent, outputs).run(inbox).await;
+        Ok(())
+    })
+}
+
+fn start_logging(format: LogFormat) {
+    let level = std::env::var("TIDEWARP_LOG").ok().and_then(|level| level.parse().ok());
+    // A log on a full disk must not end the agent.
+    let logs =
+        tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false).with_target(false);
+    let logs = logs.with_max_level(level.unwrap_or(LevelFilter::INFO));
+    match format {
+        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+}
+
+/// Two agents on one folder would count one disk as two copies.
+fn claim(data: &Path) -> io::Result<File> {
+    fs::create_dir_all(data)?;
+    let folder = File::open(data)?;
+    match retry_while(io::ErrorKind::WouldBlock, || Ok(folder.try_lock()?)) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            Err(io::Error::other("another agent has it"))
+        }
+        locked => locked.map(|()| folder),
+    }
+}
+
+fn retry_while<T>(obstacle: io::ErrorKind, attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(error) if error.kind() == obstacle && began.elapsed() < HANDOVER => {}
+            outcome => return outcome,
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Saved state is the model's raw memory, which only the same program can be trusted to read.
+fn build() -> io::Result<u64> {
+    let mut program = BufReader::with_capacity(256 << 10, File::open(tidewarp_process::EXECUTABLE)?);
+    let mut hash = xxhash_rust::xxh3::Xxh3::new();
+    while let bytes @ [_, ..] = program.fill_buf()? {
+        hash.update(bytes);
+        let count = bytes.len();
+        program.consume(count);
+    }
+    Ok(hash.digest())
+}

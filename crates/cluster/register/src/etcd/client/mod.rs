@@ -1,0 +1,149 @@
+//! The record as one key of an etcd.
+//!
+//! Reads are harmless to repeat, so they race across endpoints. A swap is such a read, followed by
+//! one conditional write to the member that won. So a write is never sent twice, and never to a
+//! member that was already dead, cut off, or left over from an etcd that has been replaced.
+
+mod channel;
+pub(crate) mod messages;
+mod settings;
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+pub(crate) use channel::{Channel, Endpoint};
+use messages::{Compact, Entry, Transaction};
+pub use settings::EtcdTls;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::register::by;
+use crate::{Error, Result, Swap};
+
+/// How long an endpoint may be silent before the next one is asked as well.
+const HEAD_START: Duration = Duration::from_millis(150);
+/// Keeps a client from spinning when every endpoint refuses at once.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
+/// Compaction leaves between this many revisions and twice as many.
+const REVISIONS_KEPT: i64 = 256;
+
+/// What becomes of old values. etcd compacts all keys or none, so this decides for its other users too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum History {
+    Keep,
+    Compact,
+}
+
+pub(crate) struct EtcdRegister {
+    endpoints: watch::Receiver<Vec<Endpoint>>,
+    key: Bytes,
+    history: History,
+    last_winner: Mutex<Option<(usize, Channel)>>,
+    compacted_at: AtomicI64,
+}
+
+impl EtcdRegister {
+    pub fn at_urls(
+        urls: &[impl AsRef<str>],
+        tls: &EtcdTls,
+        cluster_name: &str,
+        history: History,
+    ) -> Result<Self> {
+        let endpoints = urls.iter().map(|url| tls.endpoint(url.as_ref())).collect::<Result<Vec<_>>>()?;
+        if endpoints.is_empty() {
+            return Err(Error::Settings("etcd needs at least one URL".into()));
+        }
+        Ok(Self::new(watch::channel(endpoints).1, cluster_name, history))
+    }
+
+    pub fn new(endpoints: watch::Receiver<Vec<Endpoint>>, cluster_name: &str, history: History) -> Self {
+        let key = format!("/tidewarp/{cluster_name}/record").into();
+        Self { endpoints, key, history, last_winner: Mutex::new(None), compacted_at: AtomicI64::new(0) }
+    }
+
+    pub async fn read(&self, deadline: Instant) -> Result<Option<Bytes>> {
+        Ok(self.race(deadline).await?.1.map(|entry| entry.value))
+    }
+
+    pub async fn swap(&self, expected: Option<Bytes>, new: Bytes, deadline: Instant) -> Result<Swap> {
+        loop {
+            let (channel, entry) = self.race(deadline).await?;
+            let (modified, value) = entry.map_or((0, None), |entry| (entry.modified, Some(entry.value)));
+            if value != expected {
+                return Ok(Swap::Conflict(value));
+            }
+            let write = channel.call(Transaction::put_if_unchanged(self.key.clone(), modified, new.clone()));
+            if by(deadline, write).await??.succeeded {
+                if self.history == History::Compact {
+                    self.compact_if_due(channel, modified);
+                }
+                return Ok(Swap::Done);
+            }
+        }
+    }
+
+    /// Reads from whichever member answers first, starting with the one that did last time.
+    async fn race(&self, deadline: Instant) -> Result<(Channel, Option<Entry>)> {
+        let endpoints = self.endpoints.borrow().clone();
+        let (mut turn, mut open) = match self.last_winner.lock().unwrap().clone() {
+            Some((turn, channel)) => (turn, Some(channel)),
+            None => (fastrand::usize(..endpoints.len()), None),
+        };
+        let mut attempts = JoinSet::new();
+        let mut complaint = "no quorum of etcd's members answers".to_owned();
+        loop {
+            let (endpoint, open, key) =
+                (endpoints[turn % endpoints.len()].clone(), open.take(), self.key.clone());
+            attempts.spawn(async move { (turn, attempt(&endpoint, open, key).await) });
+            turn += 1;
+            tokio::select! {
+                Some(Ok((turn, outcome))) = attempts.join_next() => match outcome {
+                    Ok((channel, entry)) => {
+                        *self.last_winner.lock().unwrap() = Some((turn, channel.clone()));
+                        return Ok((channel, entry));
+                    }
+                    Err(refusal) => {
+                        complaint = refusal;
+                        sleep(PAUSE_AFTER_REFUSAL).await;
+                    }
+                },
+                () = sleep(HEAD_START) => {}
+                () = sleep_until(deadline) => {}
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::Unreachable(complaint));
+            }
+        }
+    }
+
+    /// etcd keeps every old value until told otherwise, and refuses writes once they reach 2 GiB.
+    fn compact_if_due(&self, channel: Channel, revision: i64) {
+        // The distance, not the difference: a new etcd counts from the start again.
+        if revision > REVISIONS_KEPT
+            && (revision - self.compacted_at.load(Ordering::Relaxed)).abs() >= REVISIONS_KEPT
+        {
+            self.compacted_at.store(revision, Ordering::Relaxed);
+            let deadline = Instant::now() + Duration::from_secs(10);
+            tokio::spawn(async move {
+                by(deadline, channel.call(Compact { revision: revision - REVISIONS_KEPT })).await
+            });
+        }
+    }
+}
+
+async fn attempt(
+    endpoint: &Endpoint,
+    open: Option<Channel>,
+    key: Bytes,
+) -> Result<(Channel, Option<Entry>), String> {
+    let blame = |error| match error {
+        Error::Unreachable(cause) => format!("etcd at {}: {cause}", endpoint.address),
+        other => other.to_string(),
+    };
+    let channel = endpoint.reuse_or_connect(open).await.map_err(blame)?;
+    let entry = channel.get(key).await.map_err(blame)?;
+    Ok((channel, entry))
+}
