@@ -36,7 +36,7 @@ Either replaces the whole layout only once the time lost by not doing so has com
 
 ### On paper
 
-`cargo run --release -p tidewarp-balance --example paper` runs the real policy against a formula that charges for frames,
+`cargo run --release -p tidewarp-balance --example cost_model` runs the real policy against a formula that charges for frames,
 crossings and moves, but knows nothing of latency or jams. A cell gives seconds, tiles moved, and a worker's neighbours on other
 machines. These are from commit 94e371c.
 
@@ -79,6 +79,9 @@ last two figures were taken with a load average near 90):
 
 An earlier single run with 30 workers on an idle machine agreed: 15.1 s for `shift` and 17.6 s for `recut`, both from compact.
 A tile takes over 100 KB to send at the peak, and `recut` moves five times as many. So `shift` is the basis of the default.
+
+`recut` won no case by more than the noise, under the formula or in fact, so it has been removed. It can be found at commit
+b2cdbda.
 
 **On equal, idle cores the fixed torus is as good as anything we built.** The balancer earns its place when cores are slowed
 (15.4 s against 20.6), when the start is bad, and when a model has no map. On even load compact is better still (8.6 s against

@@ -20,8 +20,6 @@ WAYS = {
     "compact": "--placement compact --balancer none",
     "scatter": "--placement scatter --balancer none",
     "from-compact": "--placement compact",
-    "recut": "--planner recut",
-    "recut-from-compact": "--planner recut --placement compact",
     "cpu-time": "--balancer cpu-time",
     "none": "--balancer none",
     "loose-default": LOOSE,
@@ -41,10 +39,10 @@ class Case:
 CASES = {
     "rollback": Case(HERE / "rollback.toml", "default cpu-time none loose-default loose-cpu-time loose-none"),
     "migration": Case(TIDEWATER, "churn none"),
-    "morning": Case(TIDEWATER, "default scatter compact from-compact recut-from-compact"),
-    "slowed": Case(TIDEWATER, "default scatter recut", slowed_from=7 * HOUR_MS),
+    "morning": Case(TIDEWATER, "default scatter compact from-compact"),
+    "slowed": Case(TIDEWATER, "default scatter", slowed_from=7 * HOUR_MS),
     "even": Case(HERE / "even.toml", "default scatter compact"),
-    "jumping": Case(HERE / "jumping.toml", "default scatter compact from-compact recut-from-compact"),
+    "jumping": Case(HERE / "jumping.toml", "default scatter compact from-compact"),
 }
 
 

@@ -146,7 +146,7 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
     Settings {
         workers: (is_small && rng.one_in(3)).then(|| rng.within(1..=9) as u32),
         balancer: rng.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
-        planner: rng.pick(&[Planner::Shift, Planner::Recut]),
+        planner: rng.pick(&[Planner::Shift, Planner::Auto]),
         placement: rng.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
         memory: TIGHT_MEMORY,
         copies: if cluster.machines > 2 && rng.one_in(4) { 3 } else { 2 },

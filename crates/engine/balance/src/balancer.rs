@@ -2,14 +2,14 @@
 
 use tidewarp_model::{TileGeometry, TileId, WorkerId};
 
-use crate::capacity::CapacityMeter;
-use crate::demand::DemandMeter;
-use crate::input::PlannerInput;
-use crate::layout::Layout;
-use crate::noise::Noise;
-use crate::recut::Recut;
-use crate::shift::Shift;
-use crate::{Metric, Move, NoRoom, Planner, WorkerLoad, memory};
+use crate::measure::capacity::CapacityMeter;
+use crate::measure::demand::DemandMeter;
+use crate::measure::noise::Noise;
+use crate::placement::layout::Layout;
+use crate::planner::input::PlannerInput;
+use crate::planner::memory;
+use crate::planner::shift::Shift;
+use crate::{Metric, Move, NoRoom, Planner, WorkerLoad};
 
 /// A period lasts until some worker has done this much work that counts. While GVT creeps, as it does during a
 /// checkpoint, single reports hold a few bursts and nothing else, and moves would only slow it further.
@@ -31,7 +31,7 @@ pub struct Balancer {
     metric: Metric,
     memory_budget: u64,
     layout: Layout,
-    method: Method,
+    planner: Shift,
     demand: DemandMeter,
     capacity: CapacityMeter,
     bytes: Vec<u64>,
@@ -52,11 +52,6 @@ impl Period {
     }
 }
 
-enum Method {
-    Shift(Shift),
-    Recut(Recut),
-}
-
 impl Balancer {
     pub fn new(
         map: TileGeometry,
@@ -67,14 +62,10 @@ impl Balancer {
     ) -> Self {
         let tiles = map.tiles as usize;
         let layout = Layout::new(&map, workers_per_machine);
-        let method = match planner {
-            Planner::Shift | Planner::Auto => Method::Shift(Shift::new(&layout, planner == Planner::Auto)),
-            Planner::Recut => Method::Recut(Recut::new(&layout)),
-        };
         Self {
             metric,
             memory_budget,
-            method,
+            planner: Shift::new(&layout, planner == Planner::Auto),
             demand: DemandMeter::new(tiles, metric),
             capacity: CapacityMeter::new(&layout.topology),
             bytes: vec![0; tiles],
@@ -94,9 +85,9 @@ impl Balancer {
             self.measure(loads);
             // A worker that shares a core takes that much longer over the same work. Short periods suit only
             // the planner that then moves few single tiles, since they cannot repay a move.
-            let is_brisk = matches!(&self.method, Method::Shift(shift) if shift.minds_crowding);
+            let allows_short_periods = self.planner.minds_crowding;
             let enough = PERIOD_NS as f64
-                * if is_brisk { self.capacity.cores_each(&self.layout.topology) } else { 1.0 };
+                * if allows_short_periods { self.capacity.cores_each(&self.layout.topology) } else { 1.0 };
             if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns as f64 >= enough) {
                 self.end_period();
             }
@@ -130,7 +121,7 @@ impl Balancer {
         let period_ns = (total / self.layout.topology.workers() as f64).max(PERIOD_NS as f64);
         let input = PlannerInput {
             demand: &demand,
-            rolls_back_often: &self.demand.delicate_tiles(),
+            rolls_back_often: &self.demand.tiles_that_roll_back_often(),
             capacity: &self.capacity.estimate(&self.layout.topology),
             frame_cost: self.frame_cost(period.system_ns),
             move_cost,
@@ -139,10 +130,7 @@ impl Balancer {
             bytes: &self.bytes,
             byte_limit: memory::comfortable(self.memory_budget),
         };
-        match &mut self.method {
-            Method::Shift(shift) => shift.improve(&input, &mut self.layout),
-            Method::Recut(recut) => recut.improve(&input, &mut self.layout),
-        }
+        self.planner.improve(&input, &mut self.layout);
     }
 
     /// What a neighbour costs here. Packets differ tenfold in cost between a loopback and a cloud's

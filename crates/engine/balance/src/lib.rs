@@ -6,28 +6,13 @@
 //! a [`Planner`] lowers the largest demand / capacity. `docs/reference/balancing.md` gives the reasons.
 
 mod balancer;
-mod capacity;
-mod columns;
-mod demand;
-mod grid;
-mod input;
-mod layout;
-mod load;
-mod median;
-mod memory;
-mod noise;
+mod measure;
 mod placement;
-mod recut;
-mod repartition_gate;
-mod shift;
-mod slow_machines;
-mod topology;
-mod torus;
-mod transfer;
+mod planner;
 
 pub use balancer::Balancer;
-pub use load::{HostSample, WorkerLoad};
-pub use placement::{inherit, place};
+pub use measure::load::{HostSample, WorkerLoad};
+pub use planner::initial::{inherit, place};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{TileId, WorkerId};
 pub use tidewarp_settings::{Metric, Placement, Planner};

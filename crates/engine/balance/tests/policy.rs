@@ -1,14 +1,14 @@
-//! The placements and planners, judged on paper.
+//! The placements and planners, judged by a cost model.
 
-mod paper;
+mod cost_model;
 
-use paper::{Paper, Weather, neighbours, square_map};
+use cost_model::{CostModel, LoadPattern, neighbours, square_map};
 use tidewarp_balance::{Balancer, Metric, Placement, Planner, WorkerLoad, inherit, place};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
 const PLACEMENTS: [Placement; 3] = [Placement::Auto, Placement::Compact, Placement::Scatter];
-const PLANNERS: [Planner; 2] = [Planner::Shift, Planner::Recut];
+const PLANNERS: [Planner; 2] = [Planner::Shift, Planner::Auto];
 
 fn counts(owners: &[WorkerId], topology: &[u32]) -> Vec<usize> {
     let mut counts = vec![0; topology.iter().sum::<u32>() as usize];
@@ -31,7 +31,7 @@ fn uneven_map(tiles: u32) -> TileGeometry {
 
 #[test]
 fn any_number_of_workers_gets_a_torus_that_shares_out_hot_spots() {
-    let crews = [
+    let topologies = [
         vec![4, 3],
         vec![12; 2],
         vec![15; 2],
@@ -41,8 +41,8 @@ fn any_number_of_workers_gets_a_torus_that_shares_out_hot_spots() {
         vec![6; 97],
         vec![6; 99],
     ];
-    let load = Weather::Morning.load(177, 0.5);
-    for topology in crews {
+    let load = LoadPattern::Morning.load(177, 0.5);
+    for topology in topologies {
         let owners = place(&square_map(177), &topology, Placement::Scatter);
         let workers = topology.iter().sum::<u32>() as usize;
         assert!(neighbours(177, &owners).len() * 10 <= 41 * workers, "{topology:?}");
@@ -60,7 +60,7 @@ fn any_number_of_workers_gets_a_torus_that_shares_out_hot_spots() {
 }
 
 #[test]
-fn every_map_and_crew_is_placed_evenly() {
+fn every_map_and_topology_is_placed_evenly() {
     let in_one_spot = TileGeometry { tiles: 500, positions: Some(vec![[f32::NAN, 0.0]; 500]) };
     let maps = [
         square_map(1),
@@ -155,57 +155,60 @@ fn a_full_worker_sheds_tiles_whatever_the_metric() {
     }
 }
 
-fn small_host() -> Paper {
-    Paper { side: 90, work_s: 400.0, ..Paper::one_host() }
+fn small_host() -> CostModel {
+    CostModel { side: 90, work_s: 400.0, ..CostModel::one_host() }
 }
 
-fn seconds(paper: &Paper, placement: Placement, metric: Metric) -> f64 {
-    paper.run(placement, metric, Planner::default()).seconds
+fn seconds(model: &CostModel, placement: Placement, metric: Metric) -> f64 {
+    model.run(placement, metric, Planner::default()).seconds
 }
 
 #[test]
 fn even_load_moves_almost_nothing() {
-    for paper in [small_host(), Paper::cluster()] {
+    for model in [small_host(), CostModel::cluster()] {
         for planner in PLANNERS {
-            let outcome =
-                Paper { weather: Weather::Even, ..paper }.run(Placement::Auto, Metric::Committed, planner);
-            assert!(outcome.moves < paper.side * paper.side / 100, "{planner}: {outcome:?}");
+            let outcome = CostModel { load_pattern: LoadPattern::Even, ..model }.run(
+                Placement::Auto,
+                Metric::Committed,
+                planner,
+            );
+            assert!(outcome.moves < model.side * model.side / 100, "{planner}: {outcome:?}");
         }
     }
 }
 
 #[test]
 fn both_planners_recover_from_a_compact_start() {
-    for weather in [Weather::Morning, Weather::Jumpy] {
-        let paper = Paper { weather, ..small_host() };
-        let fixed = seconds(&paper, Placement::Compact, Metric::None);
+    for load_pattern in [LoadPattern::Morning, LoadPattern::Jumpy] {
+        let model = CostModel { load_pattern, ..small_host() };
+        let fixed = seconds(&model, Placement::Compact, Metric::None);
         for planner in PLANNERS {
-            assert!(paper.run(Placement::Compact, Metric::Committed, planner).seconds < fixed / 2.0);
+            assert!(model.run(Placement::Compact, Metric::Committed, planner).seconds < fixed / 2.0);
         }
     }
 }
 
 #[test]
 fn slowed_workers_and_machines_are_relieved() {
-    for paper in [small_host(), Paper::cluster()] {
-        let paper = Paper { slowed: true, ..paper };
-        let fixed = seconds(&paper, Placement::Scatter, Metric::None);
-        assert!(seconds(&paper, Placement::Auto, Metric::Committed) < fixed / 1.25);
+    for model in [small_host(), CostModel::cluster()] {
+        let model = CostModel { slowed: true, ..model };
+        let fixed = seconds(&model, Placement::Scatter, Metric::None);
+        assert!(seconds(&model, Placement::Auto, Metric::Committed) < fixed / 1.25);
     }
 }
 
 #[test]
 fn a_cluster_of_unequal_machines_keeps_few_neighbours() {
-    let paper = Paper { least_speed: 0.5, ..Paper::cluster() };
-    let outcome = paper.run(Placement::Auto, Metric::Committed, Planner::Shift);
-    assert!(outcome.seconds < seconds(&paper, Placement::Scatter, Metric::None) / 1.15);
+    let model = CostModel { least_speed: 0.5, ..CostModel::cluster() };
+    let outcome = model.run(Placement::Auto, Metric::Committed, Planner::Shift);
+    assert!(outcome.seconds < seconds(&model, Placement::Scatter, Metric::None) / 1.15);
     assert!(outcome.remote_neighbours < 3.0);
 }
 
 #[test]
 fn undone_work_blinds_the_cpu_time_metric_only() {
     let honest = small_host();
-    let wasteful = Paper { wasteful: true, ..honest };
+    let wasteful = CostModel { wasteful: true, ..honest };
     let committed = seconds(&wasteful, Placement::Compact, Metric::Committed);
     assert!(seconds(&honest, Placement::Compact, Metric::CpuTime) < committed * 1.05);
     assert!(seconds(&wasteful, Placement::Compact, Metric::CpuTime) > committed * 2.0);
@@ -214,7 +217,7 @@ fn undone_work_blinds_the_cpu_time_metric_only() {
 #[test]
 fn the_same_reports_give_the_same_moves() {
     let run = || {
-        Paper { weather: Weather::Jumpy, ..small_host() }.run(
+        CostModel { load_pattern: LoadPattern::Jumpy, ..small_host() }.run(
             Placement::Compact,
             Metric::Committed,
             Planner::Shift,

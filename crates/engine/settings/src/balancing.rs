@@ -41,8 +41,6 @@ pub enum Metric {
 pub enum Planner {
     /// Hands single tiles from the busiest workers to others, neighbours if possible.
     Shift,
-    /// Wraps the map round a torus and cuts it afresh into parts of equal load.
-    Recut,
     /// Shifts, except on a cluster whose workers share cores. There it keeps the torus whole, and deals it afresh
     /// without any machine that is much slower than the rest.
     #[default]

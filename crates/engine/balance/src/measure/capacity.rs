@@ -2,8 +2,8 @@
 //!
 //! Nothing here looks at events, so neither waiting for others nor undone work lowers a capacity.
 
-use crate::median::Recent;
-use crate::topology::Topology;
+use crate::measure::median::Recent;
+use crate::placement::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
 /// How far above an equal part of a shared machine one worker can go, by running while the others wait.
@@ -26,16 +26,6 @@ impl Capacity {
     pub fn equal(topology: &Topology) -> Self {
         let machines = topology.machines.iter().map(|workers| workers.len() as f64).collect();
         Self { workers: vec![1.0; topology.workers()], machines, crowded: 0 }
-    }
-
-    /// Each worker's part of its machine.
-    pub fn shares(&self, topology: &Topology) -> Vec<f64> {
-        let of_machine = |(workers, machine): (&std::ops::Range<usize>, &f64)| {
-            let workers = &self.workers[workers.clone()];
-            let scale = machine / workers.iter().sum::<f64>();
-            workers.iter().map(move |worker| worker * scale)
-        };
-        topology.machines.iter().zip(&self.machines).flat_map(of_machine).collect()
     }
 }
 

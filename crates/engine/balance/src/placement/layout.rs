@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::grid::TileGrid;
-use crate::topology::Topology;
 use tidewarp_model::{TileGeometry, WorkerId};
+
+use crate::placement::grid::TileGrid;
+use crate::placement::topology::Topology;
 
 /// A frame to a worker on the same machine, as a part of the cost of one to another machine.
 const LOCAL_FRAME: f64 = 0.25;

@@ -1,13 +1,13 @@
 //! Whether to swap the whole layout for another.
 
-use crate::input::{PlannerInput, PredictedLoad};
-use crate::layout::Layout;
+use crate::placement::layout::Layout;
+use crate::planner::input::{PlannerInput, PredictedLoad};
 
 /// The part of an earlier saving that still counts one period later.
 const FADING: f64 = 0.9;
 
 /// Swaps once the time lost by not swapping has come to the cost of the moves, as one buys skis once
-/// the rent has come to their price. A passing advantage therefore causes no repartition_gate.
+/// the rent has come to their price. A passing advantage therefore moves nothing.
 #[derive(Default)]
 pub struct RepartitionGate {
     regret: f64,

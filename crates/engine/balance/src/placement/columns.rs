@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use crate::grid::TileGrid;
-use crate::topology::Topology;
 use tidewarp_model::WorkerId;
 
-/// A map that has been wrapped onto itself, ready to be cut by any weights in linear time.
+use crate::placement::grid::TileGrid;
+use crate::placement::topology::Topology;
+
+/// A map that is ready to be cut by any weights in linear time.
 pub struct Columns {
     /// The tiles from left to right, and from bottom to top.
     sweeps: [Vec<u32>; 2],
@@ -15,18 +16,14 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// With one wrap each part is connected. With `n`, each has `n * n` pieces.
-    pub fn new(grid: &TileGrid, topology: &Topology, wraps: u32) -> Self {
-        let period = grid.size.map(|size| size.div_ceil(wraps));
+    pub fn new(grid: &TileGrid, topology: &Topology) -> Self {
         let sweeps = [0, 1].map(|axis| {
             let mut sweep: Vec<u32> = (0..grid.tiles() as u32).collect();
-            sweep.sort_by_cached_key(|&tile| {
-                [axis, 1 - axis].map(|axis| grid.points[tile as usize][axis] % period[axis])
-            });
+            sweep.sort_by_cached_key(|&tile| [axis, 1 - axis].map(|axis| grid.points[tile as usize][axis]));
             sweep
         });
 
-        let aspect = f64::from(period[0]) / f64::from(period[1]);
+        let aspect = f64::from(grid.size[0]) / f64::from(grid.size[1]);
         let machine_columns = into_columns(0..topology.machines.len(), aspect);
         let machine_aspect = aspect * topology.machines.len() as f64 / machine_columns.len().pow(2) as f64;
         let workers_of = |machines: Range<usize>| {

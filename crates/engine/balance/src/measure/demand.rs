@@ -8,8 +8,8 @@ use crate::{Metric, WorkerLoad};
 /// The weight that the past keeps from one period to the next.
 const COUNT_MEMORY: f64 = 0.5;
 const TIMING_MEMORY: f64 = 0.9;
-/// A delicate tile executes this many times the usual number of events for each that commits.
-const DELICATE: f64 = 1.1;
+/// A tile rolls back often if it executes this many times the usual number of events for each that commits.
+const OFTEN_ROLLED_BACK: f64 = 1.1;
 
 /// The ratio of two sums in which the past fades.
 #[derive(Clone, Copy, Default)]
@@ -73,12 +73,15 @@ impl DemandMeter {
 
     /// Which tiles roll back far more than most. They depend closely on their neighbours, as in a jam, and a new
     /// border there starts chains of corrections that hold GVT back.
-    pub fn delicate_tiles(&self) -> Vec<bool> {
+    pub fn tiles_that_roll_back_often(&self) -> Vec<bool> {
         let mut overall = Ratio::default();
         for History { repetition, .. } in &self.histories {
             overall.add(repetition.numerator, repetition.denominator);
         }
-        self.histories.iter().map(|history| history.repetition.value() > DELICATE * overall.value()).collect()
+        self.histories
+            .iter()
+            .map(|history| history.repetition.value() > OFTEN_ROLLED_BACK * overall.value())
+            .collect()
     }
 
     /// Gives what each tile will cost over a span of virtual time, and lets the past fade.

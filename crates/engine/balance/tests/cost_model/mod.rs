@@ -1,17 +1,17 @@
-//! A run on paper: a formula for the load, and another for the time that machines take over it.
+//! A cost model of a run: a formula for the load, and another for the time that machines take over it.
 //!
 //! It charges for packets, crossings and moves, and adds noise to what it reports. It has no queues, and
 //! rollback only where a test asks for it.
 
-mod weather;
+mod load_pattern;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+pub use load_pattern::LoadPattern;
 use tidewarp_balance::{Balancer, HostSample, Metric, Placement, Planner, WorkerLoad, place};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
-pub use weather::Weather;
 
 const PERIOD_NS: f64 = 150e6;
 const EVENT_NS: f64 = 300.0;
@@ -24,9 +24,9 @@ const CROSSING: f64 = 0.01;
 
 /// A square city of tiles on some machines.
 #[derive(Clone)]
-pub struct Paper {
+pub struct CostModel {
     pub side: usize,
-    pub weather: Weather,
+    pub load_pattern: LoadPattern,
     /// The useful work of the whole run, on one core of speed 1.
     pub work_s: f64,
     pub machines: usize,
@@ -74,7 +74,7 @@ pub fn neighbours(side: usize, owners: &[WorkerId]) -> BTreeSet<(usize, usize)> 
     pairs.filter(|(one, other)| one != other).flat_map(|(one, other)| [(one, other), (other, one)]).collect()
 }
 
-impl Paper {
+impl CostModel {
     /// The main job on 100 machines of two cores, where packets are dear.
     pub fn cluster() -> Self {
         Self { machines: 100, workers_each: 6, cores_each: 2, remote_frame_ns: 170e3, ..Self::one_host() }
@@ -84,7 +84,7 @@ impl Paper {
     pub fn one_host() -> Self {
         Self {
             side: 177,
-            weather: Weather::Morning,
+            load_pattern: LoadPattern::Morning,
             work_s: 900.0,
             machines: 2,
             workers_each: 15,
@@ -157,7 +157,7 @@ impl Paper {
     }
 
     fn rates(&self, now: f64, owners: &[WorkerId]) -> Rates {
-        let plain = self.weather.load(self.side, now);
+        let plain = self.load_pattern.load(self.side, now);
         let mut tiles = plain.clone();
         for (one, other) in sides(self.side).filter(|&(one, other)| owners[one] != owners[other]) {
             tiles[one] += plain[one] * CROSSING;

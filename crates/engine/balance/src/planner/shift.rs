@@ -1,11 +1,12 @@
 //! The planner that shifts single tiles, and deals the torus afresh if that would do better.
 
-use crate::input::PlannerInput;
-use crate::layout::Layout;
-use crate::repartition_gate::RepartitionGate;
-use crate::slow_machines::SlowMachineFilter;
-use crate::{placement, transfer};
 use tidewarp_model::WorkerId;
+
+use crate::placement::layout::Layout;
+use crate::planner::input::PlannerInput;
+use crate::planner::repartition_gate::RepartitionGate;
+use crate::planner::slow_machines::SlowMachineFilter;
+use crate::planner::{initial, transfer};
 
 /// With this many machines whose workers share cores, a run is bound by messages more than by work. A tile
 /// among strangers then costs more than an overload, unless that is gross.
@@ -25,7 +26,7 @@ pub struct Shift {
 impl Shift {
     pub fn new(layout: &Layout, minds_crowding: bool) -> Self {
         let mut torus = layout.clone();
-        placement::deal(&mut torus, true);
+        initial::deal(&mut torus, true);
         let slow_machines = SlowMachineFilter::new(layout.topology.machines.len());
         Self {
             homes: None,
@@ -56,19 +57,19 @@ impl Shift {
         transfer::improve(&PlannerInput { capacity: &capacity, tolerance, ..*input }, layout, homes);
     }
 
-    /// Deals the torus among the machines in play, and says whether their memory can hold it.
+    /// Deals the torus among the machines that are not left out, and says whether their memory can hold it.
     fn deal_torus(&mut self, input: &PlannerInput) -> bool {
         let machines = self.torus.topology.machines.iter().cloned().enumerate();
-        let playing: Vec<_> =
+        let included: Vec<_> =
             machines.filter(|(it, _)| !self.slow_machines.is_out(*it)).map(|(_, own)| own).collect();
-        let counts: Vec<u32> = playing.iter().map(|workers| workers.len() as u32).collect();
+        let counts: Vec<u32> = included.iter().map(|workers| workers.len() as u32).collect();
         let mut smaller = Layout::on(self.torus.grid.clone(), &counts);
-        placement::deal(&mut smaller, true);
+        initial::deal(&mut smaller, true);
         if smaller.totals(input.bytes).iter().any(|&bytes| bytes > input.byte_limit) {
             self.slow_machines = SlowMachineFilter::new(self.torus.topology.machines.len());
             return false;
         }
-        let workers: Vec<usize> = playing.into_iter().flatten().collect();
+        let workers: Vec<usize> = included.into_iter().flatten().collect();
         let owners: Vec<_> =
             smaller.owners.iter().map(|&owner| workers[owner as usize] as WorkerId).collect();
         self.torus.adopt(&owners);

@@ -7,9 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::input::{PlannerInput, PredictedLoad};
-use crate::layout::Layout;
 use tidewarp_model::WorkerId;
+
+use crate::placement::layout::Layout;
+use crate::planner::input::{PlannerInput, PredictedLoad};
 
 /// How many of a worker's tiles are considered for one transfer.
 const OFFERED_TILES: usize = 48;

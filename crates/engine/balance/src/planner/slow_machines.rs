@@ -1,10 +1,10 @@
-//! Taking much slower machines out of play altogether.
+//! Leaving much slower machines out of the layout altogether.
 //!
 //! Where workers share cores, a run waits less for work than for messages, and a machine that is starved of its
 //! processors delays every message that passes through it, however few tiles it has. Dealing the torus afresh
 //! without it adds no neighbours, whereas shifting its tiles away one by one would add many.
 
-use crate::capacity::Capacity;
+use crate::measure::capacity::Capacity;
 
 /// A machine is slow if it has less than this part of the median capacity, in so many periods running.
 const SLOW: f64 = 0.62;
@@ -61,7 +61,7 @@ impl SlowMachineFilter {
         if !is_due || self.quiet_for > 0 {
             return false;
         }
-        // Those that have only begun to look slow go too, or each would cause an repartition_gate of its own.
+        // Those that have only begun to look slow go too, or each would cause a repartition of its own.
         self.out_for.iter_mut().filter(|periods| **periods == 1).for_each(|periods| *periods = 0);
         ranking.into_iter().for_each(|machine| self.out_for[machine] = PROBATION_PERIODS);
         (self.quiet_for, self.next_quiet) = (self.next_quiet, PROBATION_PERIODS.min(2 * self.next_quiet));

@@ -1,7 +1,7 @@
-//! What a planner is given, and the measure by which both judge a layout.
+//! What the planner is given, and the measure by which it judges a layout.
 
-use crate::capacity::Capacity;
-use crate::layout::Layout;
+use crate::measure::capacity::Capacity;
+use crate::placement::layout::Layout;
 
 /// One round's estimates. Costs are for one period between reports, on a core of average speed.
 pub struct PlannerInput<'a> {
@@ -41,10 +41,6 @@ impl PredictedLoad {
     /// The time that a period would take if the work were shared out perfectly.
     pub fn ideal_time(&self, capacity: &Capacity) -> f64 {
         self.machines.iter().sum::<f64>() / capacity.machines.iter().sum::<f64>()
-    }
-
-    pub fn is_tolerable(&self, input: &PlannerInput) -> bool {
-        self.time(input.capacity) <= self.ideal_time(input.capacity) * (1.0 + input.tolerance)
     }
 
     /// The time that a period will take: that of the slowest worker or machine.

@@ -4,9 +4,10 @@
 //! every band starts further round than the last. So a worker has the same four neighbours everywhere,
 //! for any number of workers, primes included, and a share of every hot spot wider than the pattern.
 
-use crate::grid::TileGrid;
-use crate::topology::Topology;
 use tidewarp_model::WorkerId;
+
+use crate::placement::grid::TileGrid;
+use crate::placement::topology::Topology;
 
 /// How many times the pattern repeats across the map, if the tiles are small enough.
 const REPEATS: f64 = 10.0;

@@ -5,7 +5,7 @@ use std::f64::consts::TAU;
 use tidewarp_model::hash::mix;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Weather {
+pub enum LoadPattern {
     Even,
     /// The four drifting hot spots of the main job.
     Morning,
@@ -33,7 +33,7 @@ struct Spot {
     share: f64,
 }
 
-impl Weather {
+impl LoadPattern {
     /// Each tile's part of the load.
     pub fn load(self, side: usize, now: f64) -> Vec<f64> {
         let spots = self.spots(now);

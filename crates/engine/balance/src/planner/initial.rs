@@ -2,13 +2,16 @@
 
 use std::collections::VecDeque;
 
-use crate::capacity::Capacity;
-use crate::columns::Columns;
-use crate::grid::TileGrid;
-use crate::input::PlannerInput;
-use crate::layout::Layout;
-use crate::{Placement, torus, transfer};
 use tidewarp_model::{TileGeometry, WorkerId};
+
+use crate::Placement;
+use crate::measure::capacity::Capacity;
+use crate::placement::columns::Columns;
+use crate::placement::grid::TileGrid;
+use crate::placement::layout::Layout;
+use crate::placement::torus;
+use crate::planner::input::PlannerInput;
+use crate::planner::transfer;
 
 /// The owner of each tile at the start of a run.
 pub fn place(map: &TileGeometry, workers_per_machine: &[u32], placement: Placement) -> Vec<WorkerId> {
@@ -29,7 +32,7 @@ pub(crate) fn deal(layout: &mut Layout, scatter: bool) {
         layout.adopt(&torus::deal(&layout.grid, &layout.topology));
         even_out(layout, &equal);
     } else {
-        layout.adopt(&Columns::new(&layout.grid, &layout.topology, 1).cut(&equal, &vec![1.0; workers]));
+        layout.adopt(&Columns::new(&layout.grid, &layout.topology).cut(&equal, &vec![1.0; workers]));
     }
 }
 

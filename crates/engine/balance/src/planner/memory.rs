@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 
-use crate::NoRoom;
-use crate::layout::Layout;
 use tidewarp_model::WorkerId;
+
+use crate::NoRoom;
+use crate::placement::layout::Layout;
 
 /// Percentages of the budget. The gap between the first two keeps a tile from being passed back.
 const ACCEPT_UP_TO: u64 = 55;
@@ -35,7 +36,7 @@ pub fn relieve(layout: &mut Layout, bytes: &[u64], budget: u64) -> Result<(), No
             if held[worker] <= comfortable(budget) {
                 break;
             }
-            if let Some(to) = refuge(layout, &held, worker, bytes[tile], budget) {
+            if let Some(to) = receiver(layout, &held, worker, bytes[tile], budget) {
                 layout.give(tile, to);
                 held[worker] -= bytes[tile];
                 held[to] += bytes[tile];
@@ -56,7 +57,7 @@ pub fn relieve(layout: &mut Layout, bytes: &[u64], budget: u64) -> Result<(), No
 }
 
 /// A neighbour with room, or else the emptiest worker, if it would stay clearly emptier than this one.
-fn refuge(layout: &Layout, held: &[u64], worker: usize, bytes: u64, budget: u64) -> Option<usize> {
+fn receiver(layout: &Layout, held: &[u64], worker: usize, bytes: u64, budget: u64) -> Option<usize> {
     let emptiest_neighbour = layout.neighbours(worker).min_by_key(|&other| held[other]);
     emptiest_neighbour.filter(|&other| held[other] + bytes <= comfortable(budget)).or_else(|| {
         let limit =

@@ -1,7 +1,7 @@
 //! How unsteady the estimates of demand are, so that the balancer does not chase them.
 
-use crate::layout::Layout;
-use crate::median::median;
+use crate::measure::median::median;
+use crate::placement::layout::Layout;
 
 /// The weight of the newest period.
 const SMOOTHING: f64 = 0.3;
