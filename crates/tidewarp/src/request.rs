@@ -11,7 +11,7 @@ use tidewarp_results::{Folder, Writer};
 use crate::Models;
 use crate::exit::Exit;
 
-/// The files that the scenario names, which are too large and too binary for JSON.
+/// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
 const FILES: &str = "scenario-files.bin";
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +41,7 @@ pub enum Engine {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
     pub run: RunId,
+    #[serde(with = "tidewarp_format::tolerant")]
     pub settings: Settings,
 }
 

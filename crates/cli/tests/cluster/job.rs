@@ -9,7 +9,9 @@ use std::time::Duration;
 use arrow_ipc::reader::StreamReader;
 use reqwest::{Method, StatusCode};
 use rustix::process::{Pid, Signal};
+use tidewarp_api::Submission;
 use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
+use tidewarp_format::{MANIFEST, SUBMISSION};
 use tidewarp_model::{Model, Scenario, Table};
 use tidewarp_phold::Phold;
 
@@ -44,7 +46,12 @@ impl Job {
         let (outcome, mut rows) = tidewarp_sequential::run(&model).unwrap();
         let path = format!("/runs/{}", RunId(RandomState::new().hash_one(())));
         let scenario = Scenario::new("test.toml", SCENARIO, overrides).unwrap();
-        command(cluster, Method::PUT, &path, postcard::to_stdvec(&(scenario, settings)).unwrap());
+        command(
+            cluster,
+            Method::PUT,
+            &path,
+            SUBMISSION.encode(&Submission { scenario, settings: settings.clone() }),
+        );
 
         let abandoned = Arc::<AtomicBool>::default();
         let (api, table, run, stop) =
@@ -83,8 +90,7 @@ impl Job {
 
     pub fn manifest(&self, cluster: &Cluster) -> Manifest {
         let ask = |machine| cluster.api.get(machine, &format!("{}/manifest", self.path));
-        postcard::from_bytes(&eventually("a manifest", || cluster.running().into_iter().find_map(ask)))
-            .unwrap()
+        MANIFEST.decode(&eventually("a manifest", || cluster.running().into_iter().find_map(ask))).unwrap()
     }
 
     pub fn wait_for_end(&self, cluster: &Cluster) -> Manifest {

@@ -5,6 +5,9 @@
 mod api;
 mod disks;
 mod failures;
+mod formats;
 mod intruders;
 mod job;
 mod rig;
+#[path = "../samples/mod.rs"]
+mod samples;

@@ -96,13 +96,14 @@ impl Cluster {
         cluster.booted()
     }
 
-    fn booted(mut self) -> Self {
+    pub fn booted(mut self) -> Self {
         (0..self.hosts).for_each(|machine| self.boot(machine));
         (0..self.hosts).for_each(|machine| self.wait_until_healthy(machine));
         self
     }
 
-    fn new(hosts: usize) -> Self {
+    /// With no agent started.
+    pub fn new(hosts: usize) -> Self {
         // A network of its own within 127/8 keeps parallel tests, and their fixed ports, apart.
         let [a, b, c, ..] = RandomState::new().hash_one(()).to_le_bytes();
         let address = |machine| format!("127.{}.{b}.{}:7400", a | 1, usize::from(c & 0xf0) + machine + 1);

@@ -4,6 +4,7 @@ mod bad_input;
 mod cluster;
 mod equality;
 mod following;
+mod formats;
 mod importing;
 mod pacing;
 mod processes;
@@ -11,4 +12,6 @@ mod reporting;
 mod resuming;
 mod rig;
 mod salvaging;
+#[path = "../samples/mod.rs"]
+mod samples;
 mod verifying;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Settings;
 use tidewarp_model::Scenario;
 
-/// `PUT /runs/RUN`, as JSON or in postcard.
+/// `PUT /runs/RUN`, as JSON or in the `submission` format.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Submission {

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{AgentStatus, Cancellation, Overview, Resumption, RunStatus, Submission, TimelineRow};
 use tidewarp_checkpoint::{CheckpointId, Manifest, PieceRef, RunId, Settings};
+use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE};
 use tidewarp_model::Scenario;
 
 use crate::agents::Question;
@@ -46,7 +47,7 @@ pub struct Run {
 impl Run {
     pub async fn submit(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
         let submission = Submission { scenario: scenario.clone(), settings: settings.clone() };
-        let body = postcard::to_stdvec(&submission).map_err(Error::local)?;
+        let body = SUBMISSION.encode(&submission);
         self.command(Method::PUT, "", "application/octet-stream", body.into()).await
     }
 
@@ -93,7 +94,7 @@ impl Run {
     /// The present coordinator's timeline, from this position.
     pub async fn timeline(&self, from: usize) -> Result<Vec<TimelineRow>, Error> {
         let question = self.get(&format!("/timeline?from={from}&postcard=true"));
-        from_postcard(&self.agents.ask(&question, BRIEF_PATIENCE).await?)
+        TIMELINE.unpack(&self.agents.ask(&question, BRIEF_PATIENCE).await?).map_err(garbled)
     }
 
     fn get(&self, path: &str) -> Question<'static> {
@@ -118,7 +119,7 @@ impl Run {
     }
 
     fn read_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
-        let manifest: Manifest = from_postcard(bytes)?;
+        let manifest: Manifest = MANIFEST.decode(bytes).map_err(garbled)?;
         if manifest.parts.len() != manifest.spec.tables.len() {
             return Err(garbled("its tables and parts do not match"));
         }
@@ -129,10 +130,6 @@ impl Run {
 
 fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(bytes).map_err(garbled)
-}
-
-fn from_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    postcard::from_bytes(bytes).map_err(garbled)
 }
 
 fn garbled(problem: impl std::fmt::Display) -> Error {

@@ -37,6 +37,8 @@ pub enum Error {
     Silent(Vec<String>),
     #[error(transparent)]
     Credentials(#[from] tidewarp_credentials::Error),
+    #[error(transparent)]
+    Unreadable(#[from] tidewarp_format::Unreadable),
 }
 
 impl Error {

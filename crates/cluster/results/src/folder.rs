@@ -7,9 +7,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
+use tidewarp_format::RESULTS;
 use tidewarp_model::Table;
 
 use crate::Error;
@@ -18,6 +19,15 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(400);
 
 /// Either of these shows that a folder holds a run.
 const RUN_FILES: [&str; 2] = [Folder::REQUEST, Folder::SUMMARY];
+
+/// A JSON file's contents, with their version.
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    #[serde(default)]
+    format: u32,
+    #[serde(flatten)]
+    contents: T,
+}
 
 pub fn part_name(index: usize) -> String {
     format!("part-{index:06}.parquet")
@@ -54,7 +64,18 @@ impl Folder {
         unless_absent(fs::read(&path)).map_err(Error::at(&path))
     }
 
+    /// The version of a JSON file, if it exists and has one that can be made out. An unknown version is an error.
+    pub fn version_of(&self, name: &str) -> Result<Option<u32>, Error> {
+        let file = self.read(name)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let Some(Versioned { format, contents: IgnoredAny }) = file else { return Ok(None) };
+        RESULTS
+            .check(format)
+            .map_err(|unreadable| unreadable.named(format_args!("file {}", self.0.join(name).display())))?;
+        Ok(Some(format))
+    }
+
     pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        self.version_of(name)?;
         let value = self.read(name)?.map(|bytes| serde_json::from_slice(&bytes));
         value.transpose().map_err(Error::at(&self.0.join(name)))
     }
@@ -113,12 +134,14 @@ impl Writer {
             }
             std::thread::sleep(LOCK_PATIENCE / 20);
         }
+        let folder = Folder::at(path);
+        RUN_FILES.iter().try_for_each(|name| folder.version_of(name).map(drop))?;
         for file in list(path).map_err(Error::at(path))? {
             if file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(Folder::DRAFT_PREFIX)) {
                 fs::remove_file(&file).map_err(Error::at(&file))?;
             }
         }
-        Ok(Self { folder: Folder::at(path), _lock: lock })
+        Ok(Self { folder, _lock: lock })
     }
 
     /// Writes and syncs a file that nobody sees yet. Many threads may do so at once.
@@ -165,7 +188,8 @@ impl Writer {
     }
 
     fn json(&self, name: &str, value: &impl Serialize) -> Result<Vec<u8>, Error> {
-        let text = serde_json::to_string_pretty(value).map_err(Error::at(&self.path().join(name)))?;
+        let file = Versioned { format: RESULTS.version, contents: value };
+        let text = serde_json::to_string_pretty(&file).map_err(Error::at(&self.path().join(name)))?;
         Ok((text + "\n").into_bytes())
     }
 

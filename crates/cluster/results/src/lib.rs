@@ -25,6 +25,8 @@ pub enum Error {
     TableName(String),
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Unreadable(#[from] tidewarp_format::Unreadable),
 }
 
 impl Error {

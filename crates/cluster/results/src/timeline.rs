@@ -40,6 +40,7 @@ fn encode(rows: &[TimelineRow]) -> Fallible<Vec<u8>> {
     };
     let batch = RecordBatch::try_from_iter(TIMELINE_COLUMNS.iter().zip((0..).map(column)))?;
     let properties = WriterProperties::builder()
+        .set_key_value_metadata(Some(vec![tidewarp_rows::version_metadata()]))
         .set_dictionary_enabled(false)
         .set_compression(Compression::ZSTD(ZstdLevel::default()));
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?;

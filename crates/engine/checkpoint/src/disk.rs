@@ -12,6 +12,10 @@ pub trait Disk {
     /// Atomic, and durable once it returns.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn read(&self, name: &str) -> io::Result<Bytes>;
+    /// At least this much of a file's beginning, if it has so much.
+    fn read_start(&self, name: &str, _bytes: usize) -> io::Result<Bytes> {
+        self.read(name)
+    }
     fn remove(&self, name: &str) -> io::Result<()>;
     fn list(&self) -> io::Result<Vec<String>>;
 }

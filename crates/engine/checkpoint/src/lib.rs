@@ -4,6 +4,7 @@
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
 mod disk;
+pub mod format_0;
 mod manifest;
 mod piece;
 mod statistics;

@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tidewarp_format::tolerant;
 use tidewarp_model::{ModelSpec, TileId, Time};
 use tidewarp_rows::{Key, RowDigest};
 
 use crate::{Address, CheckpointId, PieceId, RunId, Settings, Statistics};
 
+/// It is saved with its fields' names. A new field needs `#[serde(default)]`, so that earlier manifests can be read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub run: RunId,
@@ -17,6 +19,7 @@ pub struct Manifest {
     pub build: u64,
     pub scenario: PieceRef,
     pub spec: ModelSpec,
+    #[serde(with = "tolerant")]
     pub settings: Settings,
     /// The machines among which `settings.workers` were shared out.
     pub machines_planned: u32,
@@ -32,6 +35,7 @@ pub struct Manifest {
     pub event_digest: u64,
     /// The model's totals, in the spec's order. Empty until the run has finished.
     pub totals: Vec<u64>,
+    #[serde(with = "tolerant")]
     pub statistics: Statistics,
 }
 

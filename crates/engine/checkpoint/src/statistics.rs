@@ -5,6 +5,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Statistics {
     pub counters: Counters,
     pub workers: u32,
@@ -24,6 +25,7 @@ macro_rules! counters {
     ($($(#[$comment:meta])* $name:ident,)*) => {
         /// Amounts that add up over workers and over time.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[serde(default)]
         pub struct Counters {
             $($(#[$comment])* pub $name: u64,)*
             /// The greatest, not the sum.

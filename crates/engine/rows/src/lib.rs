@@ -10,6 +10,7 @@ mod order;
 mod packing;
 mod part;
 mod read;
+mod version;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Time};
@@ -18,6 +19,7 @@ pub use block::{Block, MOST_ROWS_IN_A_BLOCK, encode_blocks};
 pub use digest::{RowDigest, run_digest};
 pub use part::{Part, assemble, encode_part, schema};
 pub use read::{batch_words, count_rows, read_batches, read_words};
+pub use version::version_metadata;
 
 /// What a table is ordered by. Rows with equal keys stay in their order of emission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub enum RowsError {
     WrongColumns(String),
     #[error("not readable as Parquet: {0}")]
     Parquet(String),
+    #[error("{0}")]
+    UnknownVersion(String),
 }
 
 impl RowsError {

@@ -95,6 +95,7 @@ fn array(kind: ColumnKind, values: &[u64]) -> ArrayRef {
 fn properties(table: &Table) -> WriterProperties {
     let mut builder = WriterProperties::builder()
         .set_created_by("tidewarp".into())
+        .set_key_value_metadata(Some(vec![crate::version_metadata()]))
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_dictionary_enabled(false)
         .set_write_batch_size(16_384)

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tidewarp_model::Table;
 
-use crate::{RowsError, schema};
+use crate::{RowsError, schema, version};
 
 const ROWS_IN_A_BATCH: usize = 65_536;
 
@@ -18,8 +18,8 @@ const ROWS_IN_A_BATCH: usize = 65_536;
 pub fn read_batches(
     parquet: Bytes,
 ) -> Result<impl Iterator<Item = Result<RecordBatch, RowsError>> + Send + use<>, RowsError> {
-    let open = || ParquetRecordBatchReaderBuilder::try_new(parquet)?.with_batch_size(ROWS_IN_A_BATCH).build();
-    let mut reader = Some(guarded(open)?);
+    let builder = open(parquet)?.with_batch_size(ROWS_IN_A_BATCH);
+    let mut reader = Some(guarded(|| builder.build())?);
     Ok(std::iter::from_fn(move || {
         let batch = guarded(|| reader.as_mut().and_then(Iterator::next).transpose());
         reader.take_if(|_| batch.is_err());
@@ -29,8 +29,7 @@ pub fn read_batches(
 
 /// How many rows a part says that it has.
 pub fn count_rows(parquet: Bytes) -> Result<u64, RowsError> {
-    let reader = guarded(|| ParquetRecordBatchReaderBuilder::try_new(parquet))?;
-    u64::try_from(reader.metadata().file_metadata().num_rows()).map_err(RowsError::parquet)
+    u64::try_from(open(parquet)?.metadata().file_metadata().num_rows()).map_err(RowsError::parquet)
 }
 
 /// A part's rows as words, one row after another.
@@ -66,6 +65,12 @@ pub fn batch_words(table: &Table, batch: &RecordBatch) -> Result<Vec<u64>, RowsE
         }
     }
     Ok(words)
+}
+
+fn open(parquet: Bytes) -> Result<ParquetRecordBatchReaderBuilder<Bytes>, RowsError> {
+    let builder = guarded(|| ParquetRecordBatchReaderBuilder::try_new(parquet))?;
+    version::check(builder.metadata().file_metadata())?;
+    Ok(builder)
 }
 
 fn spread<'a, T: ArrowPrimitiveType>(

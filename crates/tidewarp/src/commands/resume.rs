@@ -41,6 +41,13 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
         println!("{}", closing_report(&folder, &spec, earlier));
         return Ok(());
     }
+    if folder.version_of(Folder::REQUEST)? == Some(0) {
+        return Err(Exit::BadInput.because(format!(
+            "{} is format 0, which this build reads but cannot add to; resume it with the build that began it, \
+             or `salvage` its data folders",
+            options.dir.display()
+        )));
+    }
     options.amend(&mut request.engine)?;
     request.save(&folder, models)?;
     // It is about to become untrue.

@@ -1,8 +1,10 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, RunId};
+use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, RunId, format_0};
+use tidewarp_format::SCENARIO;
+use tidewarp_model::Scenario;
 use tidewarp_node::RealDisk;
 use tidewarp_results::{Writer, part_name};
 
@@ -33,8 +35,9 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let disks = Disks::open(&options.data)?;
     let manifest = disks.newest_manifest(options.run)?;
     let spec = &manifest.spec;
+    let scenario = disks.scenario(&manifest.scenario)?;
     let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
-    match disks.piece(&manifest.scenario).and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+    match scenario {
         Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder, models)?,
         None => {
             note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
@@ -111,9 +114,11 @@ impl Disks {
 
     /// Even one that was never published is true, since everything below a GVT is.
     fn newest_manifest(&self, run: Option<RunId>) -> anyhow::Result<Manifest> {
-        let listed: BTreeSet<_> =
-            self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run)).collect();
+        let old: Vec<_> = self.0.iter().flat_map(|(disk, _)| format_0::manifests(disk)).collect();
+        let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
+        let listed: BTreeSet<_> = listed.chain(old.iter().map(|old| (old.id, old.run))).collect();
         let run = run.or(listed.last().map(|&(_, run)| run));
+        self.refuse_later_formats(run)?;
         let others: BTreeSet<_> = listed
             .iter()
             .filter(|(_, other)| Some(*other) != run)
@@ -124,6 +129,8 @@ impl Disks {
         }
         let read = |&(id, run): &(_, RunId)| {
             let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(disk).manifest(run, id).ok());
+            let manifest =
+                manifest.or_else(|| old.iter().find(|old| (old.run, old.id) == (run, id)).cloned());
             if manifest.is_none() {
                 note(format_args!(
                     "Every copy of the manifest {}-{} is damaged; trying an older one.",
@@ -139,6 +146,29 @@ impl Disks {
         })
     }
 
+    /// An earlier manifest of the same run must not pass for all that was saved.
+    fn refuse_later_formats(&self, wanted: Option<RunId>) -> anyhow::Result<()> {
+        let unreadable: BTreeMap<_, _> =
+            self.0.iter().flat_map(|(_, contents)| &contents.unreadable).collect();
+        for (&run, unreadable) in unreadable.into_iter().filter(|(_, unreadable)| !unreadable.is_version_0())
+        {
+            if wanted.is_none_or(|wanted| wanted == run) {
+                return Err(Exit::BadInput.because(format!("{unreadable}; salvage it with a later build")));
+            }
+            note(format_args!("Passing over run {run}: {unreadable}."));
+        }
+        Ok(())
+    }
+
+    fn scenario(&self, piece: &PieceRef) -> anyhow::Result<Option<Scenario>> {
+        match self.piece(piece).map(|bytes| (SCENARIO.decode(&bytes), bytes)) {
+            None => Ok(None),
+            Some((Ok(scenario), _)) => Ok(Some(scenario)),
+            Some((Err(unreadable), bytes)) if unreadable.is_version_0() => Ok(format_0::scenario(&bytes)),
+            Some((Err(unreadable), _)) => Err(Exit::BadInput.mark()(unreadable.named(piece.id))),
+        }
+    }
+
     /// Any intact file with the same hash will do, whichever checkpoint it was made for.
     fn piece(&self, piece: &PieceRef) -> Option<Bytes> {
         self.0.iter().find_map(|(disk, contents)| {
@@ -147,6 +177,7 @@ impl Disks {
                 .iter()
                 .filter(|id| id.hash == piece.id.hash)
                 .find_map(|&id| PieceStore(disk).piece(id).ok())
+                .or_else(|| format_0::piece(disk, piece.id))
         })
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_checkpoint::{CheckpointId, RunId, Settings};
+use tidewarp_format::SUBMISSION;
 use tidewarp_model::Scenario;
 use tidewarp_protocol::{Record, encode};
 use tidewarp_register::supervisor::{Supervisor, VoterSet};
@@ -48,10 +49,10 @@ pub fn supervisor_report(input: &[u8]) -> bool {
 pub fn submissions() -> Vec<Vec<u8>> {
     let submission =
         (Scenario::default(), Settings { workers: Some(4), step: Some(9), ..Settings::default() });
-    vec![encode(&submission), serde_json::to_vec(&submission).expect("a submission is plain data")]
+    vec![SUBMISSION.encode(&submission), serde_json::to_vec(&submission).expect("a submission is plain data")]
 }
 
 pub fn submission(input: &[u8]) -> bool {
-    let submission = serde_json::from_slice(input).ok().or_else(|| postcard::from_bytes(input).ok());
+    let submission = serde_json::from_slice(input).ok().or_else(|| SUBMISSION.decode(input).ok());
     submission.is_some_and(|(_, settings): (Scenario, Settings)| settings.check().is_ok())
 }

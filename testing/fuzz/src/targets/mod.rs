@@ -8,7 +8,6 @@ mod scenarios;
 mod tiles;
 
 use messages::blanks;
-use tidewarp_checkpoint::Manifest;
 use tidewarp_protocol::{Assignment, Message, Notice, Order, Record};
 use tidewarp_register::supervisor::Report;
 
@@ -37,7 +36,7 @@ pub static TARGETS: &[Target] = &[
     target("frame", tiles::frames, tiles::frame, 32, 20_000),
     target("tile", tiles::tiles, tiles::tile, 32, 20_000),
     target("state_piece", tiles::state_pieces, tiles::state_piece, 32, 10_000),
-    target("manifest", blanks::<Manifest>, saved::manifest, 16, 50_000),
+    target("manifest", saved::manifests, saved::manifest, 16, 50_000),
     target("file_name", saved::file_names, saved::file_name, 1, 30_000),
     target("row_blocks", rows::blocks, rows::assemble, 64, 5_000),
     target("parquet_part", rows::parts, rows::read, 64, 10_000),

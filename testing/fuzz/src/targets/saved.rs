@@ -4,6 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{CheckpointId, Disk, Manifest, PieceId, PieceKind, PieceStore, RunId};
+use tidewarp_format::MANIFEST;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Lists one name, and gives the same bytes for any.
@@ -38,8 +39,16 @@ impl Disk for OneFile {
     }
 }
 
+pub fn manifests() -> Vec<Vec<u8>> {
+    let sample = |blank: Vec<u8>| {
+        let manifest: Manifest = postcard::from_bytes(&blank).expect("a blank decodes");
+        MANIFEST.encode(&manifest)
+    };
+    super::blanks::<Manifest>().into_iter().map(sample).collect()
+}
+
 pub fn manifest(input: &[u8]) -> bool {
-    let claimed = postcard::from_bytes::<Manifest>(input).map(|manifest| (manifest.run, manifest.id));
+    let claimed = MANIFEST.decode::<Manifest>(input).map(|manifest| (manifest.run, manifest.id));
     let (run, id) = claimed.unwrap_or((RunId(0), CheckpointId::default()));
     let disk = |bytes: &[&[u8]]| OneFile { name: String::new(), bytes: bytes.concat().into() };
     assert!(PieceStore(&disk(&[input])).manifest(run, id).is_err(), "it has no checksum");

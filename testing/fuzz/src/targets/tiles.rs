@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use tidewarp_format::STATE;
 use tidewarp_kernel::{Kernel, Simulation, Sweep};
 use tidewarp_model::{Model, Scenario, TileId};
 use tidewarp_protocol::{Frame, encode};
@@ -76,11 +77,11 @@ pub fn tile(input: &[u8]) -> bool {
 }
 
 pub fn state_pieces() -> Vec<Vec<u8>> {
-    vec![encode(&samples().saved)]
+    vec![STATE.pack(&samples().saved)]
 }
 
 pub fn state_piece(input: &[u8]) -> bool {
-    let Ok(tiles) = postcard::from_bytes::<Vec<(TileId, &[u8])>>(input) else { return false };
+    let Ok(tiles) = STATE.unpack::<Vec<(TileId, &[u8])>>(input) else { return false };
     let mut kernel = empty_kernel();
     tiles.iter().all(|(_, tile)| kernel.adopt(tile).is_ok())
 }

@@ -5,14 +5,15 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Address;
 use tidewarp_credentials::Credentials;
+use tidewarp_format::{AGENT_GREETING, Unreadable};
 use tidewarp_protocol::{AgentInput, Message};
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, watch};
@@ -58,6 +59,16 @@ pub(crate) struct Greeting {
     pub incarnation: u64,
 }
 
+impl Greeting {
+    async fn send(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        write(stream, &framing::wrap(&AGENT_GREETING.encode(self))).await
+    }
+
+    async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Result<Self, Unreadable>> {
+        Ok(AGENT_GREETING.decode(&framing::receive_bytes(stream, LARGEST_GREETING).await?))
+    }
+}
+
 /// The sending ends of one peer's lanes.
 struct Peer {
     control: mpsc::Sender<Message>,
@@ -75,6 +86,7 @@ pub(crate) struct Links {
     bulk_runtime: Runtime,
     peers: Mutex<HashMap<Address, Peer>>,
     readers: tokio::sync::Mutex<HashMap<(Address, Lane), JoinHandle<()>>>,
+    warned: Once,
 }
 
 impl Links {
@@ -94,6 +106,7 @@ impl Links {
             bulk_runtime,
             peers: Mutex::default(),
             readers: tokio::sync::Mutex::default(),
+            warned: Once::new(),
         })
     }
 
@@ -143,7 +156,14 @@ impl Links {
         let (links, socket, mut task) = (self.clone(), socket.into_std()?, JoinSet::new());
         let welcome = async move {
             let mut stream = links.acceptor.accept(TcpStream::from_std(socket)?).await?;
-            let greeting: Greeting = framing::receive(&mut stream, LARGEST_GREETING).await?;
+            let greeting = match Greeting::receive(&mut stream).await? {
+                Ok(greeting) => greeting,
+                Err(unreadable) => {
+                    links.warned.call_once(|| tracing::warn!("refusing an agent: its {unreadable}"));
+                    // Our own greeting tells it why.
+                    return links.me.send(&mut stream).await;
+                }
+            };
             admission.admit();
             links.with_peer(&greeting.address, |peer| {
                 peer.heard_from.send_replace(Some(greeting.incarnation))
@@ -164,7 +184,7 @@ impl Links {
 
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
     async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
-        if write(&mut stream, &framing::encode(&self.me)).await.is_ok() {
+        if self.me.send(&mut stream).await.is_ok() {
             while let Ok(message) = framing::receive(&mut stream, LARGEST_FRAME).await {
                 self.agent.traffic.messages_received.inc();
                 self.agent.tell(AgentInput::Message { from: from.clone(), message }).await;
@@ -214,8 +234,8 @@ impl Outbound {
         let handshake = async {
             socket.write_u8(self.lane as u8).await?;
             let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
-            write(&mut stream, &framing::encode(&self.links.me)).await?;
-            let greeting: Greeting = framing::receive(&mut stream, LARGEST_GREETING).await?;
+            self.links.me.send(&mut stream).await?;
+            let greeting = Greeting::receive(&mut stream).await?.map_err(io::Error::other)?;
             // One machine under two names must not pass for two copies.
             if greeting.address != self.peer {
                 tracing::warn!(dialled = %self.peer, answered = %greeting.address, "an agent has another name");

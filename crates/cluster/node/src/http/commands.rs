@@ -7,6 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use tidewarp_api::{Cancellation, Resumption, Submission};
+use tidewarp_format::SUBMISSION;
 use tidewarp_protocol::{Command, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +29,7 @@ pub(super) async fn submit(
             json(&request)?
         } else {
             let body = request.body.clone();
-            let decoded = tokio::task::spawn_blocking(move || postcard::from_bytes(&body)).await;
+            let decoded = tokio::task::spawn_blocking(move || SUBMISSION.decode(&body)).await;
             decoded.map_err(Failure::unsure)?.map_err(Failure::bad_input)?
         };
     api.command(Command::Submit { run, scenario, settings }, &request).await

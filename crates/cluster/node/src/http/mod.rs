@@ -12,6 +12,7 @@ mod server;
 mod stream;
 mod watching;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::os::disk::RealDisk;
@@ -25,6 +26,7 @@ use axum::routing::{get, post};
 use prometheus_client::metrics::gauge::Gauge;
 use tidewarp_checkpoint::RunId;
 use tidewarp_credentials::Credentials;
+use tidewarp_format::Unreadable;
 use tokio::runtime::Handle as Runtime;
 
 use self::failure::Failure;
@@ -40,6 +42,8 @@ pub(crate) struct Context {
     pub identity: Identity,
     pub agent: Handle,
     pub disk: RealDisk,
+    /// Runs on that disk that were saved in a format which this build does not serve.
+    pub unreadable_runs: BTreeMap<RunId, Unreadable>,
     pub coordination: Coordination,
     pub credentials: Credentials,
     /// Whether the whole cluster is on this machine's loopback, where the API has no TLS.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use moka::future::Cache;
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, PieceStore, RunId};
+use tidewarp_format::MANIFEST;
 use tidewarp_protocol::{Entry, NoAnswer, Record};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -52,6 +53,9 @@ pub(super) struct Published {
 impl Api {
     /// Fails with [`Failure::stopped`] if the run is stopped and its manifest is lost.
     pub(super) async fn published(&self, run: RunId) -> Result<Published, Failure> {
+        if let Some(unreadable) = self.context.unreadable_runs.get(&run) {
+            return Err(Failure::unsure(unreadable));
+        }
         retry_while_unsure(|| async move {
             let entry = self.entry(run).await?;
             match (self.manifest(run, entry.manifest).await, &entry.outcome) {
@@ -101,8 +105,7 @@ impl Api {
             let agents =
                 self.coordinator().await.into_iter().chain(self.context.identity.hosts.clone()).collect();
             let path = format!("/runs/{run}/manifests/{}-{}", id.epoch, id.sequence);
-            self.fetch_from_any(agents, &path, |bytes| postcard::from_bytes(&bytes).ok().filter(is_wanted))
-                .await
+            self.fetch_from_any(agents, &path, |bytes| MANIFEST.decode(&bytes).ok().filter(is_wanted)).await
         };
         self.published.manifests.optionally_get_with((run, id), find).await
     }

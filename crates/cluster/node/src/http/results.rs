@@ -9,7 +9,8 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tidewarp_api::{PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part};
-use tidewarp_protocol::{Entry, encode};
+use tidewarp_format::MANIFEST;
+use tidewarp_protocol::Entry;
 use tokio::time::{Instant, timeout_at};
 
 use super::published::{Published, retry_while_unsure};
@@ -104,9 +105,9 @@ pub(super) async fn manifest(
     loop {
         let Published { entry, manifest } = api.published(run).await?;
         if Some(entry.manifest) > after || entry.outcome != Outcome::Running {
-            return Ok(
-                encode(&Manifest { outcome: entry.outcome, ..Manifest::clone(&manifest) }).into_response()
-            );
+            return Ok(MANIFEST
+                .encode(&Manifest { outcome: entry.outcome, ..Manifest::clone(&manifest) })
+                .into_response());
         }
         if Instant::now() >= deadline || timeout_at(deadline, news.changed()).await.is_err() {
             return Ok(StatusCode::NO_CONTENT.into_response());
@@ -122,7 +123,7 @@ pub(super) async fn manifest_on_disk(
 ) -> Result<Vec<u8>, Failure> {
     let manifest = api.manifest_here(run, parse_checkpoint_id(&id)?).await;
     manifest
-        .map(|manifest| encode(&*manifest))
+        .map(|manifest| MANIFEST.encode(&*manifest))
         .ok_or_else(|| Failure::not_found("this agent has no such manifest"))
 }
 

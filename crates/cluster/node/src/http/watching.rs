@@ -6,7 +6,8 @@ use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
 use tidewarp_api::AgentStatus;
 use tidewarp_checkpoint::RunId;
-use tidewarp_protocol::{Agent, encode};
+use tidewarp_format::TIMELINE;
+use tidewarp_protocol::Agent;
 
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
@@ -69,7 +70,7 @@ pub(super) async fn timeline(
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let present = |rows: Vec<_>| {
-        if query.postcard { encode(&rows).into_response() } else { Json(rows).into_response() }
+        if query.postcard { TIMELINE.pack(&rows).into_response() } else { Json(rows).into_response() }
     };
     api.ask_coordinator(run, &request, present, move |agent| Some(agent.timeline(run, query.from).to_vec()))
         .await

@@ -1,7 +1,7 @@
 //! The folder in which an agent keeps its checkpoints.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -45,6 +45,12 @@ impl Disk for RealDisk {
 
     fn read(&self, name: &str) -> io::Result<Bytes> {
         fs::read(self.0.join(name)).map(Bytes::from)
+    }
+
+    fn read_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+        let mut start = Vec::with_capacity(bytes);
+        File::open(self.0.join(name))?.take(bytes as u64).read_to_end(&mut start)?;
+        Ok(start.into())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

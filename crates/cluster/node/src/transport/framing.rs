@@ -30,6 +30,10 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     frame
 }
 
+pub(crate) fn wrap(bytes: &[u8]) -> Vec<u8> {
+    [&header(bytes.len()), bytes].concat()
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
     postcard::from_bytes(frame).map_err(io::Error::other)
 }
@@ -61,6 +65,18 @@ pub(crate) async fn receive<T: DeserializeOwned + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> io::Result<T> {
+    let frame = receive_bytes(stream, limit).await?;
+    if frame.len() <= QUICK_BYTES {
+        decode(&frame)
+    } else {
+        tokio::task::spawn_blocking(move || decode(&frame)).await?
+    }
+}
+
+pub(crate) async fn receive_bytes(
+    stream: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+) -> io::Result<Vec<u8>> {
     let mut header = [0; HEADER_BYTES];
     stream.read_exact(&mut header).await?;
     let length = length(header, limit)?;
@@ -72,11 +88,7 @@ pub(crate) async fn receive<T: DeserializeOwned + Send + 'static>(
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    if length <= QUICK_BYTES {
-        decode(&frame)
-    } else {
-        tokio::task::spawn_blocking(move || decode(&frame)).await?
-    }
+    Ok(frame)
 }
 
 /// Cuts frames out of bytes that come in any portions. It holds memory only while a frame is incomplete.

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Disk, Manifest, PieceId, PieceKind, PieceStore, RunId, StoreError,
 };
+use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelSpec, Scenario, Table, TileGeometry, TileId};
 use tidewarp_rows::{Block, Key};
 
-use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator, encode};
+use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
 const SPARE_BYTES: usize = 1 << 20;
@@ -134,16 +135,17 @@ fn perform(
         Task::ReadManifest { run, id } => {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(Arc::new(store.manifest(run, id)?)))
         }
-        Task::ReadScenario(piece) => {
-            TaskOutput::ForCoordinator(ToCoordinator::Scenario(postcard::from_bytes(&store.piece(piece)?)?))
-        }
+        Task::ReadScenario(piece) => TaskOutput::ForCoordinator(ToCoordinator::Scenario(
+            SCENARIO.decode(&store.piece(piece)?).map_err(|unreadable| unreadable.named(piece))?,
+        )),
         Task::ReadPiece { piece, to } => {
             TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: store.piece(piece)? })
         }
         Task::ReadTiles { piece, mut tiles, to } => {
             tiles.sort_unstable();
             let bytes = store.piece(piece)?;
-            let saved: Vec<(TileId, &[u8])> = postcard::from_bytes(&bytes)?;
+            let saved: Vec<(TileId, &[u8])> =
+                STATE.unpack(&bytes).map_err(|unreadable| unreadable.named(piece))?;
             let wanted = saved.into_iter().filter(|(tile, _)| tiles.binary_search(tile).is_ok());
             TaskOutput::ForAgent(
                 to,
@@ -151,7 +153,7 @@ fn perform(
             )
         }
         Task::MakeState { run, born, tiles } => {
-            let bytes = Bytes::from(encode(&tiles));
+            let bytes = Bytes::from(STATE.pack(&tiles));
             let piece = PieceId::of(run, born, PieceKind::State, &bytes);
             TaskOutput::Made { piece, bytes, news: ToCoordinator::StateMade(piece) }
         }

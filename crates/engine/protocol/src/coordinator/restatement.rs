@@ -7,13 +7,14 @@ use tidewarp_checkpoint::{
     Address, CheckpointId, Manifest, Outcome, PieceId, PieceKind, PieceRef, RunId, Settings, Snapshot,
     Statistics,
 };
+use tidewarp_format::SCENARIO;
 use tidewarp_model::{ModelSpec, Scenario, TileGeometry, WorkerId};
 
 use super::Desk;
 use super::gathering::{Candidate, Gathered};
 use super::job::Setback;
 use crate::tree::Tree;
-use crate::{Source, Work, encode};
+use crate::{Source, Work};
 
 /// A reason names at most this many pieces.
 const NAMED_PIECES: usize = 12;
@@ -90,7 +91,7 @@ fn first_manifest(
     id: CheckpointId,
     build: u64,
 ) -> (Manifest, Option<Bytes>) {
-    let scenario = Bytes::from(encode(scenario));
+    let scenario = Bytes::from(SCENARIO.encode(scenario));
     let manifest = Manifest {
         run,
         id,

@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 use tidewarp_checkpoint::Address;
 use tidewarp_credentials::Credentials;
+use tidewarp_format::WORKER_GREETING;
 use tidewarp_model::WorkerId;
 
 use super::connection::Connection;
-use crate::transport::framing::{self, HEADER_BYTES};
 use crate::transport::net;
 
 pub(crate) const LISTENER: Token = Token(usize::MAX - 2);
@@ -179,7 +179,11 @@ impl PeerSockets {
                         deliver(Arrival::Frame { from, bytes });
                         return Ok(());
                     }
-                    let Greeting { epoch, from, to } = framing::decode(bytes)?;
+                    let Greeting { epoch, from, to } =
+                        WORKER_GREETING.decode(bytes).map_err(|unreadable| {
+                            tracing::warn!("refusing a worker: its {unreadable}");
+                            io::Error::other(unreadable)
+                        })?;
                     let expected =
                         if let Role::Dialling(peer) = *role { from == peer } else { greeter.is_none() };
                     greeter = Some(from).filter(|_| expected && (epoch, to) == (self.epoch, self.me));
@@ -254,8 +258,8 @@ impl PeerSockets {
     }
 
     fn greet(&mut self, slot: usize, to: WorkerId) -> io::Result<()> {
-        let greeting = framing::encode(&Greeting { epoch: self.epoch, from: self.me, to });
-        self.connections[slot].1.queue(&greeting[HEADER_BYTES..])
+        let greeting = WORKER_GREETING.encode(&Greeting { epoch: self.epoch, from: self.me, to });
+        self.connections[slot].1.queue(&greeting)
     }
 
     fn enrol(&mut self, role: Role, socket: TcpStream, tls: rustls::Connection) -> io::Result<usize> {

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_format::{Unreadable, VOTERS};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
@@ -49,9 +50,9 @@ pub(super) struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(settings: Arc<SupervisionSettings>, private_folder: File) -> Self {
+    pub fn new(settings: Arc<SupervisionSettings>, private_folder: File) -> crate::Result<Self> {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
-        let voter_set = recall(&settings.folder, fingerprint).filter(|voter_set| voter_set.fits(hosts));
+        let voter_set = recall(&settings.folder, fingerprint)?.filter(|voter_set| voter_set.fits(hosts));
         let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
         let me = settings.me.unwrap_or(hosts);
         let event_loop = Self {
@@ -67,7 +68,7 @@ impl EventLoop {
             endpoints: watch::Sender::default(),
         };
         event_loop.publish_endpoints();
-        event_loop
+        Ok(event_loop)
     }
 
     /// Runs until the sender of declarations is dropped.
@@ -237,16 +238,19 @@ async fn in_time<T, E: std::fmt::Display>(exchange: impl Future<Output = Result<
         .ok()
 }
 
-fn recall(folder: &Path, fingerprint: u64) -> Option<VoterSet> {
-    let (saved_for, voter_set): (u64, VoterSet) =
-        postcard::from_bytes(&fs::read(folder.join(VOTER_SET_FILE)).ok()?).ok()?;
-    (saved_for == fingerprint).then_some(voter_set)
+/// A missing or damaged file is forgotten, since the others remind us. One of a later version must not be replaced.
+fn recall(folder: &Path, fingerprint: u64) -> Result<Option<VoterSet>, Unreadable> {
+    let path = folder.join(VOTER_SET_FILE);
+    let Ok(bytes) = fs::read(&path) else { return Ok(None) };
+    VOTERS.body(&bytes).map_err(|unreadable| unreadable.named(format_args!("file {}", path.display())))?;
+    let saved: Option<(u64, VoterSet)> = VOTERS.unpack(&bytes).ok();
+    Ok(saved.and_then(|(saved_for, voter_set)| (saved_for == fingerprint).then_some(voter_set)))
 }
 
 fn remember(folder: &Path, fingerprint: u64, voter_set: &VoterSet) -> io::Result<()> {
     let draft = folder.join(VOTER_SET_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
-    file.write_all(&postcard::to_stdvec(&(fingerprint, voter_set)).map_err(io::Error::other)?)?;
+    file.write_all(&VOTERS.pack(&(fingerprint, voter_set)))?;
     file.sync_all()?;
     fs::rename(draft, folder.join(VOTER_SET_FILE))?;
     File::open(folder)?.sync_all()

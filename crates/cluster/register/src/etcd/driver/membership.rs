@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewarp_format::REPLACEMENT;
 
 use super::hosts::{Host, identity_in, peer_urls};
 use crate::etcd::client::messages::{AddMember, ListMembers, RemoveMember, Transaction};
@@ -52,7 +53,7 @@ async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> 
         Change::Claim { expected, new } => {
             let (modified, claim) = read_claim(channel).await?;
             if claim == expected {
-                let value = postcard::to_stdvec(&new).map_err(Error::unreachable)?.into();
+                let value = REPLACEMENT.pack(&new).into();
                 channel.call(Transaction::put_if_unchanged(CLAIM_KEY, modified, value)).await?;
             }
             Ok(())
@@ -62,5 +63,5 @@ async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> 
 
 async fn read_claim(channel: &Channel) -> Result<(i64, Option<Claim>)> {
     let Some(entry) = channel.get(CLAIM_KEY).await? else { return Ok((0, None)) };
-    Ok((entry.modified, Some(postcard::from_bytes(&entry.value).map_err(Error::unreachable)?)))
+    Ok((entry.modified, Some(REPLACEMENT.unpack(&entry.value).map_err(Error::unreachable)?)))
 }

@@ -82,7 +82,7 @@ impl Supervision {
         let private_folder = settings.prepare_private_folder()?;
 
         let settings = Arc::new(settings);
-        let event_loop = EventLoop::new(settings.clone(), private_folder);
+        let event_loop = EventLoop::new(settings.clone(), private_folder)?;
         let register = Register::in_etcd(EtcdRegister::new(
             event_loop.endpoints.subscribe(),
             "supervised",

@@ -8,10 +8,11 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use serde::{Deserialize, Serialize};
 use tidewarp_credentials::{Credentials, node_name};
+use tidewarp_format::SUPERVISOR_REPORT;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -29,6 +30,7 @@ pub(super) struct Port {
     acceptor: TlsAcceptor,
     pub fingerprint: u64,
     private_folder: File,
+    warned: Once,
 }
 
 /// Hosts are named by their positions, which mean nothing to a holder of a different list.
@@ -47,6 +49,7 @@ impl Port {
             acceptor: Arc::new(server).into(),
             fingerprint,
             private_folder,
+            warned: Once::new(),
         }
     }
 
@@ -77,15 +80,19 @@ impl Port {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         report: Report,
     ) -> io::Result<Report> {
-        let body = postcard::to_stdvec(&Envelope { fingerprint: self.fingerprint, report })
-            .map_err(io::Error::other)?;
+        let body = SUPERVISOR_REPORT.pack(&Envelope { fingerprint: self.fingerprint, report });
         let length = u16::try_from(body.len()).map_err(io::Error::other)?;
         stream.write_all(&[&length.to_be_bytes()[..], &body].concat()).await?;
         stream.flush().await?;
 
         let mut body = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut body).await?;
-        let theirs: Envelope = postcard::from_bytes(&body).map_err(io::Error::other)?;
+        let theirs: Envelope = SUPERVISOR_REPORT.unpack(&body).map_err(|unreadable| {
+            self.warned.call_once(|| {
+                tracing::warn!("another host's {unreadable}; for etcd, such a host counts as down")
+            });
+            io::Error::other(unreadable)
+        })?;
         if theirs.fingerprint != self.fingerprint {
             return Err(io::Error::other("its list of hosts begins differently"));
         }

@@ -1,0 +1,46 @@
+//! Agents on disks that other builds wrote.
+
+use std::fs;
+use std::path::Path;
+
+use reqwest::Method;
+
+use crate::job::{Job, settings};
+use crate::rig::Cluster;
+use crate::samples::{copy, copy_as_format_77, files, manifest_in, sample};
+
+fn cluster_on(fill_disk: impl Fn(&Path)) -> (Cluster, String) {
+    let cluster = Cluster::new(2);
+    (0..2).for_each(|machine| fill_disk(&cluster.data(machine)));
+    let run = manifest_in(&cluster.data(0)).file_name().unwrap().to_str().unwrap()[..16].into();
+    (cluster.booted(), run)
+}
+
+#[test]
+fn files_of_version_0_are_named_once_and_left_untouched() {
+    assert_left_untouched(|data| copy(&sample(0).join("data"), data), ".manifest is format 0");
+}
+
+#[test]
+fn files_of_a_later_version_are_named_once_and_left_untouched() {
+    assert_left_untouched(copy_as_format_77, ".manifest is format 77, and this build reads up to ");
+}
+
+fn assert_left_untouched(fill_disk: impl Fn(&Path), refusal: &str) {
+    let original = tempfile::tempdir().unwrap();
+    fill_disk(original.path());
+    let (cluster, run) = cluster_on(fill_disk);
+    Job::submit(&cluster, &[], &settings()).finish(&cluster);
+    for machine in 0..2 {
+        let answer = cluster.api.request(Method::GET, machine, &format!("/runs/{run}")).send().unwrap();
+        assert_eq!(answer.status(), 503);
+        assert!(answer.text().unwrap().contains(refusal));
+        let log = cluster.log(machine);
+        assert!(log.matches(refusal).count() == 1 && !log.contains("damaged"));
+        let of_run =
+            files(original.path()).into_iter().filter(|(name, _)| name.to_str().unwrap().contains(&run));
+        for (name, bytes) in of_run {
+            assert_eq!(fs::read(cluster.data(machine).join(name)).unwrap(), bytes);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! A data folder and a results folder from each version, all of one run. `regenerate.sh` makes them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tidewarp_format::MANIFEST;
+use xxhash_rust::xxh3::xxh3_128;
+
+pub fn sample(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/format-{version}"))
+}
+
+/// Everything under a folder, by its path from there.
+pub fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let (path, name) = (entry.path(), PathBuf::from(entry.file_name()));
+        if path.is_dir() {
+            found.extend(files(&path).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)));
+        } else {
+            found.insert(name, fs::read(path).unwrap());
+        }
+    }
+    found
+}
+
+pub fn copy(from: &Path, to: &Path) {
+    for (name, bytes) in files(from) {
+        fs::create_dir_all(to.join(&name).parent().unwrap()).unwrap();
+        fs::write(to.join(name), bytes).unwrap();
+    }
+}
+
+pub fn manifest_in(data: &Path) -> PathBuf {
+    let is_manifest = |name: &PathBuf| name.extension().is_some_and(|extension| extension == "manifest");
+    data.join(files(data).into_keys().rfind(is_manifest).unwrap())
+}
+
+/// A data folder whose manifest is as a much later build might write it.
+pub fn copy_as_format_77(data: &Path) {
+    copy(&sample(MANIFEST.version).join("data"), data);
+    let manifest = b"tidewarp manifest 77\nanything at all";
+    fs::write(manifest_in(data), [&manifest[..], &xxh3_128(manifest).to_le_bytes()].concat()).unwrap();
+}

@@ -1,0 +1,20 @@
+//! The version of a Parquet file, which other readers ignore.
+
+use parquet::file::metadata::{FileMetaData, KeyValue};
+use tidewarp_format::PART;
+
+use crate::RowsError;
+
+const KEY: &str = "tidewarp.format";
+
+/// It names the format and not the build, since a part's bytes must follow from its rows alone.
+pub fn version_metadata() -> KeyValue {
+    KeyValue::new(KEY.into(), PART.version.to_string())
+}
+
+pub(crate) fn check(file: &FileMetaData) -> Result<(), RowsError> {
+    let entry = file.key_value_metadata().into_iter().flatten().find(|entry| entry.key == KEY);
+    let version = entry.and_then(|entry| entry.value.as_deref()).map_or(Ok(0), str::parse);
+    PART.check(version.map_err(RowsError::parquet)?)
+        .map_err(|error| RowsError::UnknownVersion(error.to_string()))
+}
