@@ -5,7 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use tidewarp_checkpoint::{Manifest, PieceRef};
+use tidewarp_checkpoint::{Manifest, StatePiece};
 use tidewarp_format::MANIFEST;
 
 const MACHINES: u32 = 100;
@@ -27,15 +27,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 fn enlarge(mut manifest: Manifest) -> Manifest {
     let address = |machine| format!("machine-{machine:03}:7400").into();
-    let hold = |piece: &mut PieceRef| piece.holders = (0..2).map(address).collect();
-    let (mut state, mut part) = (manifest.snapshot.pieces[0].clone(), manifest.parts[0][0].clone());
-    hold(&mut state.piece);
-    hold(&mut part.piece);
+    let mut part = manifest.parts[0][0].clone();
+    part.piece.holders = (0..2).map(address).collect();
     let tiles = |worker| (worker..TILES).step_by((MACHINES * WORKERS_EACH) as usize).collect();
-    let of_machine = |machine| {
-        state.tiles_by_worker =
-            (0..WORKERS_EACH).map(|worker| tiles(machine * WORKERS_EACH + worker)).collect();
-        state.clone()
+    let of_machine = |machine| StatePiece {
+        piece: part.piece.clone(),
+        machine: address(machine),
+        tiles_by_worker: (0..WORKERS_EACH).map(|worker| tiles(machine * WORKERS_EACH + worker)).collect(),
     };
     manifest.snapshot.pieces = (0..MACHINES).map(of_machine).collect();
     manifest.scenario.holders = (0..MACHINES).map(address).collect();
