@@ -74,6 +74,22 @@ agent, which it can hold without a race by binding and not listening.
 Connections that have shown neither a certificate nor the token are limited in number, bytes and time. When there are too
 many the *oldest* goes: refusing the newest would let a thousand idle sockets lock everyone else out.
 
+## Requests between agents
+
+An agent passes commands on to the coordinator, and fetches pieces and manifests that it lacks. It used to open a TLS
+connection for each such request. It now uses `reqwest`, which the client already linked, and keeps connections open.
+
+Three agents on one machine, with TLS, the test build, and 2,000 requests for `/overview` in a row. Each figure is the median
+of one trial, and the two builds took turns.
+
+| | asked of the coordinator | asked of another agent |
+|---|---|---|
+| A connection for each request (03a33a3) | 0.35, 0.34, 0.30 ms | 1.23, 1.40, 1.19 ms |
+| Connections kept open | 0.33, 0.32, 0.31 ms | 0.68, 0.58, 0.59 ms |
+
+So passing a request on costs 0.3 ms instead of 0.9. On a real network it should also save the two round trips of the
+handshakes, which we did not measure.
+
 ## Readers
 
 pyarrow takes a stream that simply ceases for a finished one. So a stopped run's stream ends in half a message, after an

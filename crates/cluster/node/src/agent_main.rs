@@ -111,7 +111,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         foreground: transfer.handle().clone(),
         background: background.handle().clone(),
     };
-    let server = Arc::new(Server::new(context));
+    let server = Arc::new(Server::new(context)?);
     transfer.block_on(async {
         tokio::spawn(listener::accept_all(
             tokio::net::TcpListener::from_std(listener)?,

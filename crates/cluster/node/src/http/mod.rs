@@ -55,6 +55,7 @@ pub(crate) struct Context {
 
 struct Api {
     context: Context,
+    pools: peers::Pools,
     published: published::Memory,
     pieces: pieces::Memory,
     encoded_parts: stream::Cache,
@@ -64,14 +65,15 @@ struct Api {
 type Shared = State<Arc<Api>>;
 
 impl Api {
-    fn new(context: Context) -> Self {
-        Self {
+    fn new(context: Context) -> anyhow::Result<Self> {
+        Ok(Self {
+            pools: peers::Pools::new(&context.credentials)?,
             published: published::Memory::new(&context),
             pieces: pieces::Memory::default(),
             encoded_parts: stream::cache(),
             open_streams: Gauge::default(),
             context,
-        }
+        })
     }
 }
 

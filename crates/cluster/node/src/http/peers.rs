@@ -1,25 +1,53 @@
 //! Requests that one agent makes of another's API.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::uri::PathAndQuery;
 use axum::http::{HeaderMap, Method, Request, Response, StatusCode, Uri, header};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use http_body_util::{BodyExt, Full};
-use hyper_util::rt::TokioIo;
+use reqwest::Client;
 use tidewarp_checkpoint::Address;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::TlsConnector;
+use tidewarp_credentials::Credentials;
 
 use super::{Api, Failure};
-use crate::transport::net;
 
 /// Marks a request that has been passed on once, and must not be again.
 const PASSED_ON: &str = "tidewarp-passed-on";
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long one agent may take before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(300);
+/// Short, since a peer that lost its power does not close its end.
+const IDLE_LIMIT: Duration = Duration::from_secs(10);
+const MOST_IDLE_TO_ONE_PEER: usize = 8;
+
+/// Connections to other agents, which are kept open between requests.
+///
+/// A connection is served by the threads that opened it, and fetches are often made by those of low priority. So
+/// fetches have a pool of their own, and cannot slow a command.
+pub(super) struct Pools {
+    passing_on: Client,
+    fetching: Client,
+}
+
+impl Pools {
+    pub(super) fn new(credentials: &Credentials) -> reqwest::Result<Self> {
+        let pool = || {
+            Client::builder()
+                .use_preconfigured_tls(Arc::unwrap_or_clone(credentials.node_client()))
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(PATIENCE)
+                .tcp_user_timeout(PATIENCE)
+                .pool_idle_timeout(IDLE_LIMIT)
+                .pool_max_idle_per_host(MOST_IDLE_TO_ONE_PEER)
+                .build()
+        };
+        Ok(Self { passing_on: pool()?, fetching: pool()? })
+    }
+}
 
 /// A client's request, kept in case it has to be passed on.
 pub(super) struct BufferedRequest {
@@ -76,9 +104,9 @@ impl Api {
             Failure::unsure(format!("the coordinator, {coordinator}: {error}"))
         };
         tokio::select! {
-            response = self.ask(&coordinator, request) => match response {
+            response = self.ask(&self.pools.passing_on, &coordinator, request) => match response {
                 Ok(response) => Ok(Some(response.map(Body::from))),
-                Err(error) => Err(failure(&error)),
+                Err(error) => Err(failure(&error.root_cause())),
             },
             () = replaced => Err(failure(&"it was replaced")),
         }
@@ -103,7 +131,10 @@ impl Api {
         loop {
             asked.extend(untried.next().map(|agent| async move {
                 let response =
-                    tokio::time::timeout(10 * PATIENCE, self.ask(&agent, request)).await.ok()?.ok()?;
+                    tokio::time::timeout(10 * PATIENCE, self.ask(&self.pools.fetching, &agent, request))
+                        .await
+                        .ok()?
+                        .ok()?;
                 (response.status() == StatusCode::OK).then(|| check(response.into_body()))?
             }));
             if let Ok(answer) = tokio::time::timeout(HEAD_START, asked.next()).await
@@ -114,36 +145,24 @@ impl Api {
         }
     }
 
-    async fn ask(&self, agent: &str, original: &BufferedRequest) -> anyhow::Result<Response<Bytes>> {
-        let mut request = Request::builder()
-            .method(&original.method)
-            .uri(&original.uri)
-            .header(header::HOST, agent)
-            .header(header::AUTHORIZATION, format!("Bearer {}", self.context.credentials.token().reveal()))
+    async fn ask(
+        &self,
+        pool: &Client,
+        agent: &str,
+        original: &BufferedRequest,
+    ) -> anyhow::Result<Response<Bytes>> {
+        let path = original.uri.path_and_query().map_or("/", PathAndQuery::as_str);
+        let mut request = pool
+            .request(original.method.clone(), self.url(agent, path))
+            .bearer_auth(self.context.credentials.token().reveal())
             .header(PASSED_ON, "true");
         if let Some(content_type) = original.headers.get(header::CONTENT_TYPE) {
             request = request.header(header::CONTENT_TYPE, content_type);
         }
-        let request = request.body(Full::new(original.body.clone()))?;
-        let socket = net::connect(agent, PATIENCE).await?;
-        if self.context.local {
-            return exchange(socket, request).await;
-        }
-        let tls = TlsConnector::from(self.context.credentials.node_client());
-        let handshake = tls.connect(tidewarp_credentials::node_name(), socket);
-        exchange(tokio::time::timeout(PATIENCE, handshake).await??, request).await
+        let response = request.body(original.body.clone()).send().await?;
+        let (status, headers) = (response.status(), response.headers().clone());
+        let mut answer = Response::new(response.bytes().await?);
+        (*answer.status_mut(), *answer.headers_mut()) = (status, headers);
+        Ok(answer)
     }
-}
-
-async fn exchange(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
-    request: Request<Full<Bytes>>,
-) -> anyhow::Result<Response<Bytes>> {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    let response = async move {
-        let (head, body) = sender.send_request(request).await?.into_parts();
-        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
-    };
-    // The connection ends once the sender is dropped, and any error of its own also fails the response.
-    tokio::join!(response, connection).0
 }

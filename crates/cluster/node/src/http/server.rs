@@ -45,10 +45,10 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub(crate) fn new(context: Context) -> Self {
+    pub(crate) fn new(context: Context) -> anyhow::Result<Self> {
         let tls = (!context.local).then(|| context.credentials.api_server().into());
-        let api = Arc::new(Api::new(context));
-        Self { router: super::router(api.clone()), tls, api }
+        let api = Arc::new(Api::new(context)?);
+        Ok(Self { router: super::router(api.clone()), tls, api })
     }
 
     /// Gives readers a moment to get their last rows. A local run's agents all end together, so there each also
