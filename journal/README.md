@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem and how we knew, the options with their figures, the choice, and the wrong
 guesses. The figures are those of the day on which the entry was written. [ARCHITECTURE.md](../ARCHITECTURE.md) shows how
-the decisions fit together, and [docs/evidence/performance.md](../docs/evidence/performance.md) has the present figures.
+the decisions fit together, and [performance.md](../docs/evidence/performance.md) has the present figures.
 
 ## The engine
 
@@ -22,8 +22,7 @@ the decisions fit together, and [docs/evidence/performance.md](../docs/evidence/
 | [migration](migration.md) | How does a tile move while the run goes on? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
 | [planner](planner.md) | Where do tiles start, and which ones move? |
-| [slow-machines](slow-machines.md) | What is done about a slow machine on a crowded cluster? |
-| [one-machine](one-machine.md) | Where does the time go on one machine? |
+| [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
 
 ## Saving and surviving
 

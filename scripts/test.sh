@@ -3,7 +3,7 @@
 #
 #     scripts/test.sh [STAGE...]
 #
-# The stages, by default all: lint, cargo, networks, example, pages, blackbox. A failed stage does not stop the next.
+# The stages, by default all: lint, docs, cargo, networks, example, pages, blackbox. A failed stage does not stop the next.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -46,6 +46,10 @@ stage_lint() {
         cargo clippy "${example[@]}" --all-targets -- -D warnings
 }
 
+stage_docs() {
+    RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked && cargo_test --test documents
+}
+
 stage_cargo() { cargo_test; }
 
 stage_networks() {
@@ -62,7 +66,7 @@ stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider tes
 
 stage_blackbox() { cargo_test --quiet --no-run && testing/blackbox/check.py --binary "$TIDEWARP"; }
 
-[ $# -gt 0 ] || set -- lint cargo networks example pages blackbox
+[ $# -gt 0 ] || set -- lint docs cargo networks example pages blackbox
 for stage; do
     declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
 done

@@ -9,6 +9,9 @@
 //!     tidewarp::main::<MyModel>()
 //! }
 //! ```
+//!
+//! [`tidewarp_model`] begins with an example of a whole model. [`Hooks`] add to a model's results, and
+//! [`Commands`] add subcommands.
 
 mod commands;
 mod distributed;

@@ -80,7 +80,7 @@ pub trait Kernel: Send {
     /// `clock` passes `deadline`.
     fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) -> bool;
     /// Breaks into a sweep to visit the tiles that have stragglers from before its step, the oldest first.
-    fn repair(&mut self, sweep: Sweep, deadline: Duration, clock: Clock);
+    fn correct(&mut self, sweep: Sweep, deadline: Duration, clock: Clock);
     /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time);
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been

@@ -214,7 +214,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
         }
     }
 
-    fn repair(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) {
+    fn correct(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) {
         let mut now = clock();
         while let Some((slot, &time)) = self.next_times.iter().enumerate().min_by_key(|(_, time)| **time)
             && time < sweep.steps_back(1)

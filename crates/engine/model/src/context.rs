@@ -7,7 +7,9 @@ use crate::{LpId, Model, ModelSpec, Time};
 
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
+    /// The LP's own state, to read and change.
     pub state: &'a mut M::State,
+    /// What [`Model::constants`] built for the LP's tile.
     pub constants: &'a M::TileConstants,
     id: LpId,
     now: Time,
@@ -19,11 +21,13 @@ pub struct Context<'a, M: Model> {
 }
 
 impl<M: Model> Context<'_, M> {
+    /// The number of this LP.
     #[inline]
     pub fn id(&self) -> LpId {
         self.id
     }
 
+    /// The virtual time of the event that is being handled.
     #[inline]
     pub fn now(&self) -> Time {
         self.now
@@ -69,6 +73,7 @@ impl<M: Model> Context<'_, M> {
         self.effects.fault.get_or_insert_with(|| reason.into());
     }
 
+    /// The LP's array, whose length [`Model::cells`] gives.
     #[inline]
     pub fn cells(&self) -> &[M::Cell] {
         self.cells
@@ -88,11 +93,13 @@ impl<M: Model> Context<'_, M> {
         self.queues.get(queue).map(VecDeque::iter).unwrap_or_default()
     }
 
+    /// The oldest item of a queue.
     #[inline]
     pub fn front(&self, queue: usize) -> Option<&M::Item> {
         self.queues.get(queue)?.front()
     }
 
+    /// Adds an item at the back of a queue.
     #[inline]
     pub fn push_back(&mut self, queue: usize, item: M::Item) {
         if self.queues.len() <= queue {
@@ -102,6 +109,7 @@ impl<M: Model> Context<'_, M> {
         self.journal.queues.push_back(QueueChange::Pushed(queue as u32));
     }
 
+    /// Takes the oldest item out of a queue.
     #[inline]
     pub fn pop_front(&mut self, queue: usize) -> Option<M::Item> {
         let item = self.queues.get_mut(queue)?.pop_front()?;

@@ -4,6 +4,63 @@
 //! time and then of the event's own [`Ord`], so equal events are interchangeable. Handlers may run more
 //! than once, and on states that a sequential run never reaches, so they must touch nothing but their
 //! [`Context`]. A panic or [`Context::fail`] stops the run only if its event commits.
+//!
+//! # An example
+//!
+//! Three players in a ring pass a ball on, and each counts its catches. To make a program of a model, with
+//! commands for running it on many cores and machines, pass it to `tidewarp::main`.
+//!
+//! ```
+//! use tidewarp_model::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table};
+//!
+//! struct Ring {
+//!     players: u32,
+//! }
+//!
+//! /// The position of the table in the spec.
+//! const CATCHES: usize = 0;
+//!
+//! impl Model for Ring {
+//!     const NAME: &'static str = "ring";
+//!     /// How many times this player has caught the ball.
+//!     type State = u64;
+//!     /// The player who threw it.
+//!     type Event = u32;
+//!     type Cell = ();
+//!     type Item = ();
+//!     type TileConstants = ();
+//!
+//!     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+//!         scenario.read(|root| Ok(Self { players: root.get("players").integer(2..=1000)? }))
+//!     }
+//!
+//!     fn spec(&self) -> ModelSpec {
+//!         let tables = vec![Table::new("catches", &[("from", ColumnKind::U32), ("count", ColumnKind::U64)])];
+//!         // The run covers ticks 0 to 39, and a typical delay is 10 ticks.
+//!         ModelSpec { tables, ..ModelSpec::new(self.players, 0..40, 10) }
+//!     }
+//!
+//!     fn start(&self, player: &mut Context<Self>) {
+//!         if player.id() == 0 {
+//!             player.send(0, 0, 0);
+//!         }
+//!     }
+//!
+//!     fn handle(&self, player: &mut Context<Self>, &thrower: &u32) {
+//!         *player.state += 1;
+//!         player.emit(CATCHES, &[thrower.into(), *player.state]);
+//!         player.send((player.id() + 1) % self.players, 10, player.id());
+//!     }
+//! }
+//!
+//! // A test can run a model on the sequential engine, which every other run must equal.
+//! let scenario = Scenario::new("ring.toml", "model = 'ring'", &["players=3"])?;
+//! let (outcome, tables) = tidewarp_sequential::run(&Ring::from_scenario(&scenario)?)?;
+//! assert_eq!(outcome.events, 4);
+//! // Each row is the time, the LP, and then the table's own columns.
+//! assert_eq!(tables[CATCHES], [[0, 0, 0, 1], [10, 1, 0, 1], [20, 2, 1, 1], [30, 0, 2, 2]].concat());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod context;
 pub mod hash;

@@ -50,6 +50,7 @@ impl<'a> Setting<'a> {
         self.node.is_some().then_some(self)
     }
 
+    /// A whole number within this range.
     pub fn integer<T: TryFrom<i128> + PartialOrd + Display>(&self, range: RangeInclusive<T>) -> Result<T> {
         self.expect(format_args!("a whole number from {} to {}", range.start(), range.end()), |value| {
             let Value::Integer(integer) = *value else { return None };
@@ -69,10 +70,12 @@ impl<'a> Setting<'a> {
         })
     }
 
+    /// `true` or `false`.
     pub fn flag(&self) -> Result<bool> {
         self.expect("true or false", |value| if let Value::Flag(flag) = *value { Some(flag) } else { None })
     }
 
+    /// Any text.
     pub fn text(&self) -> Result<String> {
         self.expect_text("text in quotes", |text| Some(text.into()))
     }

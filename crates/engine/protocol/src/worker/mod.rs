@@ -141,9 +141,9 @@ impl Worker {
                 }
             },
         };
-        let is_repair = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
-        let finished = if is_repair {
-            self.kernel.repair(sweep, began + SLICE, &mut || host.now());
+        let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
+        let finished = if is_correction {
+            self.kernel.correct(sweep, began + SLICE, &mut || host.now());
             false
         } else {
             let slice = if self.is_watchful { WATCHFUL_SLICE } else { SLICE };
@@ -152,7 +152,7 @@ impl Worker {
         let took = host.now() - began;
         self.counters.executing_ns += nanoseconds(took);
         self.pacer.note_work(took, finished);
-        if finished || (is_repair && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
+        if finished || (is_correction && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
             self.ledger.flush(batches, clock, sweep.step, &mut self.outputs);
         }
