@@ -54,9 +54,10 @@ pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> S
     let Summary { wall_s, saved_s, cpu_s, workers, events_committed, events_executed, .. } = *summary;
     let heading = match summary.state {
         State::Finished => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
-        State::Stopped => {
-            format!("Stopped after {wall_s:.2} s, saved up to {}", spec.format_time(summary.published_gvt))
-        }
+        State::Stopped => match summary.published_gvt {
+            Some(gvt) => format!("Stopped after {wall_s:.2} s, saved up to {}", spec.format_time(gvt)),
+            None => format!("Stopped after {wall_s:.2} s, while catching up"),
+        },
     };
     let events = format!(
         "{} committed, {} a second, {:.1}% of those executed",

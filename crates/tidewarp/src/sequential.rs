@@ -121,7 +121,7 @@ impl Run<'_> {
         Summary {
             state: if reason.is_none() { State::Finished } else { State::Stopped },
             reason,
-            published_gvt: self.saved.gvt,
+            published_gvt: Some(self.saved.gvt),
             digest: hex(run_digest(digests())),
             event_digest: hex(self.saved.event_digest),
             rows: names.zip(digests().map(|digest| digest.rows)).collect(),

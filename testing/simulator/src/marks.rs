@@ -10,7 +10,7 @@ pub enum Mark {
     Stopped(Stop),
     Struck(Fault),
 
-    Gathering,
+    Enrolment,
     /// An epoch loaded saved tiles.
     Loading,
     /// A piece was copied again.
@@ -54,14 +54,12 @@ pub enum Mark {
     UnpublishedManifestAdopted,
     /// A register that was formed afresh learnt of the run from the disks.
     RecordRestored,
-    /// It could not, until missing machines came back or the operator resumed.
-    WaitedForWitnesses,
+    /// It named no GVT for the run.
+    CatchingUp,
     Recomputing,
+    OtherRunSaved,
     OtherRunFinished,
-    LiveRunSteppedAside,
     AgentUnsure,
-    /// The register and the last manifest were both lost, which the promises do not cover.
-    HistoryLost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,15 +78,12 @@ pub enum Stop {
     ModelFault,
     TooFewMachines,
     MissingPieces,
-    NoWitness,
     NoRoom,
     RepeatedFailures,
 }
 
 /// The words in a log line that show a path was taken.
-const PHRASES: [(&str, Mark); 10] = [
-    ("steps aside", Mark::LiveRunSteppedAside),
-    ("a later checkpoint", Mark::WaitedForWitnesses),
+const PHRASES: [(&str, Mark); 8] = [
     ("no longer coordinating", Mark::CoordinatorDeposed),
     ("coordinating the cluster term", Mark::NewCoordinator),
     (" joins", Mark::MachineJoined),

@@ -168,7 +168,7 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
 fn draw_fault(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
     use Mark::*;
     let moments =
-        [Gathering, Loading, Repair, Cut, Cut, Assembly, ManifestSent, Published, Published, Migration];
+        [Enrolment, Loading, Repair, Cut, Cut, Assembly, ManifestSent, Published, Published, Migration];
     let after = (!rng.one_in(4)).then(|| rng.pick(&moments));
     let longest = rng.pick(if after.is_some() { &[0, 3, 20, 100] } else { &[0, 100, 1000, 4000] });
     PlannedFault {

@@ -107,13 +107,14 @@ fn losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed() {
         cluster.kill(cluster.api.machine_at(holder));
     }
     let Outcome::Stopped { reason } = job.wait_for_end(&cluster).outcome else { panic!("it went on") };
+    let reason = reason.to_string();
     assert!(lost.holders.iter().all(|holder| reason.contains(&**holder)), "{reason}");
     let survivor = &cluster.api.addresses[cluster.running()[0]];
     let follower = cluster.command("follow").arg(format!("https://{survivor}{}", job.path)).output().unwrap();
     let complaint = String::from_utf8_lossy(&follower.stderr);
     assert_eq!(follower.status.code(), Some(3), "{complaint}");
     assert!(lost.holders.iter().all(|holder| complaint.contains(&**holder)), "{complaint}");
-    assert!(complaint.contains(&format!("{}-", lost.id.run)), "no piece is named in: {complaint}");
+    assert!(complaint.contains(&format!("{}-", lost.id.history.run)), "no piece is named in: {complaint}");
 
     job.order(&cluster, "resume", serde_json::json!({ "recompute": true, "settings": settings() }));
     job.finish_recovered(&cluster, &hold);

@@ -127,7 +127,10 @@ fn one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers() {
     let mut first = Job::submit(&cluster, &[SLOW], &settings());
     let hold = first.hold_after(&cluster, 0);
     first.order(&cluster, "cancel", serde_json::json!({ "reason": "lunch" }));
-    assert_eq!(first.manifest(&cluster).outcome, Outcome::Stopped { reason: "lunch".into() });
+    assert_eq!(
+        first.manifest(&cluster).outcome,
+        Outcome::Stopped { reason: tidewarp_checkpoint::StopReason::Cancelled("lunch".into()) }
+    );
 
     let second = Job::submit(&cluster, &["seed=6"], &settings()).finish(&cluster);
     assert_eq!(second.statistics.recoveries, 0);

@@ -32,7 +32,7 @@ fn ctrl_c_leaves_a_true_prefix_and_resume_finishes_it_with_other_workers() {
     let (rig, expected) = interrupted_run(2);
     let stopped = rig.summary("out");
     assert!(stopped.state == State::Stopped && stopped.missing.is_empty());
-    assert!((1..20_000_000).contains(&stopped.published_gvt));
+    assert!((1..20_000_000).contains(&stopped.published_gvt.unwrap()));
     rig.ok("verify out");
     let read_parts =
         || rig.parts("out", "events").iter().map(|part| fs::read(part).unwrap()).collect::<Vec<_>>();

@@ -80,7 +80,7 @@ impl Rig {
         let tables = rows.keys().map(|table| self.ok(&format!("follow {out} --table {table}"))).collect();
         Results {
             summary: format!(
-                "{state:?} {published_gvt} {digest} {event_digest} {events_committed} {model:?} {rows:?}"
+                "{state:?} {published_gvt:?} {digest} {event_digest} {events_committed} {model:?} {rows:?}"
             ),
             tables,
         }

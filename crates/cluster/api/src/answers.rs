@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Address;
 use tidewarp_model::Time;
 
+/// A header of the answer to `GET /runs`, with the hosts that may hold runs which the list lacks.
+pub const INCOMPLETE_HEADER: &str = "tidewarp-incomplete";
+
 /// `GET /runs` gives a list of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunStatus {
@@ -12,7 +15,9 @@ pub struct RunStatus {
     pub state: String,
     /// Why it stopped.
     pub reason: Option<String>,
-    pub published_gvt: Time,
+    /// `None` while the run catches up, after etcd has lost its contents.
+    pub published_gvt: Option<Time>,
+    pub catching_up: bool,
 }
 
 /// `GET /runs/RUN`, unless the run's manifest is lost. Then the answer is a bare [`RunStatus`].

@@ -3,6 +3,8 @@
 mod answers;
 mod requests;
 
-pub use answers::{AgentStatus, ErrorBody, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
+pub use answers::{
+    AgentStatus, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus,
+};
 pub use requests::{Cancellation, Resumption, Submission};
 pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow};

@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{AgentStatus, Cancellation, Overview, Resumption, RunStatus, Submission, TimelineRow};
-use tidewarp_checkpoint::{CheckpointId, Manifest, PieceRef, RunId, Settings};
+use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE};
 use tidewarp_model::Scenario;
 
@@ -45,10 +45,22 @@ pub struct Run {
 }
 
 impl Run {
+    /// For a run whose id has just been drawn.
     pub async fn submit(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
-        let submission = Submission { scenario: scenario.clone(), settings: settings.clone() };
-        let body = SUBMISSION.encode(&submission);
-        self.command(Method::PUT, "", "application/octet-stream", body.into()).await
+        let lineage = self.agents.ask(&Question::get("/lineage".into()), self.agents.patience()).await?;
+        self.put(scenario, settings, &String::from_utf8_lossy(&lineage)).await
+    }
+
+    /// For a run that an earlier process may have submitted, though the cluster knows nothing of it.
+    pub async fn submit_again(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
+        self.put(scenario, settings, &Lineage::UNKNOWN.to_string()).await
+    }
+
+    /// If the cluster's record is made anew between two tries, the lineage tells it that the run may not be new.
+    async fn put(&self, scenario: &Scenario, settings: &Settings, lineage: &str) -> Result<(), Error> {
+        let body = SUBMISSION.encode(&Submission { scenario: scenario.clone(), settings: settings.clone() });
+        self.command(Method::PUT, &format!("?lineage={lineage}"), "application/octet-stream", body.into())
+            .await
     }
 
     /// `dead` names hosts whose etcd members are gone for good.
@@ -66,12 +78,9 @@ impl Run {
         self.read_manifest(&self.agents.ask(&self.get("/manifest"), self.agents.patience()).await?)
     }
 
-    /// Waits until a later manifest is published, or the run no longer runs.
-    pub async fn manifest_after(
-        &self,
-        CheckpointId { epoch, sequence }: CheckpointId,
-    ) -> Result<Manifest, Error> {
-        let path = format!("/manifest?after={epoch}-{sequence}&wait_ms={}", LONG_POLL.as_millis());
+    /// Waits until another manifest is published, or the run no longer runs.
+    pub async fn manifest_after(&self, seen: CheckpointId) -> Result<Manifest, Error> {
+        let path = format!("/manifest?after={seen}&wait_ms={}", LONG_POLL.as_millis());
         let question = Question { needs: LONG_POLL, ..self.get(&path) };
         loop {
             let answer = self.agents.ask(&question, self.agents.patience()).await?;

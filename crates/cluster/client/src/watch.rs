@@ -36,7 +36,7 @@ impl View {
         match &self.manifest.outcome {
             Outcome::Running => self.failure.clone().map(Err),
             Outcome::Finished => Some(Ok(())),
-            Outcome::Stopped { reason } => Some(Err(Error::Stopped(reason.clone()))),
+            Outcome::Stopped { reason } => Some(Err(Error::Stopped(reason.to_string()))),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{CheckpointId, PieceId, PieceKind, PieceRef, RunId};
+use tidewarp_checkpoint::{HistoryId, PieceId, PieceKind, PieceRef, RunId};
 use tidewarp_client::{Agents, Error, Run, Trust};
 use tidewarp_credentials::Token;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -37,9 +37,9 @@ async fn agent(answer: &'static str) -> String {
 /// Asks for a piece of a client that knows these agents, in this order.
 async fn fetch(known: &[String], holders: &[String], patience: Duration) -> Result<bytes::Bytes, Error> {
     let agents = Agents::new(known, Trust::Loopback(Token::random()), patience, |_| {})?;
-    let id = PieceId::of(RunId(1), CheckpointId::default(), PieceKind::Part, b"right");
+    let id = PieceId::of(HistoryId { run: RunId(1), scenario: 0 }, PieceKind::Part, b"right");
     let holders = holders.iter().map(|holder| holder.as_str().into()).collect();
-    Run { agents, id: id.run }.piece(&PieceRef { id, holders }, patience).await
+    Run { agents, id: id.history.run }.piece(&PieceRef { id, holders }, patience).await
 }
 
 #[tokio::test]

@@ -61,15 +61,14 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
     };
     let greeting = Greeting { address: config.address.clone(), incarnation: config.incarnation };
-    let contents = PieceStore(&disk).contents()?;
-    let unreadable_runs = contents.unreadable.clone();
+    let unreadable_runs = PieceStore(&disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
         let reader = if unreadable.is_version_0() { "`tidewarp salvage`" } else { "a later build" };
         tracing::warn!(
             "{unreadable}; the files of run {run} are left untouched, and {reader} can read its results"
         );
     }
-    let agent = Agent::new(config, contents, Duration::ZERO);
+    let agent = Agent::new(config, PieceStore(&disk).summary()?, Duration::ZERO);
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()

@@ -24,7 +24,8 @@ pub struct Summary {
     /// Why it stopped.
     pub reason: Option<String>,
     /// Everything before this time is saved. It is `end + 1` for a finished run.
-    pub published_gvt: Time,
+    /// `None` if the run stopped while it was catching up, after etcd had lost its contents.
+    pub published_gvt: Option<Time>,
     /// Of every saved row, in order.
     pub digest: String,
     /// Of every committed event.

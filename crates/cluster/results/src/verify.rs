@@ -34,7 +34,7 @@ impl<'a> Verifier<'a> {
         let summary = folder.summary()?;
         let complete_before = match &summary {
             Some(summary) if summary.state == State::Finished => Time::MAX,
-            Some(summary) if summary.missing.is_empty() => summary.published_gvt,
+            Some(summary) if summary.missing.is_empty() => summary.published_gvt.unwrap_or(0),
             _ => 0,
         };
         let saved = |table: &'a Table| Ok(SavedTable::new(table, folder.parts(&table.name)?));

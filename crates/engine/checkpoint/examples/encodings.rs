@@ -35,7 +35,7 @@ fn enlarge(mut manifest: Manifest) -> Manifest {
         machine: address(machine),
         tiles_by_worker: (0..WORKERS_EACH).map(|worker| tiles(machine * WORKERS_EACH + worker)).collect(),
     };
-    manifest.snapshot.pieces = (0..MACHINES).map(of_machine).collect();
+    manifest.state = (0..MACHINES).map(of_machine).collect();
     manifest.scenario.holders = (0..MACHINES).map(address).collect();
     manifest.parts[0] = vec![part; PARTS];
     manifest

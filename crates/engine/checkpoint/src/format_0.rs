@@ -12,8 +12,8 @@ use tidewarp_rows::{Key, RowDigest};
 
 use crate::store::{MANIFEST_SUFFIX, unseal};
 use crate::{
-    CheckpointId, Counters, Disk, Manifest, Outcome, Part, PieceId, PieceKind, PieceRef, RunId, Settings,
-    Snapshot, Statistics,
+    CheckpointId, Counters, Disk, EpochId, HistoryId, Manifest, Outcome, Part, PieceId, PieceKind, PieceRef,
+    RunId, Settings, Statistics, StopReason,
 };
 
 /// Every intact manifest of version 0, without its state and its settings.
@@ -79,7 +79,7 @@ enum OldOutcome {
 #[derive(Deserialize)]
 struct OldPiece {
     run: u64,
-    born: OldId,
+    _born: OldId,
     _kind: Variant,
     hash: u128,
     holders: Vec<String>,
@@ -131,9 +131,9 @@ struct OldStatistics {
 impl From<OldManifest> for Manifest {
     fn from(old: OldManifest) -> Self {
         Self {
-            run: RunId(old.run),
             id: checkpoint_id(old.id),
-            parent: None,
+            submitted_in: checkpoint_id(old.id).epoch,
+            decided_in: checkpoint_id(old.id).epoch,
             build: old.build,
             scenario: old.scenario.of_kind(PieceKind::Scenario),
             spec: old.spec.into(),
@@ -142,11 +142,11 @@ impl From<OldManifest> for Manifest {
             outcome: match old.outcome {
                 OldOutcome::Running => Outcome::Running,
                 OldOutcome::Finished => Outcome::Finished,
-                OldOutcome::Stopped(reason) => Outcome::Stopped { reason },
+                OldOutcome::Stopped(reason) => Outcome::Stopped { reason: StopReason::Cancelled(reason) },
             },
             gvt: old.gvt,
-            cuts: Vec::new(),
-            snapshot: Snapshot { time: old.gvt, pieces: Vec::new() },
+            is_catching_up: false,
+            state: Vec::new(),
             parts: old.parts.into_iter().map(|parts| parts.into_iter().map(Part::from).collect()).collect(),
             events_committed: old.events_committed,
             event_digest: old.event_digest,
@@ -157,12 +157,12 @@ impl From<OldManifest> for Manifest {
 }
 
 fn checkpoint_id((epoch, sequence): OldId) -> CheckpointId {
-    CheckpointId { epoch, sequence }
+    CheckpointId { epoch: EpochId { number: epoch as u32, ..EpochId::default() }, sequence }
 }
 
 impl OldPiece {
     fn of_kind(self, kind: PieceKind) -> PieceRef {
-        let id = PieceId { run: RunId(self.run), born: checkpoint_id(self.born), kind, hash: self.hash };
+        let id = PieceId { history: HistoryId { run: RunId(self.run), scenario: 0 }, kind, hash: self.hash };
         PieceRef { id, holders: self.holders.into_iter().map(Into::into).collect() }
     }
 }

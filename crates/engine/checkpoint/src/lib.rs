@@ -5,14 +5,18 @@
 
 mod disk;
 pub mod format_0;
+mod id;
 mod manifest;
+mod outcome;
 mod piece;
 mod statistics;
 mod store;
 
 pub use disk::Disk;
-pub use manifest::{Manifest, Outcome, Part, PieceRef, Snapshot, StatePiece};
-pub use piece::{Address, CheckpointId, PieceId, PieceKind, RunId};
+pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
+pub use manifest::{Manifest, ManifestSummary, Part, PieceRef, StatePiece};
+pub use outcome::{Absent, Machines, Outcome, StopReason};
+pub use piece::{CutId, PieceId, PieceKind};
 pub use statistics::{Counters, Statistics};
-pub use store::{Contents, PieceStore, StoreError, manifest_name};
+pub use store::{Completeness, Contents, DiskSummary, PieceStore, StoreError, manifest_name};
 pub use tidewarp_settings::{Pacing, Settings};

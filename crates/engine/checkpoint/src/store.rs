@@ -8,8 +8,7 @@ use bytes::Bytes;
 use tidewarp_format::{Format, MANIFEST, Unreadable};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::piece::{parse_prefix, prefix};
-use crate::{CheckpointId, Disk, Manifest, PieceId, RunId};
+use crate::{CheckpointId, Disk, EpochId, Manifest, ManifestSummary, PieceId, RunId};
 
 pub(crate) const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
@@ -28,11 +27,27 @@ pub enum StoreError {
 /// What a disk's file names say that it holds. Only the versions of manifests have been read.
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
-    pub epoch: u64,
+    pub epoch: EpochId,
     pub manifests: BTreeSet<(RunId, CheckpointId)>,
     pub pieces: BTreeSet<PieceId>,
     /// Runs with a manifest whose version this build does not read. None of their files is listed above.
     pub unreadable: BTreeMap<RunId, Unreadable>,
+}
+
+/// What an agent knows of its disk when it starts.
+#[derive(Clone, Debug, Default)]
+pub struct DiskSummary {
+    /// The highest that the machine has taken part in.
+    pub epoch: EpochId,
+    pub manifests: Vec<ManifestSummary>,
+}
+
+/// How much of a checkpoint is known to be synced on as many machines as it should be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Completeness {
+    Complete,
+    /// Some pieces have no copy within reach, so it can replace no other checkpoint.
+    Incomplete,
 }
 
 #[derive(Clone, Copy)]
@@ -45,16 +60,23 @@ impl PieceStore<'_> {
         let mut contents = Contents { unreadable: unreadable.collect(), ..Contents::default() };
         names.retain(|name| run_of(name).is_none_or(|run| !contents.unreadable.contains_key(&run)));
         for name in names {
-            contents.epoch = contents.epoch.max(epoch_of(&name).unwrap_or(0));
-            contents.manifests.extend(name.strip_suffix(MANIFEST_SUFFIX).and_then(parse_prefix));
+            contents.epoch = contents.epoch.max(epoch_of(&name).unwrap_or_default());
+            contents.manifests.extend(manifest_of(&name));
             contents.pieces.extend(PieceId::parse(&name));
         }
         Ok(contents)
     }
 
+    /// Reads every manifest, and leaves out those that cannot be read.
+    pub fn summary(self) -> io::Result<DiskSummary> {
+        let Contents { epoch, manifests, .. } = self.contents()?;
+        let intact = manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok());
+        Ok(DiskSummary { epoch, manifests: intact.map(|manifest| manifest.summary()).collect() })
+    }
+
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.
-    pub fn keep_epoch(self, epoch: u64) -> io::Result<()> {
-        self.keep(&format!("{epoch}{EPOCH}"), &[])?;
+    pub fn keep_epoch(self, epoch: EpochId) -> io::Result<()> {
+        self.keep(&format!("{}-{}{EPOCH}", epoch.number, epoch.lineage), &[])?;
         self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch))
     }
 
@@ -68,7 +90,7 @@ impl PieceStore<'_> {
     }
 
     pub fn keep_manifest(self, manifest: &Manifest) -> io::Result<()> {
-        let name = manifest_name(manifest.run, manifest.id);
+        let name = manifest_name(manifest.run(), manifest.id);
         if let Some(unreadable) = self.unknown_version(&name) {
             return Err(io::Error::other(unreadable));
         }
@@ -82,24 +104,48 @@ impl PieceStore<'_> {
         let bytes = self.0.read(&name)?;
         let Some(intact) = unseal(&bytes) else { return Err(StoreError::Damaged(name)) };
         let manifest: Manifest = MANIFEST.decode(intact).map_err(|unreadable| unreadable.named(&name))?;
-        if (manifest.run, manifest.id) == (run, id) { Ok(manifest) } else { Err(StoreError::Damaged(name)) }
+        if (manifest.run(), manifest.id) == (run, id) { Ok(manifest) } else { Err(StoreError::Damaged(name)) }
     }
 
-    /// Deletes what a published manifest has made needless: older manifests, older state, and the pieces of
-    /// checkpoints that were never finished.
-    pub fn tidy(self, published: &Manifest) -> io::Result<()> {
-        // Such a manifest may list any of the run's pieces.
-        let is_unknown =
-            |name: &String| run_of(name) == Some(published.run) && self.unknown_version(name).is_some();
-        if self.0.list()?.iter().any(is_unknown) {
-            return Ok(());
+    /// Deletes what a checkpoint that has just been saved replaces, and names the manifests among it.
+    ///
+    /// A checkpoint replaces only those of its own history that are no further on, and only if it is complete. One that
+    /// is further on stays, however old its epoch. Parts are never deleted: every history of the run has the same.
+    pub fn tidy(self, saved: &Manifest, completeness: Completeness) -> io::Result<Vec<CheckpointId>> {
+        // A run with a manifest of an unknown version is not among the contents, since that may list any of its pieces.
+        let Contents { manifests, pieces, .. } = self.contents()?;
+        let pieces_of =
+            |manifest: &Manifest| manifest.pieces().map(|piece| piece.id).collect::<BTreeSet<_>>();
+        let listed = pieces_of(saved);
+        let is_replaced = |old: &Manifest| {
+            let is_covered = match completeness {
+                Completeness::Complete => old.history() == saved.history() && old.gvt <= saved.gvt,
+                Completeness::Incomplete => old.gvt == saved.gvt && pieces_of(old) == listed,
+            };
+            is_covered && old.decided_in <= saved.decided_in
+        };
+        let mut removed = Vec::new();
+        for (run, id) in manifests.into_iter().filter(|&(run, id)| run == saved.run() && id < saved.id) {
+            let is_needless = match self.manifest(run, id) {
+                Ok(old) => is_replaced(&old),
+                Err(error) => matches!(error, StoreError::Damaged(_)),
+            };
+            // A file that stays costs only space, and the next tidying tries again.
+            removed.extend((is_needless && self.0.remove(&manifest_name(run, id)).is_ok()).then_some(id));
         }
-        let listed: BTreeSet<PieceId> = published.pieces().map(|piece| piece.id).collect();
-        let older = |(run, id)| run == published.run && id < published.id;
-        self.remove_where(|name| {
-            name.strip_suffix(MANIFEST_SUFFIX).and_then(parse_prefix).is_some_and(older)
-                || PieceId::parse(name).is_some_and(|id| older((id.run, id.born)) && !listed.contains(&id))
-        })
+        if completeness == Completeness::Complete {
+            for piece in pieces.difference(&listed).filter(|piece| piece.history == saved.history()) {
+                // A later epoch may be saving an earlier time, if it had to go further back.
+                if piece
+                    .kind
+                    .cut()
+                    .is_some_and(|cut| cut.time <= saved.gvt && cut.epoch <= saved.id.epoch.number)
+                {
+                    self.0.remove(&piece.to_string()).ok();
+                }
+            }
+        }
+        Ok(removed)
     }
 
     /// Deletes half-written files. Nothing else may be writing.
@@ -138,7 +184,6 @@ impl PieceStore<'_> {
 
     fn remove_where(self, needless: impl Fn(&str) -> bool) -> io::Result<()> {
         for name in self.0.list()?.iter().filter(|name| needless(name)) {
-            // A file that stays costs only space, and the next tidying tries again.
             self.0.remove(name).ok();
         }
         Ok(())
@@ -146,7 +191,7 @@ impl PieceStore<'_> {
 }
 
 pub fn manifest_name(run: RunId, id: CheckpointId) -> String {
-    prefix(run, id) + MANIFEST_SUFFIX
+    format!("{run}-{id}{MANIFEST_SUFFIX}")
 }
 
 /// A manifest without its checksum, if that holds. Every version ends in the same kind of checksum, so that damage
@@ -161,6 +206,12 @@ fn run_of(name: &str) -> Option<RunId> {
     name.get(..16)?.parse().ok()
 }
 
-fn epoch_of(name: &str) -> Option<u64> {
-    name.strip_suffix(EPOCH)?.parse().ok()
+fn manifest_of(name: &str) -> Option<(RunId, CheckpointId)> {
+    let (run, id) = name.strip_suffix(MANIFEST_SUFFIX)?.split_once('-')?;
+    Some((run.parse().ok()?, CheckpointId::parse(id)?))
+}
+
+fn epoch_of(name: &str) -> Option<EpochId> {
+    let (number, lineage) = name.strip_suffix(EPOCH)?.split_once('-')?;
+    Some(EpochId { number: number.parse().ok()?, lineage: lineage.parse().ok()? })
 }

@@ -1,16 +1,20 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{RunId, Settings};
+use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
-/// Each is answered once its effect is in the record, and each may safely be repeated.
+/// Each is answered once its effect is in the record and on the disks, and each may safely be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Submit {
-        run: RunId,
+        /// Made from the scenario by the caller, since that may take too long for the coordinator's thread.
+        history: HistoryId,
         scenario: Scenario,
         settings: Settings,
+        /// The record's lineage before the client first sent this. If it has changed, an earlier try may have started
+        /// the run, and clients may have been told how far it had got. `None` vouches that there was no earlier try.
+        first_tried_under: Option<Lineage>,
     },
     /// Carries on a run that is stopped, or changes the settings of one that is running.
     Resume {
@@ -19,6 +23,8 @@ pub enum Command {
         settings: Option<Settings>,
         /// Whether to compute again any pieces that have no copy left.
         recompute: bool,
+        /// Hosts that are gone for good, with whatever runs they held.
+        dead: Vec<Address>,
     },
     Cancel {
         run: RunId,
@@ -31,13 +37,20 @@ pub enum Refusal {
     /// Ask again, of whichever agent coordinates then.
     #[error("this agent does not coordinate the cluster")]
     NotCoordinator,
+    /// Ask again later.
+    #[error("{0}")]
+    NotYet(String),
     #[error("the cluster is busy with run {0}")]
     Busy(RunId),
+    #[error("run {0} exists already, with another scenario")]
+    OtherScenario(RunId),
+    #[error("the cluster's record has no room for another run")]
+    RecordFull,
     #[error("the cluster knows of no run {0}")]
     UnknownRun(RunId),
     #[error("{0}")]
     BadInput(String),
     /// The run could not begin, as for want of machines.
     #[error("{0}")]
-    Stopped(String),
+    Stopped(StopReason),
 }

@@ -6,23 +6,30 @@
 
 mod agent;
 mod command;
+mod config;
 mod coordinator;
+mod election;
 mod message;
 mod outbox;
 mod record;
 mod round;
+mod task;
+mod timing;
 mod tree;
 mod worker;
 
-pub use agent::{Agent, AgentConfig, AgentInput, BlockingTask, Swapped, TaskResult};
+pub use agent::{Agent, AgentInput, RunList};
 pub use command::{Command, Refusal};
+pub use config::AgentConfig;
+pub use election::Swapped;
 pub use message::{
-    AgentHeartbeat, Broadcast, Inventory, MachineCut, Message, PartOrder, Source, ToAgent, ToCoordinator,
-    Work,
+    AgentHeartbeat, Broadcast, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut, Message, PartOrder,
+    RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
 pub use outbox::AgentOutput;
-pub use record::{Doubt, Entry, NoAnswer, Record};
+pub use record::{Census, Entry, NoAnswer, Record, Standing};
 pub use round::{Measurement, Pace, Poll, Report};
+pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
 pub use worker::{Assignment, Frame, Host, Notice, Order, Rest, Worker, WorkerCut, WorkerOutput};
 

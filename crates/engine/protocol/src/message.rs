@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceId, RunId, Settings};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, Completeness, EpochId, HistoryId, Manifest, ManifestSummary, PieceId, RunId,
+    Settings,
+};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
 use tidewarp_rows::{Block, Key, RowDigest};
@@ -17,11 +20,9 @@ use crate::round::{Poll, Report};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// An agent's heartbeat, to the coordinator.
-    AgentHeartbeat(AgentHeartbeat),
-    /// The coordinator's heartbeat.
-    LeaderHeartbeat {
-        term: u64,
-    },
+    AgentHeartbeat(AgentHeartbeat, HoldingsUpdate),
+    /// Sent in answer to each of those, and to every host when a term begins.
+    LeaderHeartbeat(LeaderHeartbeat),
     Ping {
         probe: u64,
     },
@@ -38,19 +39,19 @@ pub enum Message {
         probe: u64,
         unreachable: Vec<Address>,
     },
-    /// Begins an epoch: stop the workers, and take inventory of the run's files.
-    Gather {
-        epoch: u64,
-        run: RunId,
+    /// Begins an epoch: leave the run's last one, and take an inventory of its files.
+    Enrol {
+        epoch: EpochId,
+        history: HistoryId,
     },
     /// Dropped unless the receiver is in this epoch.
     ToAgent {
-        epoch: u64,
+        epoch: EpochId,
         body: ToAgent,
     },
     /// Dropped unless the coordinator is in this epoch.
     ToCoordinator {
-        epoch: u64,
+        epoch: EpochId,
         body: ToCoordinator,
     },
 }
@@ -72,15 +73,37 @@ pub struct AgentHeartbeat {
     pub incarnation: u64,
     pub build: u64,
     pub cores: u32,
-    pub epoch: u64,
-    /// The newest manifest of each recent run on its disk.
-    pub manifests: Vec<(RunId, CheckpointId)>,
+    pub highest_epoch: EpochId,
+    /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
+    /// so it cannot be lost.
+    pub epochs: Vec<(EpochId, Option<String>)>,
     /// Why its disk takes no writes.
     pub disk_fault: Option<String>,
-    /// The last run found to have a damaged file here, with a count so that each find is news.
-    pub damage: Option<(RunId, u32)>,
-    /// Why it cannot go on in its epoch. Heartbeats repeat this, so it cannot be lost.
-    pub trouble: Option<String>,
+}
+
+/// The runs whose files on an agent's disk have changed between two versions of its holdings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldingsUpdate {
+    pub since: u64,
+    pub version: u64,
+    pub runs: Vec<(RunId, RunHoldings)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunHoldings {
+    pub manifests: Vec<ManifestSummary>,
+    /// How many of its files readers have found damaged, so that each find is news.
+    pub damage_found: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaderHeartbeat {
+    pub term: u64,
+    /// Every epoch up to this one is over, except for the live ones.
+    pub latest_epoch: EpochId,
+    pub live_epochs: Vec<EpochId>,
+    /// The receiver's incarnation, and the version of its holdings that the coordinator has.
+    pub holdings: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,8 +152,9 @@ pub enum Broadcast {
         orders: Arc<[PartOrder]>,
     },
     Manifest(Arc<Manifest>),
-    Published(CheckpointId),
-    /// The run is over, so the workers can go.
+    /// The record has taken note of this manifest, so what it replaces may go.
+    Saved(CheckpointId, Completeness),
+    /// The epoch is over, so the workers can go.
     Dismiss,
 }
 
@@ -165,7 +189,7 @@ pub struct PartOrder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
     /// The run's files that were read and found intact.
-    Gathered(Inventory),
+    Inventory(Inventory),
     Manifest(Arc<Manifest>),
     Scenario(Scenario),
     /// All the machine's workers have loaded their tiles, and listen on these ports.
@@ -189,7 +213,7 @@ pub enum ToCoordinator {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
-    pub manifests: Vec<CheckpointId>,
+    pub manifests: Vec<ManifestSummary>,
     pub pieces: Vec<PieceId>,
     pub disk_fault: Option<String>,
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, Manifest};
+use tidewarp_checkpoint::{Address, EpochId, Manifest, RunId, StopReason};
 
 use crate::{Assignment, BlockingTask, Broadcast, Message, Order, Refusal, ToAgent};
 
@@ -31,6 +31,11 @@ pub enum AgentOutput {
     Answer {
         request: u64,
         result: Result<(), Refusal>,
+    },
+    /// For the log: as coordinator, it has decided to stop a run.
+    Stopping {
+        run: RunId,
+        reason: StopReason,
     },
     /// A hint to wake readers. Only the record says what is published.
     Published(Arc<Manifest>),
@@ -60,11 +65,11 @@ impl Outbox {
         }
     }
 
-    pub fn tell(&mut self, to: &Address, epoch: u64, body: ToAgent) {
+    pub fn tell(&mut self, to: &Address, epoch: EpochId, body: ToAgent) {
         self.send(to, Message::ToAgent { epoch, body });
     }
 
-    pub fn broadcast(&mut self, children: &[Address], epoch: u64, broadcast: &Broadcast) {
+    pub fn broadcast(&mut self, children: &[Address], epoch: EpochId, broadcast: &Broadcast) {
         children.iter().for_each(|child| self.tell(child, epoch, ToAgent::Broadcast(broadcast.clone())));
     }
 }

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, CheckpointId, Outcome, RunId};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, Completeness, EpochId, HistoryId, Lineage, Machines, Manifest, Outcome, RunId,
+    StopReason,
+};
 use tidewarp_model::Time;
-
-/// Older runs drop out of the record. Their files stay on the disks, for `salvage`.
-pub(crate) const REMEMBERED_RUNS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -14,57 +14,80 @@ pub struct Record {
     pub coordinator: Address,
     /// Tells the coordinator's process from an earlier one at the same address.
     pub incarnation: u64,
-    /// Rises with every swap. A coordinator whose beat stands still is replaced.
-    pub beat: u64,
-    pub epoch: u64,
-    /// Runs whose newest manifest is no newer than this have been forgotten on purpose.
-    pub forgotten: CheckpointId,
-    /// Why a run that has no entry may exist all the same, as it may when etcd has been formed afresh.
-    pub doubt: Option<Doubt>,
-    /// Whether a coordinator has made way for a better connected one, since anything was last entered.
-    pub has_made_way: bool,
-    /// Oldest first.
+    /// Rises with every change that the coordinator makes.
+    pub revision: u64,
+    /// Set by an agent that cannot hear the coordinator, which must clear it or be replaced.
+    pub is_challenged: bool,
+    /// Whether a coordinator has abdicated for a better connected one, since anything was last entered.
+    pub has_abdicated: bool,
+    /// The latest that has been claimed. It bears the record's lineage.
+    pub epoch: EpochId,
+    pub census: Census,
+    /// Oldest first. No run ever drops out.
     pub runs: Vec<Entry>,
+}
+
+/// How far a new record has got with entering the runs that lie on the disks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Census {
+    #[default]
+    NotTaken,
+    /// These hosts may hold other runs. With none left, it is only waiting briefly for machines that are not listed.
+    Incomplete {
+        unheard: Vec<Address>,
+    },
+    Complete,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    pub run: RunId,
+    pub history: HistoryId,
     pub outcome: Outcome,
-    /// The published GVT.
-    pub gvt: Time,
-    /// The published manifest.
+    /// When the run was last started or stopped.
+    pub decided_in: EpochId,
+    pub standing: Standing,
+    /// The checkpoint whose rows clients are given.
     pub manifest: CheckpointId,
-    /// Manifests up to this id are published or superseded. A stop raises it without writing one.
+    /// That checkpoint's time. Clients are told [`Entry::published_gvt`].
+    pub gvt: Time,
+    /// Manifests up to this one are accounted for. A stop raises it without writing one.
     pub settled: CheckpointId,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-pub enum Doubt {
-    #[error("the cluster's record has yet to catch up with its disks")]
-    NotCaughtUp,
-    #[error(
-        "etcd was formed afresh, and a later checkpoint of run {run} may be on {}: \
-         bring them back, or resume with enough machines to go on without them",
-        absent.join(", ")
-    )]
-    LaterCheckpoint { run: RunId, absent: Vec<Address> },
+/// How a run's checkpoints stand to what its clients have been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// No client has been told of a later GVT than the entry's, and the run goes on only from there.
+    Current,
+    /// Pieces were lost, and the user has let the run go further back. The entry keeps its checkpoint until the run has
+    /// passed it.
+    Recomputing,
+    /// A record that is gone may have published more than any disk in reach shows. So no GVT is named until the run
+    /// reaches its end, which none can exceed.
+    CatchingUp,
 }
 
 /// Why an agent cannot tell a client what a run has published.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum NoAnswer {
-    /// Ask again, here or elsewhere.
-    #[error("{0}")]
-    Unsure(String),
+    #[error("the cluster's record is new, and the runs on the disks are still being entered")]
+    CensusUnderWay,
+    #[error(
+        "the cluster's record is new, and the run may be on {0}, which it has not heard from. \
+         Bring them back, or declare them dead"
+    )]
+    HostsUnheard(Machines),
+    #[error("this agent's disk is ahead of the cluster's record")]
+    DiskAhead,
+    /// The only one of these that is final. After the others, ask again, here or elsewhere.
     #[error("the cluster knows of no such run")]
     UnknownRun,
 }
 
 impl Record {
     /// What an empty register stands for.
-    pub(crate) fn fresh() -> Self {
-        Self { doubt: Some(Doubt::NotCaughtUp), ..Self::default() }
+    pub(crate) fn new(lineage: Lineage) -> Self {
+        Self { epoch: EpochId { number: 0, lineage }, ..Self::default() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
@@ -75,34 +98,90 @@ impl Record {
         crate::encode(self).into()
     }
 
+    pub fn lineage(&self) -> Lineage {
+        self.epoch.lineage
+    }
+
     pub fn entry(&self, run: RunId) -> Option<&Entry> {
-        self.runs.iter().find(|entry| entry.run == run)
+        self.runs.iter().rfind(|entry| entry.run() == run)
     }
 
-    /// Whether a manifest on some disk is news to this record. Then either it is about to be published, or
-    /// etcd has lost writes, and its holder cannot tell which: it must not answer clients from this record.
-    pub fn is_behind(&self, run: RunId, manifest: CheckpointId) -> bool {
-        manifest > self.entry(run).map_or(self.forgotten, |entry| entry.settled)
+    /// Why a run has no entry.
+    pub(crate) fn explain_absence(&self) -> NoAnswer {
+        match &self.census {
+            Census::Complete => NoAnswer::UnknownRun,
+            Census::Incomplete { unheard } if !unheard.is_empty() => {
+                NoAnswer::HostsUnheard(unheard.iter().cloned().collect())
+            }
+            _ => NoAnswer::CensusUnderWay,
+        }
     }
 
-    pub(crate) fn running(&self) -> Option<RunId> {
-        self.runs.iter().find(|entry| entry.outcome == Outcome::Running).map(|entry| entry.run)
+    /// Whether this record must once have claimed the epoch, and has forgotten, as one restored from a backup would.
+    pub(crate) fn has_forgotten(&self, epoch: EpochId) -> bool {
+        epoch.lineage == self.lineage() && epoch > self.epoch
     }
 
-    /// Whether the two say the same, apart from the beat.
-    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
-        (self.epoch, &self.runs, &self.doubt, self.has_made_way)
-            == (other.epoch, &other.runs, &other.doubt, other.has_made_way)
+    /// The newest run that should be running.
+    pub(crate) fn running(&self) -> Option<&Entry> {
+        self.runs.iter().rfind(|entry| entry.outcome == Outcome::Running)
+    }
+
+    /// Every change goes through here, so that one number tells whether the register has them all.
+    pub(crate) fn change(&mut self) -> &mut Self {
+        self.revision += 1;
+        self
     }
 
     pub(crate) fn enter(&mut self, entry: Entry) {
-        self.has_made_way = false;
-        match self.runs.iter_mut().find(|old| old.run == entry.run) {
+        self.change().has_abdicated = false;
+        match self.runs.iter_mut().rfind(|old| old.run() == entry.run()) {
             Some(old) => *old = entry,
             None => self.runs.push(entry),
         }
-        if self.runs.len() > REMEMBERED_RUNS {
-            self.forgotten = self.forgotten.max(self.runs.remove(0).settled);
+    }
+}
+
+impl Entry {
+    pub fn run(&self) -> RunId {
+        self.history.run
+    }
+
+    /// `None` while the run catches up.
+    pub fn published_gvt(&self) -> Option<Time> {
+        (self.standing != Standing::CatchingUp).then_some(self.gvt)
+    }
+
+    /// The entry once a manifest has been saved by an epoch that began with this standing.
+    pub(crate) fn after_saving(
+        old: Option<&Self>,
+        standing: Standing,
+        manifest: &Manifest,
+        completeness: Completeness,
+    ) -> Self {
+        let ahead = old.filter(|old| standing != Standing::CatchingUp && old.gvt > manifest.gvt);
+        let has_caught_up = match standing {
+            Standing::CatchingUp => manifest.is_final(),
+            Standing::Current | Standing::Recomputing => ahead.is_none(),
+        };
+        let is_current = has_caught_up && completeness == Completeness::Complete;
+        let (id, gvt) = ahead.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
+        Self {
+            history: manifest.history(),
+            outcome: manifest.outcome.clone(),
+            decided_in: manifest.decided_in,
+            standing: if is_current { Standing::Current } else { standing },
+            manifest: id,
+            gvt,
+            settled: manifest.id,
         }
+    }
+
+    /// The entry once the run has been given up. A finished run stays so, unless some of its results are lost.
+    pub(crate) fn after_stopping(&self, reason: StopReason, epoch: EpochId) -> Self {
+        if self.outcome == Outcome::Finished && !reason.is_loss() {
+            return self.clone();
+        }
+        Self { outcome: Outcome::Stopped { reason }, decided_in: epoch, ..self.clone() }
     }
 }

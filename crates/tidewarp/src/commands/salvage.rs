@@ -64,7 +64,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     match summary.reason {
         Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),
         _ => {
-            println!("Nothing that run {} had saved is missing.", manifest.run);
+            println!("Nothing that run {} had saved is missing.", manifest.run());
             Ok(())
         }
     }
@@ -116,7 +116,7 @@ impl Disks {
     fn newest_manifest(&self, run: Option<RunId>) -> anyhow::Result<Manifest> {
         let old: Vec<_> = self.0.iter().flat_map(|(disk, _)| format_0::manifests(disk)).collect();
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
-        let listed: BTreeSet<_> = listed.chain(old.iter().map(|old| (old.id, old.run))).collect();
+        let listed: BTreeSet<_> = listed.chain(old.iter().map(|old| (old.id, old.run()))).collect();
         let run = run.or(listed.last().map(|&(_, run)| run));
         self.refuse_later_formats(run)?;
         let others: BTreeSet<_> = listed
@@ -130,7 +130,7 @@ impl Disks {
         let read = |&(id, run): &(_, RunId)| {
             let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(disk).manifest(run, id).ok());
             let manifest =
-                manifest.or_else(|| old.iter().find(|old| (old.run, old.id) == (run, id)).cloned());
+                manifest.or_else(|| old.iter().find(|old| (old.run(), old.id) == (run, id)).cloned());
             if manifest.is_none() {
                 note(format_args!(
                     "Every copy of the manifest {}-{} is damaged; trying an older one.",

@@ -34,12 +34,16 @@ pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
 
 async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
     let manifest = run.manifest().await.map_err(from_client)?;
-    let (spec, gvt) = (&manifest.spec, manifest.gvt);
+    let (spec, gvt) = (&manifest.spec, manifest.published_gvt());
     let (state, reason) = manifest.outcome.state_and_reason();
     let overview = if manifest.outcome == Outcome::Running { run.overview().await.ok() } else { None };
     let moment = |time| format!("{} ({:.0}%)", spec.format_time(time), 100.0 * share_done(spec, time));
-    let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    up to {}", moment(gvt))];
-    lines.extend(reason.map(|reason| format!("because  {reason}")));
+    let saved = gvt
+        .map_or("not known yet: etcd lost its contents, and the run is catching up".into(), |gvt| {
+            format!("up to {}", moment(gvt))
+        });
+    let mut lines = vec![format!("Run {} is {state}", run.id), format!("saved    {saved}")];
+    lines.extend(reason.as_ref().map(|reason| format!("because  {reason}")));
     let mut rows = serde_json::Map::new();
     for (table, digest) in spec.tables.iter().zip(manifest.digests()) {
         lines.push(format!("rows     {} {}", table.name, HumanCount(digest.rows)));
@@ -57,7 +61,7 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
         lines.extend(overview.incidents.iter().map(|incident| format!("incident {}", incident.text)));
     }
     let run = run.id.to_string();
-    let json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "rows": rows, "overview": overview});
+    let json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "catching_up": gvt.is_none(), "rows": rows, "overview": overview});
     Ok((lines.join("\n  "), json))
 }
 

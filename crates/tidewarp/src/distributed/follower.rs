@@ -71,7 +71,7 @@ impl RunFollower<'_> {
                     return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
                 }
                 // It was stopped before its submission arrived.
-                Err(Error::NotFound(_)) => run.submit(scenario, settings).await?,
+                Err(Error::NotFound(_)) => run.submit_again(scenario, settings).await?,
                 other => other?,
             },
         }
@@ -135,7 +135,7 @@ impl RunFollower<'_> {
 
     fn had_saved_anything(&self) -> bool {
         let has_parts = |table: &Table| self.folder.parts(&table.name).is_ok_and(|parts| !parts.is_empty());
-        self.earlier().is_some_and(|earlier| earlier.published_gvt > self.spec.start)
+        self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.spec.start))
             || self.spec.tables.iter().any(has_parts)
     }
 

@@ -16,7 +16,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
     Ok(Summary {
         state: if reason.is_none() { State::Finished } else { State::Stopped },
         reason,
-        published_gvt: manifest.gvt,
+        published_gvt: manifest.published_gvt(),
         digest: hex(run_digest(digests.iter().copied())),
         event_digest: hex(manifest.event_digest),
         rows: tables.iter().zip(&digests).map(|(table, digest)| (table.name.clone(), digest.rows)).collect(),

@@ -94,7 +94,7 @@ class Dashboard {
         isMoving ? format.duration((1000 * (status.end - gvt)) / pace.gvt) : "–",
         "at the present pace",
       ),
-      figure("Published GVT", time(status.published_gvt), `${format.short(rows)} rows saved`),
+      figure("Published GVT", status.catching_up ? "catching up" : time(status.published_gvt), `${format.short(rows)} rows saved`),
     ];
     byId("figures").replaceChildren(...figures, ...(overview ? this.engineFigures(overview, pace) : []));
     if (!overview) return;

@@ -21,7 +21,7 @@ function showHeader([{ name, model, scenario, overrides, spec }, baseline]) {
 function warnIfIncomplete({ name, summary, spec }) {
   if (summary?.state === "finished") return;
   const what = summary
-    ? `stopped (${summary.reason}), with results up to ${format.virtualTime(spec, summary.published_gvt)}`
+    ? `stopped (${summary.reason}), with results up to ${summary.published_gvt === null ? "a time that is not known" : format.virtualTime(spec, summary.published_gvt)}`
     : "is still running, or was killed";
   byId("warnings").append(element("p.warning", `The run ${name} ${what}. Only what it had saved is shown.`));
 }

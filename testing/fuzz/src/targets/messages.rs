@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewarp_checkpoint::{CheckpointId, RunId, Settings};
+use tidewarp_checkpoint::Settings;
 use tidewarp_format::SUBMISSION;
 use tidewarp_model::Scenario;
 use tidewarp_protocol::{Record, encode};
@@ -30,7 +30,6 @@ pub fn round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
 
 pub fn record(input: &[u8]) -> bool {
     let Some(record) = Record::decode(input) else { return false };
-    record.is_behind(RunId(0), CheckpointId::default());
     assert_eq!(Record::decode(&record.encode()), Some(record));
     true
 }

@@ -3,7 +3,10 @@
 use std::io;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{CheckpointId, Disk, Manifest, PieceId, PieceKind, PieceStore, RunId};
+use tidewarp_checkpoint::{
+    CheckpointId, Completeness, CutId, Disk, EpochId, HistoryId, Manifest, PieceId, PieceKind, PieceStore,
+    RunId,
+};
 use tidewarp_format::MANIFEST;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -48,7 +51,7 @@ pub fn manifests() -> Vec<Vec<u8>> {
 }
 
 pub fn manifest(input: &[u8]) -> bool {
-    let claimed = MANIFEST.decode::<Manifest>(input).map(|manifest| (manifest.run, manifest.id));
+    let claimed = MANIFEST.decode::<Manifest>(input).map(|manifest| (manifest.run(), manifest.id));
     let (run, id) = claimed.unwrap_or((RunId(0), CheckpointId::default()));
     let disk = |bytes: &[&[u8]]| OneFile { name: String::new(), bytes: bytes.concat().into() };
     assert!(PieceStore(&disk(&[input])).manifest(run, id).is_err(), "it has no checksum");
@@ -56,12 +59,16 @@ pub fn manifest(input: &[u8]) -> bool {
     let sealed = disk(&[input, &xxh3_128(input).to_le_bytes()]);
     let Ok(manifest) = PieceStore(&sealed).manifest(run, id) else { return false };
     manifest.digests();
-    PieceStore(&sealed).tidy(&manifest).is_ok()
+    PieceStore(&sealed).tidy(&manifest, Completeness::Complete).is_ok()
 }
 
 pub fn file_names() -> Vec<Vec<u8>> {
-    let piece = PieceId::of(RunId(7), CheckpointId { epoch: 2, sequence: 3 }, PieceKind::State, b"state");
-    [&piece.to_string(), "0000000000000007-2-3.manifest", "12.epoch"].map(Vec::from).into()
+    let piece = PieceId::of(
+        HistoryId { run: RunId(7), scenario: 9 },
+        PieceKind::State(CutId { epoch: 2, time: 3 }),
+        b"state",
+    );
+    [&piece.to_string(), "0000000000000007-2-3-0000001f.manifest", "12-0000001f.epoch"].map(Vec::from).into()
 }
 
 pub fn file_name(input: &[u8]) -> bool {
@@ -72,5 +79,5 @@ pub fn file_name(input: &[u8]) -> bool {
         assert!(!piece.to_string().contains('/'));
         assert_eq!(PieceId::parse(&piece.to_string()), Some(*piece));
     }
-    contents.epoch > 0 || !contents.pieces.is_empty() || !contents.manifests.is_empty()
+    contents.epoch > EpochId::default() || !contents.pieces.is_empty() || !contents.manifests.is_empty()
 }

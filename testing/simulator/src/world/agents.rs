@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::Outcome;
+use tidewarp_checkpoint::{EpochId, Outcome};
 use tidewarp_protocol::{AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent};
 
 use super::machine::{Life, MachineId, machine_at};
@@ -69,7 +69,8 @@ impl World<'_> {
                     self.ask_register(life, Operation::Swap { expected, new });
                 }
                 AgentOutput::Answer { request, result } => self.hear_answer(request, result),
-                AgentOutput::Published(_) => {}
+                AgentOutput::Stopping { run: RUN, reason } => self.judge_stop(life.machine, &reason),
+                AgentOutput::Stopping { .. } | AgentOutput::Published(_) => {}
             }
         }
         let soonest = self.now + Duration::from_micros(20);
@@ -94,17 +95,12 @@ impl World<'_> {
             let mark = Mark::of_log_line(&line);
             assert!(mark != Some(Mark::FailedAudit) || self.script.has_tampered(), "{line}");
             mark.into_iter().for_each(|mark| self.mark(mark));
-            if let Some((_, reason)) =
-                line.split_once("giving up: ").filter(|_| line.ends_with(&RUN.to_string()))
-            {
-                self.judge_stop(machine, reason);
-            }
         }
     }
 
     fn observe_message(&mut self, message: &Message) {
         match message {
-            Message::Gather { epoch, .. } => self.enter_phase(Mark::Gathering, *epoch, 0),
+            Message::Enrol { epoch, .. } => self.enter_phase(Mark::Enrolment, *epoch, 0),
             Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {
                 self.enter_phase(Mark::Repair, *epoch, 0)
             }
@@ -125,16 +121,17 @@ impl World<'_> {
                 }
                 Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.checker.gvt()),
                 Broadcast::Manifest(manifest) => {
-                    if manifest.run == RUN {
+                    if manifest.run() == RUN {
                         self.checker.manifests.insert(manifest.id, manifest.clone());
                     } else {
                         self.mark_times(
                             Mark::OtherRunFinished,
                             (manifest.outcome == Outcome::Finished).into(),
                         );
+                        self.mark(Mark::OtherRunSaved);
                         self.check_prefix(manifest);
                     }
-                    self.enter_phase(Mark::ManifestSent, *epoch, manifest.snapshot.time);
+                    self.enter_phase(Mark::ManifestSent, *epoch, manifest.gvt);
                 }
                 _ => {}
             },
@@ -143,7 +140,7 @@ impl World<'_> {
     }
 
     /// Marks a broadcast once, however many agents it goes to.
-    fn enter_phase(&mut self, phase: Mark, epoch: u64, time: u64) {
+    fn enter_phase(&mut self, phase: Mark, epoch: EpochId, time: u64) {
         if self.injector.phase.replace((phase, epoch, time)) != Some((phase, epoch, time)) {
             self.narrate(format_args!("{phase:?} in epoch {epoch}, at {time}"));
             self.mark(phase);

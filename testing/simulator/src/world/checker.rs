@@ -2,52 +2,70 @@
 //!
 //! 1. What is published is a prefix of the sequential run.
 //! 2. It is on enough disks first, and the system never deletes or changes it.
-//! 3. The published GVT never falls. [`super::clients`] checks the same from a reader's side.
+//! 3. The published GVT never falls, even if the register and every disk are lost. [`super::clients`] checks the same from a reader's side.
 //! 4. Nothing runs on, or counts as finished, with a piece missing. [`super::stops`] checks the reasons given.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part, PieceId, PieceStore, manifest_name};
+use tidewarp_checkpoint::{CheckpointId, EpochId, Manifest, Outcome, PieceId, manifest_name};
 use tidewarp_model::Time;
-use tidewarp_protocol::{Entry, Poll, Record, Report};
+use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
 use tidewarp_rows::RowDigest;
 
-use super::machine::{Machine, MachineId, machine_at};
+use super::machine::MachineId;
 use super::{RUN, World};
-use crate::{Fault, Mark};
+use crate::Mark;
 
 #[derive(Default)]
 pub struct Checker {
     /// Every manifest that was seen on a wire.
     pub manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
-    /// The last that the register named. This outlives the register.
+    /// The last whose rows the register offered to clients. This outlives the register.
     pub published: Option<Arc<Manifest>>,
-    /// The highest ever recorded.
-    pub epoch: u64,
+    /// The highest GVT that any register has named.
+    pub named_gvt: Option<Time>,
+    /// The last that the register took note of, which is an earlier one while the run is being recomputed.
+    pub saved: Option<Arc<Manifest>>,
+    /// The furthest GVT of a checkpoint that was found to have all its copies when it was saved.
+    complete_gvt: Option<Time>,
+    /// Every epoch that was recorded, in order of time.
+    epochs: Vec<EpochId>,
     /// For each epoch, the latest round, and the earliest time that any worker has reported in it.
-    reported: BTreeMap<u64, (u64, Time)>,
+    reported: BTreeMap<EpochId, (u64, Time)>,
     /// In the latest epoch.
     pub workers: u32,
-    /// Once it is, the GVT may fall and parts may be cut differently, but no row may be wrong.
-    pub is_history_lost: bool,
 }
 
 impl Checker {
+    pub fn epoch(&self) -> EpochId {
+        self.epochs.last().copied().unwrap_or_default()
+    }
+
+    /// How many epochs have been recorded, which serves as a clock.
+    pub fn epochs(&self) -> u64 {
+        self.epochs.len() as u64
+    }
+
+    fn epochs_up_to(&self, epoch: EpochId) -> u64 {
+        self.epochs.iter().position(|&other| other == epoch).expect("every epoch is recorded first") as u64
+            + 1
+    }
+
     pub fn gvt(&self) -> Time {
         self.published.as_ref().map_or(0, |manifest| manifest.gvt)
     }
 }
 
 impl World<'_> {
-    pub(super) fn note_report(&mut self, epoch: u64, report: &Report) {
+    pub(super) fn note_report(&mut self, epoch: EpochId, report: &Report) {
         let latest = self.checker.reported.entry(epoch).or_default();
         let others = if latest.0 == report.round { latest.1 } else { Time::MAX };
         *latest = (report.round, others.min(report.earliest));
     }
 
     /// A GVT that is too high seldom does harm that the audit would see, so it is checked where it is announced.
-    pub(super) fn check_gvt(&self, epoch: u64, poll: &Poll) {
+    pub(super) fn check_gvt(&self, epoch: EpochId, poll: &Poll) {
         if let Some(&(round, earliest)) = self.checker.reported.get(&epoch)
             && round + 1 == poll.round
         {
@@ -61,70 +79,62 @@ impl World<'_> {
 
     /// Called as a swap takes effect.
     pub(super) fn check_record(&mut self, record: &Record) {
-        self.checker.epoch = self.checker.epoch.max(record.epoch);
+        if self.checker.epoch() != record.epoch {
+            self.checker.epochs.push(record.epoch);
+        }
         let (old, new) = (self.register.entry().cloned(), record.entry(RUN));
-        assert!(old.is_none() || new.is_some(), "the run has dropped out of the record");
+        let known = self.register.record.iter().flat_map(|old| &old.runs);
+        assert!(
+            known.map(Entry::run).all(|run| record.entry(run).is_some()),
+            "a run has dropped out of the record"
+        );
         let Some(entry) = new.filter(|&new| Some(new) != old.as_ref()) else { return };
         self.narrate(format_args!("recorded: {entry:?}"));
         let manifest = self.checker.manifests[&entry.manifest].clone();
         assert_eq!(entry.gvt, manifest.gvt, "the record and its manifest differ");
-        assert!(
-            entry.outcome != Outcome::Finished || manifest.outcome == Outcome::Finished,
-            "finished early"
-        );
-
-        let last = self.checker.published.clone();
-        if last.as_ref().is_some_and(|last| Arc::ptr_eq(last, &manifest)) {
-            return;
-        }
-        if let Some(last) = &last {
-            self.mark_times(Mark::RecordRestored, old.is_none().into());
-            self.check_succession(last, &manifest, old.is_none());
-        }
+        assert!(entry.outcome != Outcome::Finished || manifest.is_final(), "finished early");
         self.check_prefix(&manifest);
-        self.check_copies(entry, &manifest);
-        self.mark_times(Mark::Recomputing, (manifest.snapshot.time < manifest.gvt).into());
-        self.mark(Mark::Published);
+        self.check_named_gvt(entry, &manifest);
+        self.mark_times(Mark::RecordRestored, (old.is_none() && self.checker.published.is_some()).into());
+
+        let saved = self
+            .checker
+            .manifests
+            .get(&entry.settled)
+            .filter(|saved| saved.id.epoch.lineage == record.lineage());
+        if let Some(saved) = saved.filter(|&saved| Some(saved) != self.checker.saved.as_ref()).cloned() {
+            self.check_saved(entry, saved);
+        }
         self.checker.published = Some(manifest);
+    }
+
+    fn check_named_gvt(&mut self, entry: &Entry, manifest: &Manifest) {
+        let Some(gvt) = entry.published_gvt() else {
+            assert!(self.register.has_forgotten, "no GVT is named, though the register never lost anything");
+            assert!(entry.outcome != Outcome::Finished, "a finished run names no GVT");
+            return self.mark(Mark::CatchingUp);
+        };
+        let before = self.checker.named_gvt.replace(gvt);
+        assert!(Some(gvt) >= before, "the published GVT fell from {before:?} to {gvt}");
+        if Some(gvt) > before {
+            self.check_copies(manifest, false);
+        }
+    }
+
+    fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
+        self.check_prefix(&saved);
+        if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
+            self.checker.complete_gvt = self.checker.complete_gvt.max(Some(saved.gvt));
+        }
+        let is_adopted =
+            saved.id.sequence == 0 && self.checker.saved.as_ref().is_some_and(|last| last.gvt < saved.gvt);
+        self.mark_times(Mark::UnpublishedManifestAdopted, is_adopted.into());
+        self.mark_times(Mark::Recomputing, (entry.standing == Standing::Recomputing).into());
+        self.mark(Mark::Published);
+        self.checker.saved = Some(saved);
         if let Some(machine) = self.rng.pick_any(self.survivors()) {
             self.machines[machine].disk.back_up();
         }
-    }
-
-    fn check_succession(&mut self, last: &Manifest, next: &Manifest, is_register_fresh: bool) {
-        let ancestors =
-            std::iter::successors(Some(next), |it| self.checker.manifests.get(&it.parent?).map(|it| &**it));
-        let generations = ancestors.take(self.checker.manifests.len()).position(|ancestor| ancestor == last);
-        self.mark_times(Mark::UnpublishedManifestAdopted, generations.is_some_and(|count| count > 1).into());
-        if generations.is_none() && is_register_fresh && self.is_untraceable(last) {
-            self.mark(Mark::HistoryLost);
-            self.checker.is_history_lost = true;
-        }
-        if self.checker.is_history_lost {
-            return;
-        }
-        assert!(next.gvt >= last.gvt, "the published GVT fell from {} to {}", last.gvt, next.gvt);
-        assert!(next.id > last.id, "{:?} was published after {:?}", next.id, last.id);
-        let same = |(old, new): (&Part, &Part)| (&old.keys, old.digest) == (&new.keys, new.digest);
-        for (old, new) in last.parts.iter().zip(&next.parts) {
-            assert!(old.len() <= new.len() && old.iter().zip(new).all(same), "a saved part has changed");
-        }
-    }
-
-    /// Whether a new register has no way to learn of a manifest: no sound machine has it, and either it is gone, or the
-    /// signs that it might exist are false, or the operator has overruled them.
-    fn is_untraceable(&self, manifest: &Manifest) -> bool {
-        let has_it = |machine: &Machine| {
-            PieceStore(&machine.disk).manifest(RUN, manifest.id).is_ok_and(|it| it == *manifest)
-        };
-        let has_stranger =
-            manifest.scenario.holders.iter().any(|it| machine_at(it) >= self.plan.cluster.machines);
-        let misleads = |fault| self.story.marks.contains_key(&Mark::Struck(fault));
-        let is_gone = !self.machines.iter().any(has_it)
-            && [Fault::EmptyDisk, Fault::LostPiece].into_iter().any(misleads);
-        let is_misled = [Fault::OldDisk, Fault::CorruptFiles, Fault::FullDisk].into_iter().any(misleads);
-        !self.sound_machines().any(has_it)
-            && (is_gone || is_misled || has_stranger || self.operator.has_overruled())
     }
 
     pub(super) fn check_prefix(&self, manifest: &Manifest) {
@@ -150,46 +160,57 @@ impl World<'_> {
         }
     }
 
-    fn check_copies(&self, entry: &Entry, manifest: &Manifest) {
-        // The system cannot know of a fault that struck after the epoch took stock, so such a copy still counts.
-        let check = |name: String, since: u64, wanted: u32| {
+    /// A run that is stopped may list pieces that were lost after they had been saved. Says whether it lists none.
+    fn check_copies(&self, manifest: &Manifest, may_list_lost_pieces: bool) -> bool {
+        // The system cannot know of a fault that struck after the epoch took its inventory, so such a copy still counts.
+        let copies = |name: &str, since: u64| {
             let disks = self.machines.iter().map(|machine| &machine.disk);
-            let copies = disks.filter(|disk| disk.holds(&name) || disk.has_lost(&name, since)).count();
-            assert!(copies >= wanted as usize, "{name} was published with {copies} durable copies");
+            disks.filter(|disk| disk.holds(name) || disk.has_lost(name, since)).count()
         };
-        let (is_stopped, copies) =
-            (matches!(entry.outcome, Outcome::Stopped { .. }), manifest.settings.copies);
-        // A new register cannot tell whether a manifest was published, so a run that must stop takes it to have been.
-        let is_presumed = self.register.entry().is_none() && entry.settled > entry.manifest;
-        check(manifest_name(RUN, manifest.id), manifest.id.epoch, if is_presumed { 1 } else { copies });
-        let saved = self.checker.published.iter().flat_map(|last| last.pieces().map(|piece| piece.id));
-        if is_presumed && self.checker.is_history_lost {
-            // It is an old manifest, whose state was deleted when a later one was published.
-            return;
-        }
-        // A run that is stopped may list pieces that were lost after they had been saved.
-        let excused: Vec<PieceId> = saved.filter(|_| is_stopped).collect();
-        for piece in needed_pieces(manifest).filter(|piece| !excused.contains(piece)) {
-            check(piece.to_string(), if is_stopped { 0 } else { manifest.id.epoch }, copies);
-        }
+        let (since, wanted) =
+            (self.checker.epochs_up_to(manifest.id.epoch), manifest.settings.copies as usize);
+        let name = manifest_name(RUN, manifest.id);
+        assert!(copies(&name, since) >= wanted, "{name} was published with too few durable copies");
+        let mut short =
+            manifest.pieces().map(|piece| piece.id.to_string()).filter(|name| copies(name, since) < wanted);
+        let Some(first) = short.next() else { return true };
+        assert!(may_list_lost_pieces, "{first} was published with too few durable copies");
+        let was_saved = |name: &str| {
+            self.checker.manifests.values().any(|earlier| {
+                earlier.outcome != manifest.outcome
+                    && earlier.pieces().any(|piece| piece.id.to_string() == name)
+            })
+        };
+        assert!(
+            short.chain([first]).all(|name| was_saved(&name)),
+            "a stopped run lists a piece that was never saved"
+        );
+        false
     }
 
+    /// Only what a complete checkpoint has replaced may go, whichever epoch or register it came from.
     pub(super) fn check_removals(&self, machine: MachineId, removed: &[String]) {
-        let Some(manifest) = self.checker.published.as_ref().filter(|_| !self.checker.is_history_lost) else {
-            return;
-        };
+        let Checker { manifests, saved, published, complete_gvt, .. } = &self.checker;
+        let is_covered = |time: Time| Some(time) <= *complete_gvt;
         for name in removed {
-            let is_listed =
-                PieceId::parse(name).is_some_and(|id| manifest.pieces().any(|piece| piece.id == id));
-            let is_saved = is_listed || *name == manifest_name(RUN, manifest.id);
-            assert!(!is_saved, "m{machine} deleted {name}, which is published");
+            if let Some(piece) = PieceId::parse(name).filter(|piece| piece.history.run == RUN) {
+                let is_in_use = saved.iter().any(|saved| saved.pieces().any(|listed| listed.id == piece));
+                let is_replaced = piece.kind.cut().is_some_and(|cut| is_covered(cut.time));
+                assert!(is_replaced && !is_in_use, "m{machine} deleted {name}, which nothing replaces");
+            }
+            if let Some(old) = manifests.values().find(|old| *name == manifest_name(RUN, old.id)) {
+                let restates = |new: &Arc<Manifest>| new.id > old.id && new.gvt == old.gvt;
+                let is_replaced = is_covered(old.gvt) || manifests.values().any(restates);
+                let is_in_use = saved.iter().any(|saved| saved.id == old.id)
+                    || published.iter().any(|it| {
+                        it.id == old.id && self.register.entry().is_some_and(|entry| entry.settled >= old.id)
+                    });
+                let is_damaged = self.machines[machine].disk.has_lost(name, 0);
+                assert!(
+                    (is_replaced && !is_in_use) || is_damaged,
+                    "m{machine} deleted {name}, which nothing replaces"
+                );
+            }
         }
     }
-}
-
-/// All that a manifest lists, but for the parts that recomputing has yet to reach.
-pub fn needed_pieces(manifest: &Manifest) -> impl Iterator<Item = PieceId> {
-    let parts = manifest.parts.iter().flatten().filter(|part| part.keys.start.time < manifest.snapshot.time);
-    let state = manifest.snapshot.pieces.iter().map(|state| state.piece.id);
-    state.chain(parts.map(|part| part.piece.id)).chain([manifest.scenario.id])
 }

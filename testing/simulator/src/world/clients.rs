@@ -41,7 +41,7 @@ impl World<'_> {
         let pause = self.rng.millis(0..[100, 1000][client]);
         self.after(pause, Event::Ask(client));
         let Some(agent) = self.rng.pick_any(self.living_agents()) else { return };
-        let least_gvt = self.checker.published.as_ref().map(|manifest| manifest.gvt);
+        let least_gvt = self.checker.named_gvt;
         let delay = self.register_latency();
         self.after(delay, Event::Read(Question { client, agent, least_gvt, record: None }));
     }
@@ -56,14 +56,17 @@ impl World<'_> {
     pub(super) fn answer(&mut self, Question { client, agent, least_gvt, record }: Question) {
         let Some((agent, record)) = self.agent(agent).zip(record) else { return };
         match agent.state.published(&record, RUN) {
-            Err(NoAnswer::Unsure(_)) => self.mark(Mark::AgentUnsure),
             Err(NoAnswer::UnknownRun) => {
                 let is_known = self.sound_machines().any(|machine| self.has_manifest(machine));
                 assert!(least_gvt.is_none() || !is_known, "an agent denied a published run");
             }
+            Err(_) => self.mark(Mark::AgentUnsure),
             Ok(entry) => {
-                let is_current = Some(entry.gvt) >= least_gvt || self.checker.is_history_lost;
-                assert!(is_current, "a client was told {} after {least_gvt:?} was published", entry.gvt);
+                let told = entry.published_gvt();
+                assert!(
+                    told.is_none() || told >= least_gvt,
+                    "a client was told {told:?} after {least_gvt:?} was published"
+                );
                 if entry.gvt > self.clients[client].gvt {
                     self.follow(client, &self.checker.manifests[&entry.manifest].clone());
                 }

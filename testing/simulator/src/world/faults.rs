@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Disk, Outcome};
+use tidewarp_checkpoint::{Disk, EpochId, Outcome};
 
 use super::machine::{MachineId, machine_at};
 use super::{Event, World};
@@ -23,7 +23,7 @@ pub struct FaultInjector {
     /// When the last of the faults so far ends.
     pub calm_at: Duration,
     /// What the coordinator was last heard to be doing, in which epoch and at what virtual time.
-    pub phase: Option<(Mark, u64, u64)>,
+    pub phase: Option<(Mark, EpochId, u64)>,
 }
 
 impl World<'_> {
@@ -83,7 +83,7 @@ impl World<'_> {
     fn mark_circumstances(&mut self) {
         let published = self.checker.published.as_ref().map(|manifest| manifest.id);
         let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
-        let is_recovering = is_running && published.is_some_and(|id| id.epoch < self.checker.epoch);
+        let is_recovering = is_running && published.is_some_and(|id| id.epoch != self.checker.epoch());
         let is_saving = matches!(self.injector.phase, Some((Mark::Cut | Mark::Assembly, ..)))
             || self.checker.manifests.keys().next_back().copied() > published;
         self.mark_times(Mark::FaultDuringRecovery, is_recovering.into());
@@ -93,7 +93,7 @@ impl World<'_> {
 
     /// Gives the machines that it touched.
     fn inflict(&mut self, fault: Fault, victim: MachineId, until: Duration) -> Vec<MachineId> {
-        let (everyone, epoch) = (self.survivors(), self.checker.epoch);
+        let (everyone, epoch) = (self.survivors(), self.checker.epochs());
         let machine = &mut self.machines[victim];
         let worker = self.rng.pick_any(machine.workers.iter().copied());
         match fault {
@@ -219,7 +219,7 @@ impl World<'_> {
 
     fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {
         self.bring_down(id, until, false);
-        self.machines[id].disk.erase(self.checker.epoch);
+        self.machines[id].disk.erase(self.checker.epochs());
         self.machines[id].is_destroyed |= is_for_good;
     }
 }

@@ -78,7 +78,7 @@ impl World<'_> {
             return;
         }
         let store = PieceStore(&machine.disk);
-        let contents = store.remove_drafts().and_then(|()| store.contents()).expect("the disk can be listed");
+        let contents = store.remove_drafts().and_then(|()| store.summary()).expect("the disk can be listed");
         let config = AgentConfig {
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),

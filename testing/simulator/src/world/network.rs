@@ -113,7 +113,7 @@ impl World<'_> {
         match receiver.filter(|&receiver| self.agent(receiver).is_some()) {
             Some(receiver) => {
                 if let Message::ToAgent { epoch, .. } | Message::ToCoordinator { epoch, .. } = *message {
-                    self.mark_times(Mark::MessageFromOldEpoch, (epoch < self.checker.epoch).into());
+                    self.mark_times(Mark::MessageFromOldEpoch, (epoch < self.checker.epoch()).into());
                 }
                 let (from, message) =
                     (self.machines[link.from].address.clone(), self.network.carry(*message));

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings, manifest_name};
-use tidewarp_protocol::{AgentInput, Command, Doubt, Refusal};
+use tidewarp_checkpoint::{
+    HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
+};
+use tidewarp_protocol::{AgentInput, Command, Refusal};
 
 use super::machine::{Life, Machine, machine_at};
 use super::stops::{CANCELLED, SETTLING};
@@ -20,15 +22,15 @@ const LONGEST_STALL: Duration = Duration::from_secs(40);
 
 pub struct Operator {
     pub has_cancelled: bool,
-    has_resumed: bool,
     /// It is sent until it is carried out or refused.
     command: Option<Command>,
     /// The numbers of the requests that carried it.
     requests: std::ops::Range<u64>,
     next_send: Duration,
+    first_lineage: Option<Lineage>,
     /// Resumptions that were refused in a calm cluster, in a row.
     refusals: u32,
-    /// The snapshot's time, and when it last changed.
+    /// The time of the last checkpoint, and when it last changed.
     progress: (u64, Duration),
     /// When the run last had a good reason to stand still.
     excused_at: Duration,
@@ -38,24 +40,20 @@ impl Operator {
     pub fn new(plan: &Plan) -> Self {
         Self {
             has_cancelled: false,
-            has_resumed: false,
             command: Some(submission(plan, RUN)),
             requests: 0..0,
             next_send: Duration::ZERO,
+            first_lineage: None,
             refusals: 0,
             progress: (0, Duration::ZERO),
             excused_at: Duration::ZERO,
         }
     }
-
-    /// Whether it has told the cluster to go on from whatever can be found.
-    pub fn has_overruled(&self) -> bool {
-        self.has_resumed || matches!(self.command, Some(Command::Submit { .. }))
-    }
 }
 
 fn submission(plan: &Plan, run: RunId) -> Command {
-    Command::Submit { run, scenario: plan.subject.scenario.clone(), settings: plan.settings.clone() }
+    let (scenario, settings) = (plan.subject.scenario.clone(), plan.settings.clone());
+    Command::Submit { history: HistoryId::of(run, &scenario), scenario, settings, first_tried_under: None }
 }
 
 impl World<'_> {
@@ -82,19 +80,23 @@ impl World<'_> {
         let workers = self.rng.pick(&[None, Some(1), Some(2), Some(5), Some(11)]);
         let settings = (!self.rng.one_in(3)).then(|| Settings { workers, ..self.plan.settings.clone() });
         let recompute = self.rng.one_in(2);
-        self.give(Command::Resume { run: RUN, settings, recompute });
+        self.give(Command::Resume { run: RUN, settings, recompute, dead: Vec::new() });
     }
 
     fn give(&mut self, command: Command) {
         let operator = &mut self.operator;
         operator.has_cancelled |= matches!(command, Command::Cancel { .. });
-        operator.has_resumed |= matches!(command, Command::Resume { .. });
         (operator.command, operator.next_send) = (Some(command), self.now);
         operator.requests.start = operator.requests.end;
         self.send_command();
     }
 
     fn send_command(&mut self) {
+        // As the real client does, it asks for the record's lineage once, and quotes that with every try.
+        if let Some(Command::Submit { first_tried_under: unasked @ None, .. }) = &mut self.operator.command {
+            let Some(record) = &self.register.record else { return };
+            *unasked = Some(*self.operator.first_lineage.get_or_insert(record.lineage()));
+        }
         let Some(command) = self.operator.command.clone().filter(|_| self.now >= self.operator.next_send)
         else {
             return;
@@ -120,16 +122,38 @@ impl World<'_> {
         }
         match result {
             Err(Refusal::NotCoordinator) => self.operator.next_send = self.now,
+            Err(Refusal::NotYet(_)) => self.hear_not_yet(),
             Err(Refusal::Busy(other)) => assert_ne!(other, RUN, "the run was refused for its own sake"),
-            Err(Refusal::BadInput(reason)) => panic!("a good command was refused: {reason}"),
+            Err(refusal @ (Refusal::BadInput(_) | Refusal::OtherScenario(_) | Refusal::RecordFull)) => {
+                panic!("a good command was refused: {refusal}")
+            }
             result => {
-                let Some(command) = self.operator.command.take() else { return };
+                if self.operator.command.take().is_none() {
+                    return;
+                }
                 let is_recorded = result.is_err() || self.checker.published.is_some();
-                assert!(is_recorded || matches!(command, Command::Cancel { .. }), "confirmed, but not saved");
+                assert!(is_recorded, "confirmed, but not saved");
                 if result.is_err() && self.is_settled() {
                     self.operator.refusals += 1;
                 }
             }
+        }
+    }
+
+    /// It tries again, and once all is calm it declares the destroyed machines dead, as the message advises.
+    fn hear_not_yet(&mut self) {
+        self.operator.next_send = self.now;
+        let destroyed = self
+            .machines
+            .iter()
+            .filter(|machine| machine.is_destroyed)
+            .map(|machine| machine.address.clone());
+        match (self.is_settled(), &mut self.operator.command) {
+            (true, Some(Command::Resume { dead, .. })) => *dead = destroyed.collect(),
+            (true, Some(Command::Cancel { .. })) if self.register.entry().is_none() => {
+                self.operator.command = None
+            }
+            _ => {}
         }
     }
 
@@ -141,9 +165,9 @@ impl World<'_> {
         self.after(REVIEW_INTERVAL, Event::Review);
         self.send_command();
         let published = self.checker.published.clone();
-        let snapshot_time = published.as_ref().map_or(0, |manifest| manifest.snapshot.time);
-        if snapshot_time != self.operator.progress.0 {
-            self.operator.progress = (snapshot_time, self.now);
+        let saved_time = self.checker.saved.as_ref().map_or(0, |manifest| manifest.gvt);
+        if saved_time != self.operator.progress.0 {
+            self.operator.progress = (saved_time, self.now);
         }
         self.check_liveness();
         if !self.is_calm()
@@ -156,15 +180,15 @@ impl World<'_> {
         match (outcome, published) {
             (Some(Outcome::Running), _) => {}
             (Some(Outcome::Finished), Some(manifest)) => self.await_repair(&manifest),
-            (Some(Outcome::Stopped { reason }), _) if reason.starts_with("the model failed") => {
+            (Some(Outcome::Stopped { reason: StopReason::ModelFault(_) }), _) => {
                 self.end(Ending::ModelFault);
             }
             _ if !self.is_settled() => {}
             (None, _) if self.must_restore_by_itself() => {}
-            (_, None) if !self.machines.iter().any(|machine| self.has_manifest(machine)) => {
+            (_, None) => {
                 self.give(submission(&self.plan, RUN));
             }
-            (_, published) => self.resume_by_steps(published.as_deref()),
+            _ => self.resume_by_steps(),
         }
     }
 
@@ -179,11 +203,11 @@ impl World<'_> {
         assert!(stall < LONGEST_STALL, "the run waits for a fault to end, though it could go on without");
     }
 
-    /// A run that some disk remembers must come back into the record unaided, unless the record says why not.
+    /// A run that some disk remembers from an earlier register must come back into the record unaided.
     fn must_restore_by_itself(&self) -> bool {
-        let doubt = self.register.record.as_ref().and_then(|record| record.doubt.as_ref());
-        !matches!(doubt, Some(Doubt::LaterCheckpoint { .. }))
-            && self.machines.iter().any(|it| self.has_manifest(it))
+        let lineage = self.register.record.as_ref().map(|record| record.lineage());
+        let mut earlier = self.checker.manifests.keys().filter(|id| Some(id.epoch.lineage) != lineage);
+        earlier.any(|&id| self.machines.iter().any(|machine| machine.disk.holds(&manifest_name(RUN, id))))
     }
 
     pub(super) fn has_manifest(&self, machine: &Machine) -> bool {
@@ -201,17 +225,23 @@ impl World<'_> {
     }
 
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
-    fn resume_by_steps(&mut self, published: Option<&Manifest>) {
+    fn resume_by_steps(&mut self) {
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;
             let all_tiles = subject.tile_bytes * u64::from(subject.truth.spec.tiles());
             let settings = Some(Settings { memory: settings.memory + 2 * all_tiles, ..settings.clone() });
-            return self.give(Command::Resume { run: RUN, settings, recompute: self.operator.refusals > 0 });
+            return self.give(Command::Resume {
+                run: RUN,
+                settings,
+                recompute: self.operator.refusals > 0,
+                dead: Vec::new(),
+            });
         }
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
-        let can_recompute = published
-            .is_some_and(|it| exists(manifest_name(RUN, it.id)) && exists(it.scenario.id.to_string()));
-        assert!(!can_recompute || self.checker.is_history_lost, "a run that could be recomputed was refused");
+        let mut manifests = self.checker.manifests.values();
+        let can_recompute =
+            manifests.any(|it| exists(manifest_name(RUN, it.id)) && exists(it.scenario.id.to_string()));
+        assert!(!can_recompute, "a run that could be recomputed was refused");
         self.end(Ending::NothingLeft);
     }
 
@@ -228,9 +258,9 @@ impl World<'_> {
         }
         if is_repaired && self.clients.iter().all(|client| client.gvt == manifest.gvt) {
             let was_undisturbed = self.plan.faults.is_empty() && !self.script.has_tampered();
-            let gatherings = self.story.marks[&Mark::Gathering];
+            let epochs = self.story.marks[&Mark::Enrolment];
             let was_stopped = self.story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)));
-            assert!(!was_undisturbed || was_stopped || gatherings == 1, "{gatherings} epochs with no fault");
+            assert!(!was_undisturbed || was_stopped || epochs == 1, "{epochs} epochs with no fault");
             self.end(Ending::Finished);
         }
     }

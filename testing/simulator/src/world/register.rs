@@ -17,6 +17,7 @@ pub struct Register {
     bytes: Option<Bytes>,
     pub down_until: Duration,
     pub flaky_until: Duration,
+    pub has_forgotten: bool,
 }
 
 pub enum Operation {
@@ -36,7 +37,7 @@ impl Register {
     }
 
     pub fn forget(&mut self) {
-        (self.record, self.bytes) = (None, None);
+        (self.record, self.bytes, self.has_forgotten) = (None, None, true);
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Manifest, manifest_name};
+use tidewarp_checkpoint::{Manifest, StopReason, manifest_name};
+use tidewarp_protocol::Standing;
 
-use super::checker::needed_pieces;
 use super::machine::{Machine, MachineId};
 use super::{RUN, World};
 use crate::models::TIGHT_MEMORY;
@@ -15,36 +15,35 @@ pub const CANCELLED: &str = "the operator cancelled it";
 pub const SETTLING: Duration = Duration::from_secs(8);
 
 impl World<'_> {
-    pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &str) {
+    pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &StopReason) {
         let subject = &self.plan.subject;
         // A coordinator that is itself in trouble may act on old news, but one partition alone must not mislead it.
         let is_merely_cut_off = self.injector.next == 1 && self.plan.faults[0].fault == Fault::CutFromPeers;
         let is_confused = !self.is_sound(&self.machines[coordinator]) && !is_merely_cut_off;
-        let (stop, is_true) = if reason.starts_with(CANCELLED) {
-            (Stop::Cancelled, self.operator.has_cancelled)
-        } else if reason.starts_with("the model failed") {
-            let fault = subject.truth.fault.as_ref();
-            (Stop::ModelFault, fault.is_some_and(|fault| reason.starts_with(&fault.to_string())))
-        } else if reason.contains("no room") {
-            (Stop::NoRoom, self.is_short_of_memory())
-        } else if reason.starts_with("too few machines") {
-            (
+        let (stop, is_true) = match reason {
+            StopReason::Cancelled(note) => {
+                (Stop::Cancelled, self.operator.has_cancelled && note == CANCELLED)
+            }
+            StopReason::ModelFault(text) => (
+                Stop::ModelFault,
+                subject.truth.fault.as_ref().is_some_and(|fault| *text == fault.to_string()),
+            ),
+            StopReason::NoRoom(_) => (Stop::NoRoom, self.is_short_of_memory()),
+            StopReason::TooFewMachines { .. } => (
                 Stop::TooFewMachines,
                 is_confused || self.sound_machines().count() < self.plan.settings.copies as usize,
-            )
-        } else if reason.starts_with("no copy is left") {
-            (Stop::MissingPieces, is_confused || self.lacks_a_piece())
-        } else if reason.starts_with("etcd was formed afresh") {
-            (Stop::NoWitness, is_confused || self.sound_machines().count() < self.machines.len())
-        } else if reason.starts_with("the run failed again and again") {
-            (Stop::RepeatedFailures, self.now < self.injector.calm_at + SETTLING)
-        } else {
-            panic!("the run stopped for no good reason: {reason}");
+            ),
+            StopReason::MissingPieces { .. } | StopReason::MissingManifest { .. } => {
+                (Stop::MissingPieces, is_confused || self.lacks_a_piece())
+            }
+            StopReason::RepeatedFailures { .. } => {
+                (Stop::RepeatedFailures, self.now < self.injector.calm_at + SETTLING)
+            }
+            StopReason::BadScenario(_) | StopReason::OtherBuild | StopReason::RecomputationDiffers => {
+                panic!("the run stopped for no good reason: {reason}")
+            }
         };
-        assert!(
-            is_true || self.checker.is_history_lost,
-            "the run stopped for a reason that is not so: {reason}"
-        );
+        assert!(is_true, "the run stopped for a reason that is not so: {reason}");
         self.mark(Mark::Stopped(stop));
     }
 
@@ -73,15 +72,18 @@ impl World<'_> {
         self.machines.iter().filter(|machine| self.is_sound(machine))
     }
 
-    /// Whether part of the published checkpoint is on no sound machine. A register that was formed afresh must take
-    /// any later one for published too.
+    /// Whether the sound machines have no whole checkpoint that the run may go on from.
     fn lacks_a_piece(&self) -> bool {
-        let Some(published) = &self.checker.published else { return true };
-        let is_lost = |name: String| !self.sound_machines().any(|machine| machine.disk.holds(&name));
-        let lacks = |manifest: &Manifest| needed_pieces(manifest).any(|piece| is_lost(piece.to_string()));
-        let mut later = self.checker.manifests.range(published.id..).map(|(_, manifest)| &**manifest);
-        is_lost(manifest_name(RUN, published.id))
-            || lacks(published)
-            || (self.register.entry().is_none() && later.any(lacks))
+        let least_gvt = self
+            .register
+            .entry()
+            .filter(|entry| entry.standing == Standing::Current)
+            .map_or(0, |entry| entry.gvt);
+        let is_held = |name: String| self.sound_machines().any(|machine| machine.disk.holds(&name));
+        let is_whole = |manifest: &Manifest| {
+            is_held(manifest_name(RUN, manifest.id))
+                && manifest.pieces().all(|piece| is_held(piece.id.to_string()))
+        };
+        !self.checker.manifests.values().any(|manifest| manifest.gvt >= least_gvt && is_whole(manifest))
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_balance::HostSample;
+use tidewarp_checkpoint::EpochId;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{
     AgentInput, Assignment, Frame, Host, Notice, Order, Poll, Rest, Worker, WorkerOutput, encode,
@@ -26,14 +27,14 @@ pub struct Workers {
     orders: Streams<Pid, Order>,
     notices: Streams<Pid, Box<AgentInput>>,
     /// The latest poll, and its epoch, with the script's moves in it.
-    scripted: Option<(u64, Arc<Poll>)>,
+    scripted: Option<(EpochId, Arc<Poll>)>,
 }
 
 pub struct WorkerProcess {
     /// `None` once it is dead.
     pub state: Option<Box<Worker>>,
     pub machine: MachineId,
-    pub epoch: u64,
+    pub epoch: EpochId,
     pub id: WorkerId,
     pub paused_until: Duration,
     /// Peers that it can send nothing more to.
@@ -164,7 +165,7 @@ impl World<'_> {
         }
     }
 
-    fn with_scripted_moves(&mut self, epoch: u64, poll: &Arc<Poll>) -> Arc<Poll> {
+    fn with_scripted_moves(&mut self, epoch: EpochId, poll: &Arc<Poll>) -> Arc<Poll> {
         if let Some((_, same)) =
             self.workers.scripted.as_ref().filter(|(of, it)| (*of, it.round) == (epoch, poll.round))
         {
@@ -274,7 +275,7 @@ impl World<'_> {
         tiles
     }
 
-    fn read_notice(&mut self, epoch: u64, notice: &Notice) {
+    fn read_notice(&mut self, epoch: EpochId, notice: &Notice) {
         match notice {
             Notice::Report(report) => {
                 self.note_report(epoch, report);

@@ -54,7 +54,7 @@ fn workers_may_retreat_while_recomputing() {
 /// The first run finishes, a second takes minutes, and the fault strikes early in that. The simulation ends once the
 /// first is in the record again with all its copies, and that must not have to wait for the second.
 #[test]
-fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
+fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
     for (seed, fault) in (0..).zip([Fault::DestroyedMachine, Fault::FreshRegister]) {
         let mut plan = quiet_plan(seed);
         (plan.cluster.latency, plan.cluster.work_time) =
@@ -69,7 +69,7 @@ fn a_long_run_steps_aside_for_the_repair_of_an_earlier_one() {
         plan.faults = vec![planned(Fault::OtherRun, 480), planned(fault, 5)];
         let marks = finish(plan, &mut Unscripted).marks;
         assert!(
-            marks.contains_key(&Mark::LiveRunSteppedAside) && !marks.contains_key(&Mark::OtherRunFinished),
+            marks.contains_key(&Mark::OtherRunSaved) && !marks.contains_key(&Mark::OtherRunFinished),
             "{marks:?}"
         );
     }

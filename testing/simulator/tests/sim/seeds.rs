@@ -23,7 +23,8 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     let kernel = [Rollback, AntiMessage, Retreat, Forwarding, EarlyTile, TilePassedOn, FrameFromOldEpoch];
     let faults =
         [FaultDuringRecovery, FaultDuringMigration, FaultDuringSaving, UnsyncedWriteLost, SwapLandedLate];
-    let recoveries = [Loading, Repair, CoordinatorDeposed, MachineJoined, RecordRestored, Recomputing];
+    let recoveries =
+        [Loading, Repair, CoordinatorDeposed, MachineJoined, RecordRestored, CatchingUp, Recomputing];
     for mark in [&endings[..], &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat() {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }

@@ -134,9 +134,10 @@ impl Driver {
                         answer.send(result).ok();
                     }
                 }
+                AgentOutput::Stopping { run, reason } => tracing::error!(%run, "stopping the run: {reason}"),
                 AgentOutput::Published(manifest) => {
-                    let Manifest { run, id, gvt, outcome, .. } = &*manifest;
-                    tracing::info!(%run, id.epoch, id.sequence, gvt, ?outcome, "published");
+                    let Manifest { id, gvt, outcome, .. } = &*manifest;
+                    tracing::info!(run = %manifest.run(), %id.epoch, id.sequence, gvt, ?outcome, "saved");
                     io.handle.published.send_replace(Some(manifest));
                 }
             }

@@ -89,7 +89,7 @@ impl Workers {
                 io::Result::Ok(if stderr_tail.is_empty() { status.to_string() } else { stderr_tail })
             };
             let reason = life.await.unwrap_or_else(|error| format!("it could not be started: {error}"));
-            tracing::warn!(epoch, worker, reason, "worker ended");
+            tracing::warn!(%epoch, worker, reason, "worker ended");
             tell(AgentInput::WorkerExited { epoch, worker, reason }).await;
         });
     }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{Cancellation, Resumption, Submission};
+use tidewarp_checkpoint::HistoryId;
 use tidewarp_format::SUBMISSION;
 use tidewarp_protocol::{Command, Refusal};
 use tokio::time::{Instant, sleep};
@@ -18,21 +20,29 @@ use super::{Api, Failure, Run, Shared};
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
+#[derive(Deserialize)]
+pub(super) struct FirstTry {
+    lineage: Option<String>,
+}
+
 pub(super) async fn submit(
     State(api): Shared,
     Run(run): Run,
+    Query(first_try): Query<FirstTry>,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
+    let first_tried_under =
+        first_try.lineage.map(|text| text.parse()).transpose().map_err(Failure::bad_input)?;
     let content_type = request.headers.get(header::CONTENT_TYPE);
-    let Submission { scenario, settings } =
-        if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/json")) {
-            json(&request)?
-        } else {
-            let body = request.body.clone();
-            let decoded = tokio::task::spawn_blocking(move || SUBMISSION.decode(&body)).await;
-            decoded.map_err(Failure::unsure)?.map_err(Failure::bad_input)?
-        };
-    api.command(Command::Submit { run, scenario, settings }, &request).await
+    let is_json = content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"));
+    let body = request.body.clone();
+    let decode = move || {
+        let Submission { scenario, settings } =
+            if is_json { json(&body)? } else { SUBMISSION.decode(&body).map_err(Failure::bad_input)? };
+        Ok(Command::Submit { history: HistoryId::of(run, &scenario), scenario, settings, first_tried_under })
+    };
+    let command: Result<_, Failure> = tokio::task::spawn_blocking(decode).await.map_err(Failure::unsure)?;
+    api.command(command?, &request).await
 }
 
 pub(super) async fn cancel(
@@ -40,7 +50,7 @@ pub(super) async fn cancel(
     Run(run): Run,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    let Cancellation { reason } = json(&request)?;
+    let Cancellation { reason } = json(&request.body)?;
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
     api.command(Command::Cancel { run, reason }, &request).await
@@ -51,21 +61,22 @@ pub(super) async fn resume(
     Run(run): Run,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    let Resumption { settings, recompute, dead } = json(&request)?;
+    let Resumption { settings, recompute, dead } = json(&request.body)?;
+    let identity = &api.context.identity;
+    let position = |host: &String| {
+        let position = identity.position_of(host);
+        position.ok_or_else(|| Failure::bad_input(format!("{host} is not one of the cluster's hosts")))
+    };
+    let dead: Vec<usize> = dead.iter().map(position).collect::<Result<_, _>>()?;
     if !dead.is_empty() && !request.was_passed_on() {
-        let position = |host: &String| {
-            let position = api.context.identity.position_of(host);
-            position.ok_or_else(|| Failure::bad_input(format!("{host} is not one of the cluster's hosts")))
-        };
-        let dead: Vec<usize> = dead.iter().map(position).collect::<Result<_, _>>()?;
         api.context.coordination.declare_dead(&dead).await.map_err(Failure::unsure)?;
     }
-    api.command(Command::Resume { run, settings, recompute }, &request).await
+    let dead = dead.into_iter().map(|position| identity.hosts[position].clone()).collect();
+    api.command(Command::Resume { run, settings, recompute, dead }, &request).await
 }
 
-fn json<T: DeserializeOwned>(request: &BufferedRequest) -> Result<T, Failure> {
-    serde_json::from_slice(if request.body.is_empty() { b"{}" } else { &request.body })
-        .map_err(Failure::bad_input)
+fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(Failure::bad_input)
 }
 
 impl Api {
@@ -89,8 +100,8 @@ impl Api {
             return Ok(StatusCode::NO_CONTENT.into_response());
         };
         let status = match refusal {
-            Refusal::NotCoordinator => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::Busy(_) => StatusCode::CONFLICT,
+            Refusal::NotCoordinator | Refusal::NotYet(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Refusal::Busy(_) | Refusal::OtherScenario(_) | Refusal::RecordFull => StatusCode::CONFLICT,
             Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
             Refusal::Stopped(_) => StatusCode::GONE,

@@ -46,12 +46,14 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
     );
 
     if let Some(overview) = agent.inspect(|agent| agent.overview()).await {
-        let published = agent.published.borrow().clone().filter(|manifest| manifest.run == overview.run);
+        let published = agent.published.borrow().clone().filter(|manifest| manifest.run() == overview.run);
         let of_run = registry
             .sub_registry_with_prefix("run")
             .sub_registry_with_label(("run".into(), overview.run.to_string().into()));
         if let Some(manifest) = published {
-            gauge(of_run, "published_gvt", "The published GVT, in the model's ticks", manifest.gvt);
+            if let Some(gvt) = manifest.published_gvt() {
+                gauge(of_run, "published_gvt", "The published GVT, in the model's ticks", gvt);
+            }
         }
         describe_run(of_run, &overview);
     }

@@ -79,6 +79,7 @@ impl Api {
 
 fn router(api: Arc<Api>) -> Router {
     let guarded = Router::new()
+        .route("/lineage", get(results::lineage))
         .route("/runs", get(results::list))
         .route("/runs/{run}", get(results::status).put(commands::submit))
         .route("/runs/{run}/cancel", post(commands::cancel))

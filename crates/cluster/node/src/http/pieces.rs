@@ -65,11 +65,11 @@ impl Api {
             Ok(bytes) => return Ok(Ok(bytes)),
             Err(error) => error,
         };
-        let manifest = self.published(id.run).await?.manifest;
+        let manifest = self.published(id.history.run).await?.manifest;
         let held = manifest.pieces().find(|held| held.id == id);
         let held = held.ok_or_else(|| Failure::not_found("the published manifest lists no such piece"))?;
         if held.holders.contains(&self.context.identity.address)
-            && self.pieces.reported.entry((id.run, manifest.id)).or_default().await.is_fresh()
+            && self.pieces.reported.entry((id.history.run, manifest.id)).or_default().await.is_fresh()
         {
             tracing::warn!(piece = %id, %error, "a saved piece is missing or damaged");
             self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;

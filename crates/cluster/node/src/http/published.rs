@@ -6,7 +6,7 @@ use std::time::Duration;
 use moka::future::Cache;
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, PieceStore, RunId};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::{Entry, NoAnswer, Record};
+use tidewarp_protocol::{Entry, NoAnswer, Record, RunList};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -71,18 +71,18 @@ impl Api {
         let record = self.record().await?;
         let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
         answer.map_err(|reason| match reason {
-            NoAnswer::Unsure(_) => Failure::unsure(reason),
             NoAnswer::UnknownRun => Failure::not_found(format!("the cluster knows of no run {run}")),
+            _ => Failure::unsure(reason),
         })
     }
 
-    pub(super) async fn entries(&self) -> Result<Vec<Entry>, Failure> {
+    pub(super) async fn entries(&self) -> Result<RunList, Failure> {
         let record = self.record().await?;
         let answers = self.context.agent.inspect(move |agent| agent.all_published(&record));
         answers.await.map_err(Failure::unsure)
     }
 
-    async fn record(&self) -> Result<Record, Failure> {
+    pub(super) async fn record(&self) -> Result<Record, Failure> {
         // Concurrent callers share a read, the state machine among them, so a background thread must not make it.
         let register = self.context.coordination.register.clone();
         let read = self
@@ -97,14 +97,14 @@ impl Api {
     }
 
     async fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {
-        let is_wanted = |manifest: &Arc<Manifest>| (manifest.run, manifest.id) == (run, id);
+        let is_wanted = |manifest: &Arc<Manifest>| (manifest.run(), manifest.id) == (run, id);
         let find = async {
             if let Some(manifest) = self.manifest_here(run, id).await {
                 return Some(manifest);
             }
             let agents =
                 self.coordinator().await.into_iter().chain(self.context.identity.hosts.clone()).collect();
-            let path = format!("/runs/{run}/manifests/{}-{}", id.epoch, id.sequence);
+            let path = format!("/runs/{run}/manifests/{id}");
             self.fetch_from_any(agents, &path, |bytes| MANIFEST.decode(&bytes).ok().filter(is_wanted)).await
         };
         self.published.manifests.optionally_get_with((run, id), find).await
@@ -112,7 +112,7 @@ impl Api {
 
     pub(super) async fn manifest_here(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {
         let latest = self.context.agent.published.borrow().clone();
-        if let Some(manifest) = latest.filter(|manifest| (manifest.run, manifest.id) == (run, id)) {
+        if let Some(manifest) = latest.filter(|manifest| (manifest.run(), manifest.id) == (run, id)) {
             return Some(manifest);
         }
         let disk = self.context.disk.clone();

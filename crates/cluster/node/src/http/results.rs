@@ -7,10 +7,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tidewarp_api::{PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
+use tidewarp_api::{INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::Entry;
+use tidewarp_protocol::{Entry, RunList};
 use tokio::time::{Instant, timeout_at};
 
 use super::published::{Published, retry_while_unsure};
@@ -21,16 +21,23 @@ const LONGEST_WAIT_MS: u64 = 30_000;
 fn describe(entry: &Entry) -> RunStatus {
     let (state, reason) = entry.outcome.state_and_reason();
     RunStatus {
-        run: entry.run.to_string(),
+        run: entry.run().to_string(),
         state: state.into(),
-        reason: reason.map(Into::into),
-        published_gvt: entry.gvt,
+        reason: reason,
+        published_gvt: entry.published_gvt(),
+        catching_up: entry.published_gvt().is_none(),
     }
 }
 
-pub(super) async fn list(State(api): Shared) -> Result<Json<Vec<RunStatus>>, Failure> {
-    let entries = retry_while_unsure(|| api.entries()).await?;
-    Ok(Json(entries.iter().map(describe).collect()))
+pub(super) async fn list(State(api): Shared) -> Result<Response, Failure> {
+    let RunList { entries, unheard } = retry_while_unsure(|| api.entries()).await?;
+    let warning = (!unheard.is_empty()).then(|| [(INCOMPLETE_HEADER, unheard.join(","))]);
+    Ok((warning, Json(entries.iter().map(describe).collect::<Vec<_>>())).into_response())
+}
+
+/// What a client quotes with every try of a submission.
+pub(super) async fn lineage(State(api): Shared) -> Result<String, Failure> {
+    Ok(retry_while_unsure(|| api.record()).await?.lineage().to_string())
 }
 
 pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response, Failure> {
@@ -104,9 +111,13 @@ pub(super) async fn manifest(
     let mut news = api.published.news();
     loop {
         let Published { entry, manifest } = api.published(run).await?;
-        if Some(entry.manifest) > after || entry.outcome != Outcome::Running {
+        if Some(entry.manifest) != after || entry.outcome != Outcome::Running {
             return Ok(MANIFEST
-                .encode(&Manifest { outcome: entry.outcome, ..Manifest::clone(&manifest) })
+                .encode(&Manifest {
+                    is_catching_up: entry.published_gvt().is_none(),
+                    outcome: entry.outcome,
+                    ..Manifest::clone(&manifest)
+                })
                 .into_response());
         }
         if Instant::now() >= deadline || timeout_at(deadline, news.changed()).await.is_err() {
@@ -128,10 +139,6 @@ pub(super) async fn manifest_on_disk(
 }
 
 fn parse_checkpoint_id(text: &str) -> Result<CheckpointId, Failure> {
-    let parse = |(epoch, sequence): (&str, &str)| {
-        Some(CheckpointId { epoch: epoch.parse().ok()?, sequence: sequence.parse().ok()? })
-    };
-    text.split_once('-')
-        .and_then(parse)
-        .ok_or_else(|| Failure::bad_input("a checkpoint id is written EPOCH-SEQUENCE"))
+    CheckpointId::parse(text)
+        .ok_or_else(|| Failure::bad_input("a checkpoint's id is written EPOCH-SEQUENCE-LINEAGE"))
 }

@@ -134,7 +134,7 @@ impl Reader {
             }
             self.news.changed().await.ok();
             taken = async {
-                self.published = self.api.published(self.published.entry.run).await?;
+                self.published = self.api.published(self.published.entry.run()).await?;
                 self.take_saved().await
             }
             .await;

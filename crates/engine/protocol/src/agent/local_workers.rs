@@ -6,18 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_model::{TileId, WorkerId};
 
 use crate::outbox::Outbox;
+use crate::timing::TIMEOUTS_FOR_LOADING;
 use crate::tree::Tree;
 use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
 
-/// Loading may take this many times as long as answering a poll.
-const LOADING_ALLOWANCE: u32 = 3;
-
 pub struct LocalWorkers {
-    epoch: u64,
+    epoch: EpochId,
     work: Arc<Work>,
     machines: Vec<(Address, u32)>,
     workers: Range<WorkerId>,
@@ -34,7 +32,7 @@ pub struct LocalWorkers {
 impl LocalWorkers {
     pub fn new(
         now: Duration,
-        epoch: u64,
+        epoch: EpochId,
         tree: &Tree,
         rank: usize,
         work: Arc<Work>,
@@ -96,7 +94,7 @@ impl LocalWorkers {
                 saved_tiles: (!sources.is_empty()).then_some(tiles),
             })));
         }
-        self.await_answers(now + LOADING_ALLOWANCE * settings.worker_timeout);
+        self.await_answers(now + TIMEOUTS_FOR_LOADING * settings.worker_timeout);
     }
 
     pub fn poll(&mut self, now: Duration, poll: Arc<Poll>, outbox: &mut Outbox) {

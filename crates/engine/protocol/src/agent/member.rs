@@ -3,24 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, CheckpointId, Manifest, RunId};
+use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest};
 use tidewarp_model::WorkerId;
 
-use super::chore::{Task, TaskOutput};
 use super::local_workers::LocalWorkers;
 use super::parts::Parts;
 use crate::outbox::Outbox;
 use crate::round::Tally;
+use crate::task::{Task, TaskOutput};
 use crate::tree::Tree;
 use crate::{AgentOutput, Broadcast, Message, Notice, Order, Poll, ToAgent, ToCoordinator};
 
 pub struct Member {
-    pub epoch: u64,
-    trouble: Option<String>,
+    pub epoch: EpochId,
+    pub history: HistoryId,
     /// The agent's own, not yet reported.
     pub cpu_ns: u64,
-    is_new_trouble: bool,
-    run: RunId,
+    state: State,
     coordinator: Address,
     /// Its place in the tree. Until it has one, it only hands over what is on its disk.
     place: Option<(Tree, usize)>,
@@ -31,16 +30,25 @@ pub struct Member {
     manifest: Option<Arc<Manifest>>,
 }
 
+enum State {
+    /// Its inventory has not begun.
+    Enrolled,
+    Active,
+    Troubled {
+        reason: String,
+        is_told: bool,
+    },
+    /// The epoch is over. The last broadcasts may still be on their way down the tree, and are passed on.
+    Left,
+}
+
 impl Member {
-    pub fn new(epoch: u64, run: RunId, coordinator: Address, outbox: &mut Outbox) -> Self {
-        outbox.push(AgentOutput::StopWorkers);
-        outbox.push(Task::Gather { run }.for_epoch(epoch));
+    pub fn new(epoch: EpochId, history: HistoryId, coordinator: Address) -> Self {
         Self {
             epoch,
-            trouble: None,
+            history,
             cpu_ns: 0,
-            is_new_trouble: false,
-            run,
+            state: State::Enrolled,
             coordinator,
             place: None,
             local_workers: None,
@@ -50,16 +58,38 @@ impl Member {
         }
     }
 
-    /// After etcd is formed afresh, two coordinators may use one epoch's number, and only the first has this member.
-    pub fn trouble_for(&self, coordinator: &Address) -> Option<String> {
-        let is_anothers = *coordinator != self.coordinator;
-        self.trouble
-            .clone()
-            .or_else(|| is_anothers.then(|| format!("the epoch is that of {}", self.coordinator)))
+    pub fn start_inventory(&mut self, outbox: &mut Outbox) {
+        if matches!(self.state, State::Enrolled) {
+            self.state = State::Active;
+            outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch));
+        }
     }
 
-    pub fn take_new_trouble(&mut self) -> bool {
-        std::mem::take(&mut self.is_new_trouble)
+    pub fn leave(&mut self, outbox: &mut Outbox) {
+        (self.state, self.tally, self.parts) = (State::Left, None, None);
+        if self.local_workers.take().is_some() {
+            outbox.push(AgentOutput::StopWorkers);
+        }
+    }
+
+    pub fn has_workers(&self) -> bool {
+        self.local_workers.is_some()
+    }
+
+    pub fn has_untold_trouble(&self) -> bool {
+        matches!(self.state, State::Troubled { is_told: false, .. })
+    }
+
+    /// Its line in a heartbeat.
+    pub fn report(&mut self) -> Option<(EpochId, Option<String>)> {
+        match &mut self.state {
+            State::Enrolled | State::Active => Some((self.epoch, None)),
+            State::Troubled { reason, is_told } => {
+                *is_told = true;
+                Some((self.epoch, Some(reason.clone())))
+            }
+            State::Left => None,
+        }
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -76,34 +106,31 @@ impl Member {
         }
     }
 
-    pub fn receive(&mut self, now: Duration, from: &Address, body: ToAgent, outbox: &mut Outbox) {
-        let task = match body {
-            ToAgent::SendManifest(id) => Task::ReadManifest { run: self.run, id },
-            ToAgent::SendScenario(piece) => Task::ReadScenario(piece),
-            ToAgent::Copy { piece, to } => Task::ReadPiece { piece, to },
-            ToAgent::SendTiles { piece, tiles } => Task::ReadTiles { piece, tiles, to: from.clone() },
-            ToAgent::Keep { piece, bytes } => Task::Keep { piece, bytes },
+    /// Gives a manifest once the record has taken note of it.
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        body: ToAgent,
+        outbox: &mut Outbox,
+    ) -> Option<(Arc<Manifest>, Completeness)> {
+        let epoch = self.epoch;
+        let mut start = |task: Task| outbox.push(task.for_epoch(epoch));
+        match body {
+            ToAgent::SendManifest(id) => start(Task::ReadManifest { run: self.history.run, id }),
+            ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
+            ToAgent::Copy { piece, to } => start(Task::ReadPiece { piece, to }),
+            ToAgent::SendTiles { piece, tiles } => start(Task::ReadTiles { piece, tiles, to: from.clone() }),
+            ToAgent::Keep { piece, bytes } => start(Task::Keep { piece, bytes }),
             ToAgent::Broadcast(broadcast) => return self.follow(now, broadcast, outbox),
             ToAgent::Report(report) => {
-                if let Some(tally) = &mut self.tally {
-                    tally.add(report);
-                }
-                return self.pass_up(outbox);
+                self.tally.as_mut()?.add(report);
+                self.pass_up(outbox);
             }
-            ToAgent::Tiles(tiles) => {
-                if let Some(local_workers) = &mut self.local_workers {
-                    local_workers.load(now, &tiles, outbox);
-                }
-                return;
-            }
-            ToAgent::Rows { slices } => {
-                if let Some(parts) = &mut self.parts {
-                    parts.take_rows(slices, outbox);
-                }
-                return;
-            }
-        };
-        outbox.push(task.for_epoch(self.epoch));
+            ToAgent::Tiles(tiles) => self.local_workers.as_mut()?.load(now, &tiles, outbox),
+            ToAgent::Rows { slices } => self.parts.as_mut()?.take_rows(slices, outbox),
+        }
+        None
     }
 
     pub fn hear_worker(&mut self, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
@@ -122,11 +149,14 @@ impl Member {
         self.pass_up(outbox);
     }
 
-    pub fn take_output(&mut self, outcome: TaskOutput, outbox: &mut Outbox) {
-        match outcome {
-            TaskOutput::Nothing | TaskOutput::SpaceFound | TaskOutput::Surveyed(_) => {}
-            TaskOutput::Gathered { inventory, .. } => {
-                self.tell_coordinator(ToCoordinator::Gathered(inventory), outbox)
+    pub fn take_output(&mut self, output: TaskOutput, outbox: &mut Outbox) {
+        match output {
+            TaskOutput::Nothing
+            | TaskOutput::SpaceFound
+            | TaskOutput::ModelInfo(_)
+            | TaskOutput::Tidied { .. } => {}
+            TaskOutput::Inventory { inventory, .. } => {
+                self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
             TaskOutput::ForAgent(to, body) => outbox.tell(&to, self.epoch, body),
@@ -136,8 +166,8 @@ impl Member {
                 }
                 self.tell_coordinator(news, outbox);
             }
-            TaskOutput::ManifestKept { id, .. } => {
-                self.tell_coordinator(ToCoordinator::ManifestKept(id), outbox)
+            TaskOutput::ManifestKept(manifest) => {
+                self.tell_coordinator(ToCoordinator::ManifestKept(manifest.id), outbox)
             }
             TaskOutput::DiskFault { reason, .. } => {
                 self.complain(format!("its disk refused a write: {reason}"))
@@ -146,19 +176,28 @@ impl Member {
         }
     }
 
-    fn follow(&mut self, now: Duration, broadcast: Broadcast, outbox: &mut Outbox) {
+    fn follow(
+        &mut self,
+        now: Duration,
+        broadcast: Broadcast,
+        outbox: &mut Outbox,
+    ) -> Option<(Arc<Manifest>, Completeness)> {
         if let Broadcast::Begin { members, copies, .. } = &broadcast {
             let tree = Tree { members: members.clone(), copies: (*copies).max(1) as usize };
             self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
         }
-        let Some((tree, rank)) = self.place.clone() else { return };
+        let (tree, rank) = self.place.clone()?;
         outbox.broadcast(tree.children(Some(rank)), self.epoch, &broadcast);
         match broadcast {
+            Broadcast::Begin { .. } if matches!(self.state, State::Left) => {}
             Broadcast::Begin { work, .. } => {
                 self.local_workers =
                     work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
             }
-            Broadcast::Go { ports } => outbox.push(AgentOutput::Order(Order::Go { ports })),
+            Broadcast::Go { ports } if self.has_workers() => {
+                outbox.push(AgentOutput::Order(Order::Go { ports }))
+            }
+            Broadcast::Go { .. } => {}
             Broadcast::Poll(poll) => self.poll(now, poll, tree.children(Some(rank)).len(), outbox),
             Broadcast::Assemble { tables, orders } => {
                 if let Some(parts) = &mut self.parts {
@@ -169,25 +208,20 @@ impl Member {
                 outbox.push(Task::KeepManifest(manifest.clone()).for_epoch(self.epoch));
                 self.manifest = Some(manifest);
             }
-            Broadcast::Published(id) => {
-                if let Some(manifest) = self.manifest.take_if(|manifest| manifest.id == id) {
-                    outbox.push(AgentOutput::Published(manifest.clone()));
-                    outbox.push(Task::Tidy(manifest).for_epoch(self.epoch));
-                }
+            Broadcast::Saved(id, completeness) => {
+                return self.manifest.take_if(|manifest| manifest.id == id).zip(Some(completeness));
             }
-            Broadcast::Dismiss => {
-                self.local_workers = None;
-                outbox.push(AgentOutput::StopWorkers);
-            }
+            Broadcast::Dismiss => self.leave(outbox),
         }
         self.pass_up(outbox);
+        None
     }
 
     fn poll(&mut self, now: Duration, poll: Arc<Poll>, children: usize, outbox: &mut Outbox) {
         let Some(local_workers) = &mut self.local_workers else { return };
         self.tally = Some(Tally::new(poll.round, children + local_workers.workers()));
-        if let Some(sequence) = poll.cut {
-            self.parts = Some(Parts::new(self.run, CheckpointId { epoch: self.epoch, sequence }));
+        if poll.cut.is_some() {
+            self.parts = Some(Parts::new(self.history, self.epoch, poll.gvt));
         }
         local_workers.poll(now, poll, outbox);
     }
@@ -219,7 +253,8 @@ impl Member {
     }
 
     fn complain(&mut self, reason: String) {
-        self.is_new_trouble |= self.trouble.is_none();
-        self.trouble.get_or_insert(reason);
+        if matches!(self.state, State::Enrolled | State::Active) {
+            self.state = State::Troubled { reason, is_told: false };
+        }
     }
 }

@@ -1,8 +1,7 @@
 //! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
 
-mod chore;
-mod damage;
-mod election;
+mod disk_health;
+mod holdings;
 mod local_workers;
 mod member;
 mod parts;
@@ -12,39 +11,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chore::TaskOutput;
-pub use chore::{BlockingTask, TaskResult};
-pub(crate) use chore::{ModelInfo, Task};
-use damage::Damage;
-use election::Election;
+use disk_health::DiskHealth;
+use holdings::Holdings;
 use member::Member;
 use prober::Prober;
-use tidewarp_checkpoint::{Address, CheckpointId, Contents, PieceId, RunId};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, RunId};
 use tidewarp_model::WorkerId;
 
+use crate::election::Election;
 use crate::outbox::Outbox;
-use crate::record::REMEMBERED_RUNS;
+use crate::task::{Task, TaskOutput};
 use crate::{
-    AgentHeartbeat, AgentOutput, Command, Entry, Message, NoAnswer, Notice, Overview, Record, Refusal,
-    TileMap, TimelineRow, ToCoordinator,
+    AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Command, Entry, LeaderHeartbeat, Message,
+    NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
+    ToCoordinator, timing,
 };
-
-const TICK: Duration = Duration::from_millis(50);
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
-/// A disk that has refused a write is tried again after this long, and after longer each time.
-const DISK_RETRY: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Debug)]
-pub struct AgentConfig {
-    pub address: Address,
-    /// The machines to expect. Others may join.
-    pub hosts: Vec<Address>,
-    /// Random, to tell this process from earlier ones at the same address.
-    pub incarnation: u64,
-    /// A hash of the program.
-    pub build: u64,
-    pub cores: u32,
-}
 
 pub enum AgentInput {
     Message {
@@ -56,12 +37,12 @@ pub enum AgentInput {
         peer: Address,
     },
     Notice {
-        epoch: u64,
+        epoch: EpochId,
         worker: WorkerId,
         notice: Notice,
     },
     WorkerExited {
-        epoch: u64,
+        epoch: EpochId,
         worker: WorkerId,
         reason: String,
     },
@@ -83,17 +64,13 @@ pub enum AgentInput {
     },
 }
 
-#[derive(Clone, Debug)]
-pub enum Swapped {
-    Done,
-    Conflict(Option<Bytes>),
-}
-
-struct DiskFault {
-    reason: String,
-    /// The size of the write that failed.
-    bytes: usize,
-    retry_at: Duration,
+/// What a client may be told of all the runs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunList {
+    /// Oldest first.
+    pub entries: Vec<Entry>,
+    /// Hosts that may hold other runs.
+    pub unheard: Vec<Address>,
 }
 
 pub struct Agent {
@@ -102,30 +79,35 @@ pub struct Agent {
     election: Election,
     prober: Prober,
     /// The highest epoch that it has ever taken part in.
-    epoch: u64,
-    member: Option<Member>,
-    newest_manifests: BTreeMap<RunId, CheckpointId>,
-    disk_fault: Option<DiskFault>,
-    disk_faults: u32,
-    damage: Damage,
-    next_hello: Duration,
+    epoch: EpochId,
+    /// Its part in the latest epoch of each run. At most one of them has workers.
+    members: BTreeMap<RunId, Member>,
+    holdings: Holdings,
+    disk: DiskHealth,
+    /// A run for each tidying that is under way.
+    tidying: Vec<RunId>,
+    /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
+    addressee: Option<(Address, u64)>,
+    holdings_told: u64,
+    next_heartbeat: Duration,
     next_tick: Duration,
 }
 
 impl Agent {
-    pub fn new(config: AgentConfig, contents: Contents, now: Duration) -> Self {
+    pub fn new(config: AgentConfig, disk: DiskSummary, now: Duration) -> Self {
         Self {
             outbox: Outbox::new(config.address.clone()),
             election: Election::new(config.clone()),
             config,
             prober: Prober::default(),
-            epoch: contents.epoch,
-            member: None,
-            newest_manifests: contents.manifests.into_iter().collect(),
-            disk_fault: None,
-            disk_faults: 0,
-            damage: Damage::default(),
-            next_hello: now,
+            epoch: disk.epoch,
+            members: BTreeMap::new(),
+            holdings: Holdings::new(disk.manifests),
+            disk: DiskHealth::default(),
+            tidying: Vec::new(),
+            addressee: None,
+            holdings_told: 0,
+            next_heartbeat: now,
             next_tick: now,
         }
     }
@@ -142,14 +124,11 @@ impl Agent {
 
     pub fn tick(&mut self, now: Duration) {
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
+            self.next_tick = now + timing::TICK;
             self.prober.tick(now, &mut self.outbox);
-            if let Some(member) = &mut self.member {
-                member.tick(now);
-            }
-            if let Some(fault) = self.disk_fault.as_mut().filter(|fault| now >= fault.retry_at) {
-                fault.retry_at = now + DISK_RETRY;
-                self.outbox.push(Task::TrySpace { bytes: fault.bytes }.for_epoch(self.epoch));
+            self.members.values_mut().for_each(|member| member.tick(now));
+            if let Some(test) = self.disk.test_due(now) {
+                self.outbox.push(test.for_epoch(self.epoch));
             }
             self.election.tick(now, &mut self.outbox);
         }
@@ -161,20 +140,18 @@ impl Agent {
         match input {
             AgentInput::Message { from, message } => self.receive(now, &from, message),
             AgentInput::LinkBroken { peer } => {
-                if let Some(member) = &mut self.member {
-                    member.link_broke(&peer);
-                }
+                self.members.values_mut().for_each(|member| member.link_broke(&peer));
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.link_broke(&peer);
                 }
             }
             AgentInput::Notice { epoch, worker, notice } => {
-                if let Some(member) = self.member.as_mut().filter(|member| member.epoch == epoch) {
+                if let Some(member) = member_in(&mut self.members, epoch) {
                     member.hear_worker(worker, notice, outbox);
                 }
             }
             AgentInput::WorkerExited { epoch, worker, reason } => {
-                if let Some(member) = self.member.as_mut().filter(|member| member.epoch == epoch) {
+                if let Some(member) = member_in(&mut self.members, epoch) {
                     member.hear_worker(worker, Notice::Trouble(format!("it exited: {reason}")), outbox);
                 }
             }
@@ -185,41 +162,37 @@ impl Agent {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
-            AgentInput::DamageFound { piece } => self.damage.note_found(piece),
-            AgentInput::CpuUsed { ns } => self.member.iter_mut().for_each(|member| member.cpu_ns += ns),
+            AgentInput::DamageFound { piece } => self.holdings.note_damage(piece),
+            AgentInput::CpuUsed { ns } => self.members.values_mut().for_each(|member| member.cpu_ns += ns),
         }
         self.settle(now);
     }
 
     /// The agent that this one takes to be the coordinator, which may be itself.
     pub fn coordinator(&self) -> Option<&Address> {
-        self.election.leader()
+        self.election.leader().map(|(leader, _)| leader)
     }
 
     /// What a client may be told of a run. `record` must come from a read begun after the client asked.
     pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
-        let is_behind = self.newest_manifests.get(&run).is_some_and(|&newest| record.is_behind(run, newest));
-        match (record.entry(run), &record.doubt) {
-            (None, Some(doubt)) => Err(NoAnswer::Unsure(doubt.to_string())),
-            _ if is_behind => {
-                Err(NoAnswer::Unsure("this agent's disk is ahead of the cluster's record".into()))
-            }
-            (entry, _) => entry.cloned().ok_or(NoAnswer::UnknownRun),
+        match record.entry(run) {
+            Some(entry) => self.vouch_for(entry),
+            None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
+            None => Err(record.explain_absence()),
         }
     }
 
-    /// What a client may be told of all the runs. A fresh record may lack some, and a list without them would take
-    /// back what was said before.
-    pub fn all_published(&self, record: &Record) -> Result<Vec<Entry>, NoAnswer> {
-        let unentered = |(&run, &newest): (&RunId, &CheckpointId)| {
-            record.entry(run).is_none() && record.is_behind(run, newest)
+    /// A new record may lack some runs, and a list without them would take back what was said before. So there is no
+    /// list until the machines that are up have been heard, and then it names those that are not.
+    pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {
+        let unheard = match &record.census {
+            _ if self.holdings.unentered(record).next().is_some() => return Err(NoAnswer::CensusUnderWay),
+            Census::Complete => Vec::new(),
+            Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
+            _ => return Err(NoAnswer::CensusUnderWay),
         };
-        if self.newest_manifests.iter().any(unentered) {
-            return Err(NoAnswer::Unsure(
-                "this agent's disk has a run that the cluster's record lacks".into(),
-            ));
-        }
-        record.runs.iter().map(|entry| self.published(record, entry.run)).collect()
+        let entries = record.runs.iter().map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
+        Ok(RunList { entries, unheard })
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.
@@ -235,59 +208,65 @@ impl Agent {
         self.election.coordinator().map_or(&[], |coordinator| coordinator.telemetry().timeline(run, from_row))
     }
 
+    fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
+        if self.holdings.is_ahead_of(entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry.clone()) }
+    }
+
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.
     fn settle(&mut self, now: Duration) {
         let address = self.config.address.clone();
         loop {
-            let has_news = self.member.as_mut().is_some_and(Member::take_new_trouble);
-            if self.election.take_new_leader() || has_news || now >= self.next_hello {
-                self.say_hello(now);
-            }
+            self.send_heartbeat_if_due(now);
             self.election.advance(now, &mut self.outbox);
             let Some(message) = self.outbox.loopback.pop_front() else { return };
             self.receive(now, &address, message);
         }
     }
 
-    fn say_hello(&mut self, now: Duration) {
-        self.next_hello = now + HEARTBEAT;
-        let Some(leader) = self.election.leader() else { return };
-        let mut manifests: Vec<_> = self.newest_manifests.iter().map(|(&run, &id)| (run, id)).collect();
-        manifests.sort_by_key(|&(_, id)| std::cmp::Reverse(id));
-        manifests.truncate(REMEMBERED_RUNS);
-        let hello = AgentHeartbeat {
+    /// A new coordinator, or new trouble, brings the heartbeat forward.
+    fn send_heartbeat_if_due(&mut self, now: Duration) {
+        let Some((leader, term)) = self.election.leader() else { return };
+        if self.addressee.as_ref().is_none_or(|(known, known_term)| (known, *known_term) != (leader, term)) {
+            (self.addressee, self.holdings_told, self.next_heartbeat) =
+                (Some((leader.clone(), term)), 0, now);
+        }
+        if now < self.next_heartbeat && !self.members.values().any(Member::has_untold_trouble) {
+            return;
+        }
+        self.next_heartbeat = now + timing::HEARTBEAT;
+        let heartbeat = AgentHeartbeat {
             incarnation: self.config.incarnation,
             build: self.config.build,
             cores: self.config.cores,
-            epoch: self.epoch,
-            manifests,
-            disk_fault: self.disk_fault.as_ref().map(|fault| fault.reason.clone()),
-            damage: self.damage.report,
-            trouble: self.member.as_ref().and_then(|member| member.trouble_for(leader)),
+            highest_epoch: self.epoch,
+            epochs: self.members.values_mut().filter_map(Member::report).collect(),
+            disk_fault: self.disk.fault(),
         };
-        self.outbox.send(leader, Message::AgentHeartbeat(hello));
+        let holdings = self.holdings.since(self.holdings_told);
+        self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
     }
 
     fn receive(&mut self, now: Duration, from: &Address, message: Message) {
         let outbox = &mut self.outbox;
         match message {
-            Message::LeaderHeartbeat { term } => self.election.take_pulse(now, from, term, outbox),
+            Message::LeaderHeartbeat(heartbeat) => self.hear_leader(now, from, heartbeat),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
             Message::Probe { probe, timeout, machines } => {
                 self.prober.start(now, probe, timeout, from, machines, outbox)
             }
-            Message::Gather { epoch, run } if epoch > self.epoch => {
+            Message::Enrol { epoch, history } if epoch > self.epoch => {
                 self.epoch = epoch;
-                self.member = Some(Member::new(epoch, run, from.clone(), outbox));
-            }
-            Message::Gather { .. } => {}
-            Message::ToAgent { epoch, body } => {
-                if let Some(member) = self.member.as_mut().filter(|member| member.epoch == epoch) {
-                    member.receive(now, from, body, outbox);
+                if let Some(mut old) =
+                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
+                {
+                    old.leave(outbox);
                 }
+                self.take_inventory_when_tidy(history.run);
             }
-            Message::AgentHeartbeat(_) | Message::Probed { .. } | Message::ToCoordinator { .. } => {
+            Message::Enrol { .. } => {}
+            Message::ToAgent { epoch, body } => self.pass_to_member(now, from, epoch, body),
+            Message::AgentHeartbeat(..) | Message::Probed { .. } | Message::ToCoordinator { .. } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.receive(now, from, message, outbox);
                 }
@@ -295,49 +274,80 @@ impl Agent {
         }
     }
 
-    /// What a chore shows of the disk holds in any epoch. The rest matters only in the chore's own.
-    fn take_result(&mut self, now: Duration, TaskResult { epoch, mut outcome }: TaskResult) {
-        match &mut outcome {
-            TaskOutput::Gathered { run, inventory } => {
-                // Taking inventory leaves out damaged manifests, so the newest may be older than was thought.
-                if epoch == self.epoch {
-                    self.damage.take_stock(*run, &inventory.pieces);
-                    self.newest_manifests.remove(run);
-                    self.newest_manifests.extend(inventory.manifests.iter().max().map(|&id| (*run, id)));
-                }
-                if let Some(reason) = inventory.disk_fault.clone() {
-                    self.note_disk_fault(now, reason, 0);
-                }
-                inventory.disk_fault = self.disk_fault.as_ref().map(|fault| fault.reason.clone());
-            }
-            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => self.damage.note_kept(*piece),
-            TaskOutput::ManifestKept { run, id } => {
-                let newest = self.newest_manifests.entry(*run).or_default();
-                *newest = (*id).max(*newest);
-            }
-            TaskOutput::DiskFault { reason, bytes } => self.note_disk_fault(now, reason.clone(), *bytes),
-            TaskOutput::SpaceFound => self.disk_fault = None,
-            _ => {}
+    fn hear_leader(&mut self, now: Duration, from: &Address, heartbeat: LeaderHeartbeat) {
+        if !self.election.hear_leader(now, from, heartbeat.term, &mut self.outbox) {
+            return;
         }
-        match outcome {
-            TaskOutput::Surveyed(survey) => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.take_survey(epoch, survey);
-                }
-            }
-            outcome => {
-                if let Some(member) = self.member.as_mut().filter(|member| member.epoch == epoch) {
-                    member.take_output(outcome, &mut self.outbox);
-                }
+        if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
+            self.holdings_told = version;
+        }
+        for member in self.members.values_mut() {
+            if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
+                member.leave(&mut self.outbox);
             }
         }
     }
 
-    fn note_disk_fault(&mut self, now: Duration, reason: String, bytes: usize) {
-        tracing::error!(reason, "the disk refused a write");
-        self.disk_faults += u32::from(self.disk_fault.is_none());
-        let bytes = bytes.max(self.disk_fault.as_ref().map_or(0, |fault| fault.bytes));
-        self.disk_fault =
-            Some(DiskFault { reason, bytes, retry_at: now + DISK_RETRY * self.disk_faults.min(12) });
+    fn pass_to_member(&mut self, now: Duration, from: &Address, epoch: EpochId, body: ToAgent) {
+        let Some(run) = member_in(&mut self.members, epoch).map(|member| member.history.run) else { return };
+        let outbox = &mut self.outbox;
+        if matches!(body, ToAgent::Broadcast(Broadcast::Begin { work: Some(_), .. })) {
+            let others =
+                self.members.values_mut().filter(|other| other.epoch != epoch && other.has_workers());
+            others.for_each(|other| other.leave(outbox));
+        }
+        let is_dismissal = matches!(body, ToAgent::Broadcast(Broadcast::Dismiss));
+        let saved = self.members.get_mut(&run).and_then(|member| member.receive(now, from, body, outbox));
+        if let Some((manifest, completeness)) = saved {
+            self.tidying.push(run);
+            outbox.push(AgentOutput::Published(manifest.clone()));
+            outbox.push(Task::Tidy { manifest, completeness }.for_epoch(epoch));
+        }
+        if is_dismissal {
+            self.members.remove(&run);
+        }
     }
+
+    /// An inventory must not list a file that a tidying still under way is about to delete.
+    fn take_inventory_when_tidy(&mut self, run: RunId) {
+        if let Some(member) = self.members.get_mut(&run).filter(|_| !self.tidying.contains(&run)) {
+            member.start_inventory(&mut self.outbox);
+        }
+    }
+
+    /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
+    fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output }: TaskResult) {
+        match &mut output {
+            TaskOutput::Inventory { run, inventory } => {
+                if member_in(&mut self.members, epoch).is_some() {
+                    self.holdings.take_inventory(*run, inventory);
+                }
+                if let Some(reason) = inventory.disk_fault.take() {
+                    self.disk.note_fault(now, reason, 0);
+                }
+                inventory.disk_fault = self.disk.fault();
+            }
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => self.holdings.add_piece(*piece),
+            TaskOutput::ManifestKept(manifest) => self.holdings.add_manifest(manifest.clone()),
+            TaskOutput::Tidied { run, removed } => {
+                self.holdings.remove_manifests(*run, removed);
+                if let Some(position) = self.tidying.iter().position(|other| other == run) {
+                    self.tidying.swap_remove(position);
+                }
+                self.take_inventory_when_tidy(*run);
+            }
+            TaskOutput::DiskFault { reason, bytes } => self.disk.note_fault(now, reason.clone(), *bytes),
+            TaskOutput::SpaceFound => self.disk.note_recovery(),
+            _ => {}
+        }
+        match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {
+            (TaskOutput::ModelInfo(info), Some(coordinator), _) => coordinator.take_model_info(epoch, info),
+            (output, _, Some(member)) => member.take_output(output, &mut self.outbox),
+            _ => {}
+        }
+    }
+}
+
+fn member_in(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {
+    members.values_mut().find(|member| member.epoch == epoch)
 }

@@ -5,19 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use tidewarp_checkpoint::{CheckpointId, RunId};
+use tidewarp_checkpoint::{CutId, EpochId, HistoryId};
 use tidewarp_kernel::CutSums;
-use tidewarp_model::Table;
+use tidewarp_model::{Table, Time};
 use tidewarp_rows::Block;
 
-use super::chore::Task;
 use crate::outbox::Outbox;
+use crate::task::Task;
 use crate::tree::Tree;
 use crate::{MachineCut, PartOrder, ToAgent, WorkerCut};
 
 pub struct Parts {
-    run: RunId,
-    id: CheckpointId,
+    history: HistoryId,
+    epoch: EpochId,
+    time: Time,
     /// The machine's own rows: by worker, then by table.
     rows: Vec<Vec<Vec<Block>>>,
     /// Rows from all machines for the parts to be made here, by order. They may come before the orders do.
@@ -29,10 +30,11 @@ pub struct Parts {
 }
 
 impl Parts {
-    pub fn new(run: RunId, id: CheckpointId) -> Self {
+    pub fn new(history: HistoryId, epoch: EpochId, time: Time) -> Self {
         Self {
-            run,
-            id,
+            history,
+            epoch,
+            time,
             rows: Vec::new(),
             sources: BTreeMap::new(),
             senders: 0,
@@ -56,7 +58,8 @@ impl Parts {
             tiles.extend(cut.tiles);
             self.rows.push(cut.rows);
         }
-        outbox.push(Task::MakeState { run: self.run, born: self.id, tiles }.for_epoch(self.id.epoch));
+        let cut = CutId { epoch: self.epoch.number, time: self.time };
+        outbox.push(Task::MakeState { history: self.history, cut, tiles }.for_epoch(self.epoch));
         summary
     }
 
@@ -82,7 +85,7 @@ impl Parts {
                 .push((number, rows.iter().map(overlapping).collect()));
         }
         for (maker, slices) in slices_by_maker {
-            outbox.tell(&tree.members[maker as usize], self.id.epoch, ToAgent::Rows { slices });
+            outbox.tell(&tree.members[maker as usize], self.epoch, ToAgent::Rows { slices });
         }
         let own = (0..).zip(orders).filter(|(_, order)| order.maker as usize == rank);
         let own = own.map(|(number, order)| (number, tables[order.table as usize].clone(), order.clone()));
@@ -104,8 +107,8 @@ impl Parts {
         }
         for (order, table, PartOrder { keys, .. }) in self.orders.drain(..) {
             let sources = self.sources.remove(&order).unwrap_or_default();
-            let task = Task::MakePart { run: self.run, born: self.id, order, table, keys, sources };
-            outbox.push(task.for_epoch(self.id.epoch));
+            let task = Task::MakePart { history: self.history, order, table, keys, sources };
+            outbox.push(task.for_epoch(self.epoch));
         }
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
 
-use super::HEARTBEAT;
 use crate::Message;
 use crate::outbox::Outbox;
+use crate::timing::HEARTBEAT;
 
 #[derive(Default)]
 pub struct Prober {

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part, PieceId, Snapshot, StatePiece};
+use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceId, StatePiece, StopReason};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::Time;
 use tidewarp_rows::{Key, RowDigest};
 
-use super::job::Setback;
-use super::publication::Copies;
+use super::context::EpochEnd;
 use crate::outbox::Outbox;
 use crate::tree::Tree;
 use crate::{Broadcast, MachineCut, PartOrder, ToCoordinator};
@@ -57,14 +56,12 @@ impl Checkpoint {
         &mut self,
         last: &Manifest,
         tree: &Tree,
-        copies: &Copies,
         outbox: &mut Outbox,
-    ) -> Result<Option<Manifest>, Setback> {
+    ) -> Result<Option<Manifest>, EpochEnd> {
         let machines = tree.members.len();
         if self.plan.is_none() && self.cuts.len() == machines {
             let sums = self.audit(last)?;
-            let ranges =
-                if self.time <= last.gvt { self.lost_ranges(last, copies) } else { self.new_ranges(last) };
+            let ranges = self.new_ranges(last);
             // Makers take turns from one checkpoint to the next, and a prime stride spreads them over copysets.
             let makers =
                 (last.parts.iter().map(Vec::len).sum()..).map(|turn: usize| (turn * 7919 % machines) as u32);
@@ -78,10 +75,10 @@ impl Checkpoint {
         }
         let is_made =
             |(_, orders): &mut (_, Vec<_>)| self.made.len() == orders.len() && self.states.len() == machines;
-        self.plan.take_if(is_made).map(|(sums, orders)| self.manifest(last, tree, sums, orders)).transpose()
+        Ok(self.plan.take_if(is_made).map(|(sums, orders)| self.manifest(last, tree, sums, orders)))
     }
 
-    fn audit(&self, last: &Manifest) -> Result<CutSums, Setback> {
+    fn audit(&self, last: &Manifest) -> Result<CutSums, EpochEnd> {
         let mut sums = CutSums::default();
         self.cuts.values().for_each(|cut| sums += cut.sums.clone());
         let mut tiles: Vec<_> = self.cuts.values().flat_map(|cut| cut.tiles_by_worker.concat()).collect();
@@ -89,16 +86,13 @@ impl Checkpoint {
         if !sums.pass_audit() || !tiles.into_iter().eq(0..last.spec.tiles()) {
             let reason = format!("AUDIT FAILED at {}: an event or a tile was lost or doubled", self.time);
             tracing::error!(reason);
-            return Err(Setback::Trouble(reason));
+            return Err(EpochEnd::Failure(reason));
         }
         if let Some(fault) = &sums.fault {
             let (time, lp, reason) = (fault.time, fault.lp, &fault.reason);
-            return Err(Setback::Fatal(format!("the model failed at time {time} in LP {lp}: {reason}")));
-        }
-        if self.time == last.gvt
-            && (sums.events, sums.event_digest) != (last.events_committed, last.event_digest)
-        {
-            return Err(Setback::Fatal("the recomputed events differ from those that were saved".into()));
+            return Err(EpochEnd::Fatal(StopReason::ModelFault(format!(
+                "the model failed at time {time} in LP {lp}: {reason}"
+            ))));
         }
         Ok(sums)
     }
@@ -125,39 +119,16 @@ impl Checkpoint {
         ranges
     }
 
-    /// While recomputing, only the parts that have no copy left are made again.
-    fn lost_ranges(&self, last: &Manifest, copies: &Copies) -> Vec<(u32, Range<Key>)> {
-        let parts =
-            (0..).zip(&last.parts).flat_map(|(table, parts)| parts.iter().map(move |part| (table, part)));
-        let lost =
-            parts.filter(|(_, part)| part.keys.start.time < self.time && copies.is_lost(part.piece.id));
-        lost.map(|(table, part)| (table, part.keys.clone())).collect()
-    }
-
-    fn manifest(
-        &mut self,
-        last: &Manifest,
-        tree: &Tree,
-        sums: CutSums,
-        orders: Vec<PartOrder>,
-    ) -> Result<Manifest, Setback> {
+    fn manifest(&mut self, last: &Manifest, tree: &Tree, sums: CutSums, orders: Vec<PartOrder>) -> Manifest {
         let mut manifest = last.clone();
-        (manifest.parent, manifest.id) = (Some(last.id), CheckpointId { sequence: self.sequence, ..last.id });
+        manifest.id.sequence = self.sequence;
         for (order, &(piece, bytes, digest)) in orders.into_iter().zip(self.made.values()) {
-            let (parts, part) = (
-                &mut manifest.parts[order.table as usize],
-                Part { piece: piece.into(), bytes, keys: order.keys, digest },
-            );
-            match parts.iter_mut().find(|saved| saved.keys == part.keys) {
-                None => parts.push(part),
-                Some(saved) if saved.digest == digest => *saved = part,
-                Some(saved) => {
-                    return Err(Setback::Fatal(format!(
-                        "{} came out differently when recomputed",
-                        saved.piece.id
-                    )));
-                }
-            }
+            manifest.parts[order.table as usize].push(Part {
+                piece: piece.into(),
+                bytes,
+                keys: order.keys,
+                digest,
+            });
         }
         let is_last = self.time > manifest.spec.end;
         let states =
@@ -166,17 +137,14 @@ impl Checkpoint {
                 machine: tree.members[rank].clone(),
                 tiles_by_worker: cut.tiles_by_worker,
             });
-        let pieces =
+        manifest.state =
             states.filter(|state| state.tiles_by_worker.iter().any(|tiles| !tiles.is_empty())).collect();
-        manifest.snapshot = Snapshot { time: self.time, pieces };
-        if self.time > manifest.gvt {
-            manifest.cuts.push(self.time);
-            (manifest.gvt, manifest.events_committed, manifest.event_digest) =
-                (self.time, sums.events, sums.event_digest);
-        }
+        (manifest.gvt, manifest.events_committed, manifest.event_digest) =
+            (self.time, sums.events, sums.event_digest);
         if is_last {
-            (manifest.outcome, manifest.totals) = (Outcome::Finished, sums.totals);
+            (manifest.outcome, manifest.totals, manifest.is_catching_up) =
+                (Outcome::Finished, sums.totals, false);
         }
-        Ok(manifest)
+        manifest
     }
 }

@@ -1,114 +1,122 @@
-//! An epoch at work: start the workers, poll for GVT, cut checkpoints and publish them, and watch for stalls.
+//! An epoch at work: start the workers, poll for GVT, cut checkpoints and save them, and watch for stalls.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Manifest, Outcome};
-use tidewarp_model::Time;
+use tidewarp_checkpoint::{Address, EpochId, Manifest, Outcome, StopReason};
 
-use super::Desk;
 use super::checkpoint::Checkpoint;
-use super::job::Setback;
+use super::context::{EpochEnd, JobContext};
+use super::members::Members;
 use super::publication::{Copies, Publication};
-use super::restatement::EpochPlan;
+use super::recovery::EpochPlan;
 use super::rounds::Rounds;
-use crate::tree::Tree;
-use crate::{Broadcast, Message, ToAgent, ToCoordinator};
-
-/// After a stall this long, the members check that they can reach each other.
-const SUSPICIOUS_STALL: Duration = Duration::from_secs(2);
-/// A stall of this many worker timeouts ends the epoch even if no cause is found.
-const ENDLESS_STALL: u32 = 4;
-/// From the end of one probe to the start of the next, which makes its answers worthless.
-const PROBE_GAP: Duration = Duration::from_millis(500);
-/// After a failure the first cut comes this soon, so that a run under repeated failures still advances.
-const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
+use crate::{Broadcast, Standing, ToAgent, ToCoordinator, timing};
 
 pub struct Epoch {
-    number: u64,
+    pub members: Members,
     began: Duration,
-    tree: Tree,
-    /// The last manifest, published or about to be.
+    /// The last manifest that was saved, or at first the opening one.
     manifest: Arc<Manifest>,
+    standing: Standing,
+    /// A checkpoint that is further on, but could not be used. The run must pass through it, and agree with it.
+    ahead: Option<Arc<Manifest>>,
     copies: Copies,
-    /// The ports of each machine's workers, until they are all ready.
-    ports: Option<BTreeMap<usize, Vec<u16>>>,
-    rounds: Option<Rounds>,
-    checkpoint: Option<Checkpoint>,
-    publication: Option<Publication>,
+    phase: Phase,
+    saving: Saving,
     next_cut: Duration,
     /// When a member last brought loading or saving a step nearer.
     heard_at: Duration,
     worker_timeout: Duration,
     /// Whether it needs pieces from a machine that is not a member, whose failure nobody would report.
     borrows: bool,
-    probe: u64,
-    next_probe: Duration,
-    cut_off: Option<String>,
-    /// A machine that is to be let in once the next checkpoint is published, and one for which it has been.
-    newcomer: Option<Address>,
-    joining: Option<Address>,
+}
+
+enum Phase {
+    /// With the ports of each machine whose workers are ready, by rank.
+    Loading {
+        ports: BTreeMap<usize, Vec<u16>>,
+        rounds: Rounds,
+    },
+    Running(Rounds),
+    /// There are no workers. The epoch ends when its opening manifest is saved.
+    RepairOnly,
+    /// A checkpoint has been saved for this machine's sake, and the next epoch is to take it in.
+    Admitting(Address),
+}
+
+enum Saving {
+    Idle,
+    Cutting(Checkpoint),
+    Publishing(Publication),
 }
 
 impl Epoch {
-    pub(super) fn begin(
-        restatement: EpochPlan,
-        is_recovery: bool,
-        slow_failures: u32,
-        desk: &mut Desk,
-    ) -> Self {
-        let EpochPlan { manifest, tree, map, holders, scenario_piece, mut work } = restatement;
-        let (number, now) = (manifest.id.epoch, desk.now);
-        // A silence may be that of a slow model, so each failure in a row that could have been one allows longer.
-        let worker_timeout = manifest.settings.worker_timeout * (1 + slow_failures.min(8));
-        let mut rounds = None;
-        if let Some(work) = &mut work {
-            work.settings.worker_timeout = worker_timeout;
-            desk.telemetry.begin_epoch(now, &manifest, &tree, work, &map, is_recovery);
-            rounds = Some(Rounds::new(now, &manifest.spec, work, map));
+    pub fn begin(plan: EpochPlan, context: &mut JobContext) -> Self {
+        let EpochPlan { manifest, standing, ahead, tree, incarnations, holders, scenario_piece, start } =
+            plan;
+        let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
+        let members = Members::new(id, tree.clone(), incarnations, context);
+        let (mut phase, mut work) = (Phase::RepairOnly, None);
+        let (mut first_cut, mut worker_timeout) = (settings.checkpoint_interval, settings.worker_timeout);
+        if let Some(start) = start {
+            context.telemetry.begin_epoch(
+                now,
+                &manifest,
+                &tree,
+                &start.work,
+                &start.geometry,
+                start.follows_failure,
+            );
+            if start.follows_failure {
+                first_cut = first_cut.min(timing::FIRST_CUT_AFTER_FAILURE);
+            }
+            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry);
+            (phase, worker_timeout) =
+                (Phase::Loading { ports: BTreeMap::new(), rounds }, start.work.settings.worker_timeout);
+            work = Some(Arc::new(start.work));
         }
-        let begin = Broadcast::Begin {
-            members: tree.members.clone(),
-            copies: tree.copies as u32,
-            work: work.map(Arc::new),
-        };
-        desk.outbox.broadcast(tree.children(None), number, &begin);
+        members.broadcast(
+            &Broadcast::Begin { members: tree.members.clone(), copies: tree.copies as u32, work },
+            context,
+        );
 
         let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some());
-        copies.repair(&tree, &manifest, &holders, desk.outbox);
+        copies.repair(&tree, &manifest, &holders, context.outbox);
         for (member, bytes) in tree.members.iter().zip(scenario_piece.iter().cycle()) {
-            desk.outbox.tell(
+            context.outbox.tell(
                 member,
-                number,
+                id,
                 ToAgent::Keep { piece: manifest.scenario.id, bytes: bytes.clone() },
             );
         }
-        let interval = manifest.settings.checkpoint_interval;
-        let borrows = manifest
-            .pieces()
-            .filter_map(|piece| holders.get(&piece.id)?.first())
-            .any(|it| tree.rank(it).is_none());
+        let mut sources = manifest.pieces().filter_map(|piece| holders.get(&piece.id)?.first());
+        let borrows = sources.any(|source| tree.rank(source).is_none());
+        drop(sources);
         Self {
-            number,
+            members,
             began: now,
-            publication: Some(Publication::new(manifest.clone())),
+            saving: Saving::Publishing(Publication::new(manifest.clone())),
             manifest: Arc::new(manifest),
-            tree,
+            standing,
+            ahead,
             copies,
-            ports: rounds.is_some().then(BTreeMap::new),
-            rounds,
-            checkpoint: None,
-            next_cut: now + if is_recovery { interval.min(FIRST_CUT_AFTER_FAILURE) } else { interval },
+            phase,
+            next_cut: now + first_cut,
             heard_at: now,
             worker_timeout,
             borrows,
-            probe: 0,
-            next_probe: now + desk.roster.timeout() + PROBE_GAP,
-            cut_off: None,
-            newcomer: None,
-            joining: None,
         }
+    }
+
+    pub fn id(&self) -> EpochId {
+        self.members.epoch
+    }
+
+    /// Whether its opening manifest has been saved.
+    pub fn has_opened(&self) -> bool {
+        !matches!(&self.saving, Saving::Publishing(publication) if publication.is_opening())
     }
 
     /// Whether it has lasted long enough for a worker to have timed out.
@@ -117,149 +125,117 @@ impl Epoch {
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
-        self.rounds.as_ref().filter(|_| self.ports.is_none())?.next_poll()
+        if let Phase::Running(rounds) = &self.phase { rounds.next_poll() } else { None }
     }
 
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
-        let Some(rank) = self.tree.rank(from) else { return };
+        let Some(rank) = self.members.tree.rank(from) else { return };
         if !matches!(body, ToCoordinator::Report(_)) {
             self.heard_at = now;
         }
-        match body {
-            ToCoordinator::Report(report) if let Some(rounds) = &mut self.rounds => {
-                rounds.take_report(report)
+        match (body, &mut self.phase, &mut self.saving) {
+            (ToCoordinator::Report(report), Phase::Running(rounds), _) => rounds.take_report(report),
+            (ToCoordinator::Ready { ports }, Phase::Loading { ports: all, .. }, _) => {
+                _ = all.insert(rank, ports)
             }
-            ToCoordinator::Ready { ports } if let Some(all) = &mut self.ports => _ = all.insert(rank, ports),
-            ToCoordinator::Kept(piece) => self.copies.add(piece, from),
-            ToCoordinator::ManifestKept(id) if let Some(publication) = &mut self.publication => {
+            (ToCoordinator::Kept(piece), ..) => self.copies.add(piece, from),
+            (ToCoordinator::ManifestKept(id), _, Saving::Publishing(publication)) => {
                 publication.take_receipt(rank, id)
             }
-            news if let Some(checkpoint) = &mut self.checkpoint => checkpoint.receive(rank, news),
+            (news, _, Saving::Cutting(checkpoint)) => checkpoint.receive(rank, news),
             _ => {}
         }
     }
 
-    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
-        match (self.tree.rank(from), unreachable.first()) {
-            _ if probe != self.probe => {}
-            (Some(_), Some(other)) => self.cut_off = Some(format!("{from} cannot reach {other}")),
-            (None, None) => self.newcomer = Some(from.clone()),
-            _ => {}
+    /// Gives a manifest if one has just been saved.
+    pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
+        self.members.check(context)?;
+        if context.is_review_due {
+            self.watch_for_stall(context)?;
         }
-    }
-
-    /// Gives a manifest if one has just been published.
-    pub(super) fn advance(
-        &mut self,
-        is_review_due: bool,
-        desk: &mut Desk,
-    ) -> Result<Option<Arc<Manifest>>, Setback> {
-        if let Some(newcomer) = self.joining.take() {
-            return Err(Setback::Regroup(format!("{newcomer} joins")));
-        }
-        if is_review_due {
-            self.watch(desk)?;
-        }
-        if let Some(ports) = self.ports.take_if(|ports| ports.len() == self.tree.members.len()) {
-            self.broadcast(&Broadcast::Go { ports: ports.into_values().flatten().collect() }, desk);
-            desk.telemetry.note_ready(desk.now);
-        }
-        if let Some(checkpoint) = &mut self.checkpoint
-            && let Some(manifest) =
-                checkpoint.advance(&self.manifest, &self.tree, &self.copies, desk.outbox)?
-        {
-            (self.checkpoint, self.publication) = (None, Some(Publication::new(manifest)));
-        }
-        if let Some(publication) = &mut self.publication
-            && let Some(manifest) = publication.advance(&self.tree, &mut self.copies, desk)
-        {
-            (self.publication, self.manifest) = (None, manifest.clone());
-            self.broadcast(&Broadcast::Published(manifest.id), desk);
-            if manifest.outcome != Outcome::Running {
-                self.broadcast(&Broadcast::Dismiss, desk);
-            } else if manifest.id.sequence > 0 {
-                self.joining = self.newcomer.take();
+        self.phase = match std::mem::replace(&mut self.phase, Phase::RepairOnly) {
+            Phase::Admitting(newcomer) => return Err(EpochEnd::Join(newcomer)),
+            Phase::Loading { ports, rounds } if ports.len() == self.members.tree.members.len() => {
+                self.members
+                    .broadcast(&Broadcast::Go { ports: ports.into_values().flatten().collect() }, context);
+                context.telemetry.note_ready(context.now);
+                Phase::Running(rounds)
             }
-            return Ok(Some(manifest));
+            phase => phase,
+        };
+        let saved = self.save(context)?;
+        if saved.is_none() {
+            self.poll(context)?;
         }
-        if self.ports.is_none() {
-            self.poll(desk)?;
-        }
-        Ok(None)
+        Ok(saved)
     }
 
-    fn poll(&mut self, desk: &mut Desk) -> Result<(), Setback> {
-        let is_saving = self.is_saving();
-        let Some(rounds) = &mut self.rounds else { return Ok(()) };
-        rounds.conclude(desk)?;
-        if rounds.next_poll().is_none_or(|due| desk.now < due) {
+    fn save(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
+        let tree = &self.members.tree;
+        if let Saving::Cutting(checkpoint) = &mut self.saving
+            && let Some(manifest) = checkpoint.advance(&self.manifest, tree, context.outbox)?
+        {
+            if self.ahead.as_ref().is_some_and(|ahead| !ahead.agrees_with(&manifest)) {
+                return Err(EpochEnd::Fatal(StopReason::RecomputationDiffers));
+            }
+            self.ahead.take_if(|ahead| ahead.gvt <= manifest.gvt);
+            self.saving = Saving::Publishing(Publication::new(manifest));
+        }
+        let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
+        let Some(manifest) = publication.advance(tree, &mut self.copies, self.standing, context) else {
+            return Ok(None);
+        };
+        (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
+        self.members.broadcast(&Broadcast::Saved(manifest.id, self.copies.completeness()), context);
+        if manifest.outcome != Outcome::Running {
+            self.members.broadcast(&Broadcast::Dismiss, context);
+        } else if let Some(newcomer) = self.members.newcomer.take_if(|_| manifest.id.sequence > 0) {
+            self.phase = Phase::Admitting(newcomer);
+        }
+        Ok(Some(manifest))
+    }
+
+    fn poll(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let Phase::Running(rounds) = &mut self.phase else { return Ok(()) };
+        let (now, manifest) = (context.now, &self.manifest);
+        rounds.conclude(context)?;
+        if rounds.next_poll().is_none_or(|due| now < due) {
             return Ok(());
         }
-        let manifest = &self.manifest;
-        let closing_time = manifest.spec.end + 1;
-        // The time of the next cut is fixed while recomputing, and at the end. GVT waits there for it.
-        let fixed = manifest.cuts.iter().copied().find(|&cut| cut > manifest.snapshot.time);
-        let gvt: Time = rounds.gvt().min(fixed.unwrap_or(closing_time));
-        let is_wanted = match fixed {
-            Some(fixed) => gvt == fixed,
-            None => {
-                gvt == closing_time
-                    || desk.now >= self.next_cut
-                    || rounds.wants_cut()
-                    || self.newcomer.is_some()
-            }
-        };
-        let is_due = is_wanted && !is_saving && gvt > manifest.snapshot.time;
+        // There must be a cut at the end, and at the time of a checkpoint that is ahead. GVT waits there for it.
+        let fixed_cut = self.ahead.as_ref().map_or(manifest.spec.end + 1, |ahead| ahead.gvt);
+        let gvt = rounds.gvt().min(fixed_cut);
+        let is_wanted =
+            gvt == fixed_cut || now >= self.next_cut || rounds.wants_cut() || self.members.newcomer.is_some();
+        let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {
-            self.checkpoint = Some(Checkpoint::new(sequence, gvt));
-            (self.next_cut, self.heard_at) = (desk.now + manifest.settings.checkpoint_interval, desk.now);
+            self.saving = Saving::Cutting(Checkpoint::new(sequence, gvt));
+            (self.next_cut, self.heard_at) = (now + manifest.settings.checkpoint_interval, now);
         }
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
-        let poll = rounds.poll(desk.now, gvt, cut, !is_due, self.tree.children(None).len());
-        self.broadcast(&Broadcast::Poll(Arc::new(poll)), desk);
+        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.tree.children(None).len());
+        self.members.broadcast(&Broadcast::Poll(Arc::new(poll)), context);
         Ok(())
     }
 
-    fn is_saving(&self) -> bool {
-        self.checkpoint.is_some() || self.publication.is_some()
-    }
-
-    /// Looks for machines that have been cut off from each other, and for machines that could join.
-    fn watch(&mut self, desk: &mut Desk) -> Result<(), Setback> {
-        if let Some(reason) = self.cut_off.take() {
-            return Err(Setback::Trouble(reason));
-        }
-        let awaits_members = self.ports.is_some()
-            || self.checkpoint.is_some()
-            || self.publication.as_ref().is_some_and(Publication::awaits_members);
-        let waits =
-            [awaits_members.then_some(self.heard_at), self.rounds.as_ref().and_then(Rounds::waiting_since)];
-        let stall = waits.into_iter().flatten().min().map_or(Duration::ZERO, |since| desk.now - since);
-        let timeouts = if self.borrows && self.manifest.id.sequence == 0 { 1 } else { ENDLESS_STALL };
+    fn watch_for_stall(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let awaits_members = match (&self.phase, &self.saving) {
+            (Phase::Loading { .. }, _) | (_, Saving::Cutting(_)) => true,
+            (_, Saving::Publishing(publication)) => publication.awaits_members(),
+            (_, Saving::Idle) => false,
+        };
+        let round = if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None };
+        let since = round.into_iter().chain(awaits_members.then_some(self.heard_at)).min();
+        let stall = since.map_or(Duration::ZERO, |since| context.now - since);
+        let is_borrowing = self.borrows && self.manifest.id.sequence == 0;
+        let timeouts = if is_borrowing { 1 } else { timing::TIMEOUTS_IN_ENDLESS_STALL };
         if stall > timeouts * self.worker_timeout {
-            return Err(Setback::Trouble(format!("nothing moved for {} s", stall.as_secs())));
+            return Err(EpochEnd::Failure(format!("nothing moved for {} s", stall.as_secs())));
         }
-        if desk.now >= self.next_probe {
-            let timeout = desk.roster.timeout();
-            (self.probe, self.next_probe) = (desk.roster.new_probe(), desk.now + timeout + PROBE_GAP);
-            for (machine, hello) in desk.roster.alive() {
-                let is_member = self.tree.rank(machine).is_some();
-                let is_suspect = is_member && stall > SUSPICIOUS_STALL;
-                let could_join = !is_member && hello.disk_fault.is_none();
-                if is_suspect || could_join {
-                    desk.outbox.send(
-                        machine,
-                        Message::Probe { probe: self.probe, timeout, machines: self.tree.members.to_vec() },
-                    );
-                }
-            }
-        }
+        let has_work = !matches!(self.phase, Phase::RepairOnly);
+        self.members.probe(stall > timing::SUSPICIOUS_STALL, has_work, context);
         Ok(())
-    }
-
-    fn broadcast(&self, broadcast: &Broadcast, desk: &mut Desk) {
-        desk.outbox.broadcast(self.tree.children(None), self.number, broadcast);
     }
 }

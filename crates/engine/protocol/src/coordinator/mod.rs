@@ -1,58 +1,66 @@
 //! The coordinator: the role of one elected agent. It touches no event and no row.
 //!
-//! It works on one [`job::Job`] at a time: a run to carry to its end, or a run's saved pieces to repair. A job
-//! goes through epochs. Each begins with a [`gathering`] of machines and what they hold, from which
-//! [`restatement`] decides where to start, and then the [`epoch`] itself polls for GVT and saves checkpoints.
-//! Whatever goes wrong, the answer is the same: a new epoch.
+//! It keeps three things apart. The [`roster`] knows which machines are alive and what they hold. A [`run_job`] carries
+//! a run to its end, and a [`repair_job`] restores the copies of a run that is not running, without disturbing one that
+//! is. A job works in epochs. Each begins with a [`recovery`], which finds the machines and the checkpoint to start
+//! from, and then the [`epoch`] itself polls for GVT and saves checkpoints. Whatever goes wrong, the answer is a new
+//! epoch.
+//!
+//! Jobs only read the record and the roster. They report what they decide as [`JobEvent`]s, which are applied here.
 
-mod backlog;
+mod census;
 mod checkpoint;
+mod commands;
+mod context;
 mod epoch;
-mod gathering;
 mod gvt;
 mod job;
+mod members;
 mod pace;
 mod publication;
-mod restatement;
+mod recovery;
+mod repair_job;
+mod repair_queue;
 mod roster;
 mod rounds;
+mod run_job;
+mod stage;
 mod telemetry;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use backlog::Backlog;
-use job::{Intent, Job, Setback};
+use context::{JobContext, JobEvent};
+use job::Job;
+use repair_queue::RepairQueue;
 use roster::Roster;
+use run_job::{Intent, RunJob};
 use telemetry::Telemetry;
-use tidewarp_checkpoint::{Address, RunId};
+use tidewarp_checkpoint::{Address, EpochId, Lineage, RunId};
 
-use crate::agent::ModelInfo;
 use crate::outbox::Outbox;
-use crate::{AgentConfig, AgentOutput, Command, Doubt, Message, Record, Refusal};
+use crate::task::ModelInfo;
+use crate::{
+    AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, HoldingsUpdate, LeaderHeartbeat, Message,
+    Record, Refusal, ToAgent, timing,
+};
 
 pub(crate) struct Coordinator {
     /// What it wants the register to hold.
     record: Record,
     roster: Roster,
     telemetry: Telemetry,
-    job: Option<Job>,
-    backlog: Backlog,
-    /// Commands that wait for the job to carry out its intent, and answers that wait for the register.
-    requests: Vec<u64>,
-    answers: Vec<(u64, Result<(), Refusal>)>,
-    /// Whether to look over the machines at the next chance.
+    /// At most one is a run's. The others are repairs.
+    jobs: BTreeMap<RunId, Job>,
+    repairs: RepairQueue,
+    /// Commands that wait for a job.
+    requests: Vec<(RunId, u64)>,
+    /// Answers that wait for the register to hold this revision.
+    answers: Vec<(u64, u64, Result<(), Refusal>)>,
+    /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
+    abdicating_until: Duration,
+    /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
-}
-
-/// What a job works with.
-struct Desk<'a> {
-    now: Duration,
-    record: &'a mut Record,
-    /// What the register is known to hold.
-    recorded: &'a Record,
-    roster: &'a mut Roster,
-    telemetry: &'a mut Telemetry,
-    outbox: &'a mut Outbox,
 }
 
 impl Coordinator {
@@ -63,20 +71,19 @@ impl Coordinator {
         predecessor: Option<Address>,
         outbox: &mut Outbox,
     ) -> Self {
-        config
-            .hosts
-            .iter()
-            .for_each(|host| outbox.send(host, Message::LeaderHeartbeat { term: record.term }));
-        Self {
+        let coordinator = Self {
             record,
             roster: Roster::new(now, config, predecessor),
             telemetry: Telemetry::default(),
-            job: None,
-            backlog: Backlog::default(),
+            jobs: BTreeMap::new(),
+            repairs: RepairQueue::default(),
             requests: Vec::new(),
             answers: Vec::new(),
+            abdicating_until: now,
             is_review_due: true,
-        }
+        };
+        config.hosts.iter().for_each(|host| coordinator.send_heartbeat(host, outbox));
+        coordinator
     }
 
     pub fn record(&self) -> &Record {
@@ -88,15 +95,12 @@ impl Coordinator {
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
-        self.job.as_ref()?.next_poll()
-    }
-
-    pub fn is_making_way(&self, now: Duration) -> bool {
-        now < self.roster.making_way_until
+        self.jobs.values().filter_map(Job::next_poll).min()
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
-        for request in self.requests.into_iter().chain(self.answers.into_iter().map(|(request, _)| request)) {
+        let answered = self.answers.into_iter().map(|(_, request, _)| request);
+        for request in self.requests.into_iter().map(|(_, request)| request).chain(answered) {
             outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) });
         }
     }
@@ -107,167 +111,214 @@ impl Coordinator {
     }
 
     pub fn receive(&mut self, now: Duration, from: &Address, message: Message, outbox: &mut Outbox) {
-        match (message, &mut self.job) {
-            (Message::AgentHeartbeat(hello), job) => {
-                outbox.send(from, Message::LeaderHeartbeat { term: self.record.term });
-                self.is_review_due |= hello.trouble.is_some();
-                match (self.roster.hear(now, from, hello), job) {
-                    (Some(run), Some(job)) if job.run == run => {
-                        job.interrupt(format!("{from} has a damaged file"))
-                    }
-                    (damaged, _) => self.backlog.unchecked.extend(damaged),
+        match message {
+            Message::AgentHeartbeat(heartbeat, holdings) => {
+                self.hear_agent(now, from, heartbeat, holdings);
+                self.send_heartbeat(from, outbox);
+            }
+            Message::Probed { probe, unreachable } => {
+                self.jobs.values_mut().for_each(|job| job.take_probe(from, probe, &unreachable));
+            }
+            Message::ToCoordinator { epoch, body } => {
+                if let Some(job) = self.job_in(epoch) {
+                    job.receive(now, from, body);
                 }
             }
-            (Message::Probed { probe, unreachable }, Some(job)) => job.take_probe(from, probe, unreachable),
-            (Message::ToCoordinator { epoch, body }, Some(job)) => job.receive(now, from, epoch, body),
             _ => {}
         }
     }
 
     pub fn link_broke(&mut self, peer: &Address) {
-        if let Some(job) = self.job.as_mut().filter(|job| job.has_member(peer)) {
-            job.interrupt(format!("the coordinator's link to {peer} broke"));
+        for job in self.jobs.values_mut() {
+            job.accuse(peer, format!("the coordinator's link to {peer} broke"));
         }
     }
 
-    pub fn take_survey(&mut self, epoch: u64, survey: Result<ModelInfo, String>) {
-        if let Some(job) = &mut self.job {
-            job.take_survey(epoch, survey);
-        }
-    }
-
-    pub fn command(&mut self, now: Duration, request: u64, command: Command, outbox: &mut Outbox) {
-        let accepted = match command {
-            Command::Submit { run, .. } if self.record.entry(run).is_some() => Ok(false),
-            Command::Submit { run, scenario, settings } => self.take_on(
-                now,
-                run,
-                Intent { submission: Some(scenario), settings: Some(settings), ..Intent::NONE },
-            ),
-            Command::Resume { run, .. } | Command::Cancel { run, .. } if !self.knows(run) => {
-                Err(if self.roster.is_complete(now, true) {
-                    Refusal::UnknownRun(run)
-                } else {
-                    Refusal::NotCoordinator
-                })
-            }
-            Command::Resume { run, settings, recompute } => {
-                self.take_on(now, run, Intent { submission: None, settings, resume: true, recompute })
-            }
-            Command::Cancel { run, reason } => self.cancel(now, run, reason, outbox),
-        };
-        match accepted {
-            Ok(true) => self.requests.push(request),
-            answer => self.answers.push((request, answer.map(drop))),
+    pub fn take_model_info(&mut self, epoch: EpochId, info: Result<ModelInfo, String>) {
+        if let Some(Job::Run(job)) = self.job_in(epoch) {
+            job.take_model_info(info);
         }
     }
 
     /// Acts on whatever has been received since the last call.
     pub fn advance(&mut self, now: Duration, recorded: &Record, outbox: &mut Outbox) {
         let is_review_due = std::mem::take(&mut self.is_review_due);
-        if self.roster.take_change() {
-            self.backlog.unchecked.extend(self.record.runs.iter().map(|entry| entry.run));
-        }
         if is_review_due {
-            self.review_doubt(now);
+            self.review(now);
         }
-        if is_review_due && self.job.is_none() {
-            self.job = self.backlog.next_job(now, &self.record, &self.roster);
-            self.telemetry.take_up(now);
-        }
-        if let Some(job) = &mut self.job {
-            let Self { record, roster, telemetry, .. } = self;
-            let ending =
-                job.advance(is_review_due, &mut Desk { now, record, recorded, roster, telemetry, outbox });
-            if job.take_fresh_start() {
-                self.backlog.unchecked.remove(&job.run);
-            }
-            if let Some(result) = ending {
-                // A recomputation that could not begin may leave a run that counts as finished with pieces missing.
-                self.backlog.unchecked.extend(job.intent.recompute.then_some(job.run));
-                self.job = None;
-                self.answer_requests(result);
-            } else if job.intent == Intent::NONE && self.record.entry(job.run).is_some() {
-                self.answer_requests(Ok(()));
-            }
-        }
-        if let Some(job) = &mut self.job
-            && job.take_checkpoint()
-            && self.backlog.must_step_aside(now, job.run, &self.record, &self.roster)
+        if recorded.is_challenged && now >= self.abdicating_until && self.record.revision == recorded.revision
         {
-            self.telemetry.note(now, job.run, "it steps aside while earlier runs are repaired".into());
-            (self.job, self.is_review_due) = (None, true);
+            self.record.change();
         }
-        if !self.answers.is_empty() && self.record.runs == recorded.runs {
-            self.answers
-                .drain(..)
-                .for_each(|(request, result)| outbox.push(AgentOutput::Answer { request, result }));
+        let mut next = self.jobs.keys().next().copied();
+        while let Some(run) = next {
+            self.advance_job(now, run, is_review_due, recorded, outbox);
+            next = self.jobs.keys().copied().find(|&other| other > run);
         }
-    }
-
-    fn answer_requests(&mut self, result: Result<(), Refusal>) {
-        self.answers.extend(self.requests.drain(..).map(|request| (request, result.clone())));
-    }
-
-    fn knows(&self, run: RunId) -> bool {
-        self.record.entry(run).is_some()
-            || self.job.as_ref().is_some_and(|job| job.run == run)
-            || self.roster.manifests().any(|(known, _)| known == run)
-    }
-
-    fn review_doubt(&mut self, now: Duration) {
-        let is_unentered = |(run, id)| self.record.entry(run).is_none() && self.record.is_behind(run, id);
-        if self.roster.manifests().any(is_unentered) {
-            self.record.doubt.get_or_insert(Doubt::NotCaughtUp);
-        } else if self.record.doubt.is_some() && self.roster.has_settled(now) {
-            self.roster.consider_making_way(now, &mut self.record);
-            self.record.doubt.take_if(|_| self.roster.hears_everyone());
+        for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
+            outbox.push(AgentOutput::Answer { request, result });
         }
     }
 
-    /// Says whether the command must wait for the job.
-    fn take_on(&mut self, now: Duration, run: RunId, intent: Intent) -> Result<bool, Refusal> {
-        if let Some(Err(reason)) = intent.settings.as_ref().map(|settings| settings.check()) {
-            return Err(Refusal::BadInput(reason.into()));
-        }
-        let wanted = self.job.as_ref().filter(|job| job.intent != Intent::NONE).map(|job| job.run);
-        if let Some(other) = wanted.or(self.record.running()).filter(|&other| other != run) {
-            return Err(Refusal::Busy(other));
-        }
-        if !self.job.as_ref().is_some_and(|job| job.run == run && job.already_does(&intent)) {
-            self.telemetry.take_up(now);
-            self.backlog
-                .unchecked
-                .extend(self.job.replace(Job::new(now, run, intent)).map(|displaced| displaced.run));
-        }
-        Ok(true)
+    fn send_heartbeat(&self, to: &Address, outbox: &mut Outbox) {
+        let heartbeat = LeaderHeartbeat {
+            term: self.record.term,
+            latest_epoch: self.record.epoch,
+            live_epochs: self.jobs.values().filter_map(Job::epoch).collect(),
+            holdings: self.roster.holdings_version(to),
+        };
+        outbox.send(to, Message::LeaderHeartbeat(heartbeat));
     }
 
-    fn cancel(
+    fn hear_agent(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        heartbeat: AgentHeartbeat,
+        holdings: HoldingsUpdate,
+    ) {
+        if self.record.has_forgotten(heartbeat.highest_epoch) {
+            tracing::error!(
+                "the record has gone back in time, so it is checked against the disks as if it were new"
+            );
+            let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);
+            census::begin_again(&mut self.record, lineage);
+            std::mem::take(&mut self.jobs)
+                .into_keys()
+                .for_each(|run| self.answer(run, Err(Refusal::NotCoordinator)));
+            self.roster.forget_census();
+        }
+        self.is_review_due |= self.record.census == Census::NotTaken
+            || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
+        for run in self.roster.hear(now, from, heartbeat, holdings) {
+            self.repairs.add(now, run);
+            if let Some(job) = self.jobs.get_mut(&run) {
+                job.accuse(from, format!("{from} has a damaged file"));
+            }
+        }
+    }
+
+    /// Brings the record up to date with the machines, and starts the jobs that are due.
+    fn review(&mut self, now: Duration) {
+        if self.record.census == Census::NotTaken {
+            if !self.roster.is_complete(now, timing::LONG_GRACE) {
+                return;
+            }
+            self.consider_abdicating(now);
+            if now < self.abdicating_until {
+                return;
+            }
+        }
+        let changed = self.roster.take_changed_runs();
+        for run in census::take(now, &mut self.record, &self.roster, changed) {
+            // The job was begun on what the record said before.
+            self.jobs.remove(&run);
+            self.answer(run, Err(Refusal::NotCoordinator));
+            self.repairs.add(now, run);
+        }
+        if self.roster.take_change() {
+            self.record.runs.iter().for_each(|entry| self.repairs.add(now, entry.run()));
+        }
+        if !self.jobs.values().any(|job| matches!(job, Job::Run(_)))
+            && let Some(entry) = self.record.running()
+        {
+            self.start_run(now, RunJob::new(now, entry.history, Intent::Continue));
+        }
+        if !self.jobs.values().any(|job| matches!(job, Job::Repair(_))) {
+            let repair = self.repairs.next(now, &self.record, |run| self.jobs.contains_key(&run));
+            self.jobs.extend(repair.map(|job| (job.run(), Job::Repair(job))));
+        }
+    }
+
+    fn start_run(&mut self, now: Duration, job: RunJob) {
+        self.telemetry.take_up(now);
+        // Whatever becomes of the job, the run is then looked over, unless the job has just done so itself.
+        self.repairs.add(now, job.run());
+        self.jobs.insert(job.run(), Job::Run(job));
+    }
+
+    fn advance_job(
         &mut self,
         now: Duration,
         run: RunId,
-        reason: String,
+        is_review_due: bool,
+        recorded: &Record,
         outbox: &mut Outbox,
-    ) -> Result<bool, Refusal> {
-        let is_submission = |job: &Job| job.run == run && job.intent.submission.is_some();
-        if self.record.entry(run).is_none() && !self.job.as_ref().is_some_and(is_submission) {
-            return Err(match &self.record.doubt {
-                Some(doubt @ Doubt::LaterCheckpoint { .. }) => Refusal::Stopped(doubt.to_string()),
-                // It is known only from the disks so far, and will be in the record shortly.
-                _ => Refusal::NotCoordinator,
-            });
+    ) {
+        let Self { record, roster, telemetry, jobs, .. } = self;
+        let Some(job) = jobs.get_mut(&run) else { return };
+        let mut context = JobContext {
+            now,
+            is_review_due,
+            may_claim: now >= self.abdicating_until && record.epoch == recorded.epoch,
+            record,
+            recorded,
+            roster,
+            telemetry,
+            outbox,
+            events: Vec::new(),
+        };
+        job.advance(&mut context);
+        for event in context.events {
+            self.apply(now, run, event, outbox);
         }
-        let own = self.job.take_if(|job| job.run == run);
-        if own.is_some() {
-            self.answer_requests(Err(Refusal::Stopped(reason.clone())));
+    }
+
+    fn apply(&mut self, now: Duration, run: RunId, event: JobEvent, outbox: &mut Outbox) {
+        match event {
+            JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
+            JobEvent::Enrolling => self.repairs.note_begun(run),
+            JobEvent::LeftOutMachine => self.roster.note_exclusion(now),
+            JobEvent::Enter(entry) => self.record.enter(entry),
+            JobEvent::Opened => {
+                self.repairs.note_success(run);
+                self.answer(run, Ok(()));
+            }
+            JobEvent::Advanced => self.roster.failures = 0,
+            JobEvent::Failed => self.roster.failures += 1,
+            JobEvent::Short => self.consider_abdicating(now),
+            JobEvent::Done => _ = self.jobs.remove(&run),
+            JobEvent::RepairFailed(setback) => {
+                self.jobs.remove(&run);
+                let reason = setback.to_string();
+                let refusal = Refusal::NotYet(format!(
+                    "the run is stopped, but that is not yet on the disks: {reason}"
+                ));
+                self.answer(run, Err(refusal));
+                self.repairs.note_failure(now, run, &setback);
+            }
+            JobEvent::GaveUp(refusal) => {
+                if let Some(Job::Run(_)) = self.jobs.remove(&run) {
+                    self.roster.failures = 0;
+                    // The repair puts the stop on the disks, where it outlives etcd.
+                    self.repairs.add(now, run);
+                }
+                self.answer(run, Err(refusal));
+            }
+            JobEvent::Dismiss(epoch) => {
+                for (machine, _) in self.roster.alive() {
+                    outbox.tell(machine, epoch, ToAgent::Broadcast(Broadcast::Dismiss));
+                }
+            }
         }
-        let Self { record, roster, telemetry, .. } = self;
-        let recorded = &record.clone();
-        let desk = &mut Desk { now, record, recorded, roster, telemetry, outbox };
-        own.unwrap_or_else(|| Job::new(now, run, Intent::NONE)).stop(Setback::Fatal(reason), desk);
-        // Restating the run puts the stop on the disks, where it outlives etcd.
-        self.backlog.unchecked.insert(run);
-        Ok(false)
+    }
+
+    /// If most machines are out of hearing, it may be the coordinator that is cut off, so it lets another take over.
+    /// Only once, or two that are both cut off would take turns for ever, and neither would stop the run.
+    fn consider_abdicating(&mut self, now: Duration) {
+        if self.roster.hears_a_minority() && !self.record.has_abdicated {
+            self.record.change().has_abdicated = true;
+            self.abdicating_until = now + timing::ABDICATION;
+        }
+    }
+
+    fn job_in(&mut self, epoch: EpochId) -> Option<&mut Job> {
+        self.jobs.values_mut().find(|job| job.epoch() == Some(epoch))
+    }
+
+    /// Answers the commands that wait for this run's job.
+    fn answer(&mut self, run: RunId, result: Result<(), Refusal>) {
+        let waiting = self.requests.extract_if(.., |&mut (of, _)| of == run);
+        self.answers.extend(waiting.map(|(_, request)| (self.record.revision, request, result.clone())));
     }
 }

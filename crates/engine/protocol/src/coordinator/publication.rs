@@ -4,17 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Address, CheckpointId, Manifest, PieceId, PieceKind};
+use tidewarp_checkpoint::{Address, CheckpointId, Completeness, Manifest, PieceId, PieceKind};
 
-use super::Desk;
+use super::context::{JobContext, JobEvent};
 use crate::outbox::Outbox;
 use crate::tree::Tree;
-use crate::{Broadcast, Entry, ToAgent};
+use crate::{Broadcast, Entry, Standing, ToAgent};
 
 /// Which members have said that they have each piece synced.
 pub struct Copies {
     holders: BTreeMap<PieceId, BTreeSet<Address>>,
-    /// Pieces that nobody has, in a run that is stopped or being recomputed.
+    /// Pieces that nobody has, in a run that is stopped.
     lost: BTreeSet<PieceId>,
 }
 
@@ -23,14 +23,14 @@ impl Copies {
         tree: &Tree,
         manifest: &Manifest,
         found: &BTreeMap<PieceId, Vec<Address>>,
-        is_new_run: bool,
+        is_scenario_new: bool,
     ) -> Self {
         let members =
             |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
         let listed = manifest.pieces().map(|piece| piece.id);
         Self {
             holders: found.iter().map(|(&piece, holders)| (piece, members(holders))).collect(),
-            lost: listed.filter(|piece| !is_new_run && !found.contains_key(piece)).collect(),
+            lost: listed.filter(|piece| !is_scenario_new && !found.contains_key(piece)).collect(),
         }
     }
 
@@ -63,12 +63,12 @@ impl Copies {
         self.holders.entry(piece).or_default().insert(holder.clone());
     }
 
-    pub fn is_lost(&self, piece: PieceId) -> bool {
-        self.lost.contains(&piece)
+    pub fn completeness(&self) -> Completeness {
+        if self.lost.is_empty() { Completeness::Complete } else { Completeness::Incomplete }
     }
 
     fn are_enough(&self, piece: PieceId, tree: &Tree) -> bool {
-        self.is_lost(piece)
+        self.lost.contains(&piece)
             || self.holders.get(&piece).is_some_and(|holders| holders.len() >= wanted(piece, tree))
     }
 }
@@ -99,6 +99,10 @@ impl Publication {
         }
     }
 
+    pub fn is_opening(&self) -> bool {
+        self.manifest.id.sequence == 0
+    }
+
     pub fn awaits_members(&self) -> bool {
         !matches!(self.step, Step::Record)
     }
@@ -111,27 +115,33 @@ impl Publication {
         }
     }
 
-    /// Gives the manifest once the register is known to name it.
-    pub(super) fn advance(
+    /// Gives the manifest once the register is known to have taken note of it.
+    pub fn advance(
         &mut self,
         tree: &Tree,
         copies: &mut Copies,
-        desk: &mut Desk,
+        standing: Standing,
+        context: &mut JobContext,
     ) -> Option<Arc<Manifest>> {
-        let Manifest { run, id, gvt, .. } = *self.manifest;
+        let (run, id) = (self.manifest.run(), self.manifest.id);
         match &mut self.step {
             Step::Pieces(short) => {
                 while short.pop_if(|piece| copies.are_enough(*piece, tree)).is_some() {}
                 if short.is_empty() {
-                    self.send_manifest(tree, copies, desk);
+                    self.send_manifest(tree, copies, context);
                 }
             }
             Step::Manifest(receipts) if receipts.len() == tree.members.len() => {
-                let outcome = self.manifest.outcome.clone();
-                desk.record.enter(Entry { run, outcome, gvt, manifest: id, settled: id });
+                let entry = Entry::after_saving(
+                    context.record.entry(run),
+                    standing,
+                    &self.manifest,
+                    copies.completeness(),
+                );
+                context.events.push(JobEvent::Enter(entry));
                 self.step = Step::Record;
             }
-            Step::Record if desk.recorded.entry(run).is_some_and(|entry| entry.manifest == id) => {
+            Step::Record if context.recorded.entry(run).is_some_and(|entry| entry.settled == id) => {
                 return Some(self.manifest.clone());
             }
             Step::Manifest(_) | Step::Record => {}
@@ -139,7 +149,7 @@ impl Publication {
         None
     }
 
-    fn send_manifest(&mut self, tree: &Tree, copies: &mut Copies, desk: &mut Desk) {
+    fn send_manifest(&mut self, tree: &Tree, copies: &mut Copies, context: &mut JobContext) {
         let manifest = Arc::make_mut(&mut self.manifest);
         let mut listed = BTreeMap::new();
         for piece in manifest.pieces_mut() {
@@ -150,9 +160,9 @@ impl Publication {
             }
         }
         copies.holders = listed;
-        desk.telemetry.sign(desk.now, manifest);
+        context.telemetry.sign(context.now, manifest);
         let epoch = manifest.id.epoch;
-        desk.outbox.broadcast(tree.children(None), epoch, &Broadcast::Manifest(self.manifest.clone()));
+        context.outbox.broadcast(tree.children(None), epoch, &Broadcast::Manifest(self.manifest.clone()));
         self.step = Step::Manifest(BTreeSet::new());
     }
 }

@@ -1,27 +1,12 @@
-//! The machines that the coordinator hears from.
+//! The machines that the coordinator hears from, and the runs that they hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, CheckpointId, RunId};
-use tidewarp_model::hash::mix;
+use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId};
 
-use crate::{AgentConfig, AgentHeartbeat, Record};
-
-/// A machine is taken for lost after this long without a heartbeat, or an answer to a probe.
-const SILENCE: Duration = Duration::from_millis(1500);
-/// A silence that proved harmless lengthens the timeout for this long.
-const LULL_MEMORY: Duration = Duration::from_secs(30);
-/// How long to wait for hosts that have not been heard from: briefly if the record says all that they could,
-/// and longer if they may have something to add to it or to a new run.
-const BRIEF_GRACE: Duration = Duration::from_secs(1);
-const LONG_GRACE: Duration = Duration::from_secs(6);
-/// A gap between ticks this long means that the coordinator itself was not listening.
-const OWN_PAUSE: Duration = Duration::from_millis(500);
-/// Long enough for another agent to see the record stand still, and claim it.
-const MAKING_WAY: Duration = Duration::from_millis(2500);
-/// How long after leaving a machine out it looks at the saved runs again.
-const RECHECK: Duration = Duration::from_secs(10);
+use crate::timing::{self, MACHINE_SILENCE};
+use crate::{AgentConfig, AgentHeartbeat, HoldingsUpdate, RunHoldings};
 
 pub struct Roster {
     pub build: u64,
@@ -33,19 +18,21 @@ pub struct Roster {
     has_changed: bool,
     /// When to act as if it had, because a machine that was left out may be reachable by then.
     recheck_at: Option<Duration>,
+    /// The runs of which some machine has said something that the census has not yet seen.
+    changed_runs: BTreeSet<RunId>,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
     /// The longest recent silence after which a machine spoke again, and when it did.
-    lull: (Duration, Duration),
-    /// Until then it writes nothing, so that an agent which cannot hear it may take over.
-    pub making_way_until: Duration,
-    last_probe: u64,
+    harmless_silence: (Duration, Duration),
 }
 
 struct Machine {
-    hello: AgentHeartbeat,
+    heartbeat: AgentHeartbeat,
     heard_at: Duration,
     is_alive: bool,
+    holdings: BTreeMap<RunId, RunHoldings>,
+    /// 0 until they have come.
+    holdings_version: u64,
 }
 
 impl Roster {
@@ -59,42 +46,64 @@ impl Roster {
             last_tick: now,
             has_changed: false,
             recheck_at: None,
+            changed_runs: BTreeSet::new(),
             failures: 0,
-            lull: (Duration::ZERO, now),
-            making_way_until: now,
-            last_probe: mix(config.incarnation ^ now.as_nanos() as u64),
+            harmless_silence: (Duration::ZERO, now),
         }
     }
 
-    /// Gives the run in which the machine has just found damage, if it has.
-    pub fn hear(&mut self, now: Duration, from: &Address, hello: AgentHeartbeat) -> Option<RunId> {
-        let (incarnation, damage, is_writable) =
-            (hello.incarnation, hello.damage, hello.disk_fault.is_none());
-        let old = self.machines.insert(from.clone(), Machine { hello, heard_at: now, is_alive: true });
+    /// Gives the runs in which the machine has just found damage.
+    pub fn hear(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        heartbeat: AgentHeartbeat,
+        update: HoldingsUpdate,
+    ) -> Vec<RunId> {
+        let old = self.machines.remove(from);
         if old.is_none() {
             self.last_arrival = now;
         }
-        let same = old.filter(|old| old.hello.incarnation == incarnation);
+        let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         // A much longer silence was a real fault, and says nothing of the network.
-        if let Some(lull) = same.as_ref().map(|old| now - old.heard_at)
-            && (self.lull.0..2 * SILENCE).contains(&lull)
+        if let Some(silence) = same.as_ref().map(|old| now - old.heard_at)
+            && (self.harmless_silence.0..2 * MACHINE_SILENCE).contains(&silence)
         {
-            self.lull = (lull, now);
+            self.harmless_silence = (silence, now);
         }
-        self.has_changed |=
-            !same.as_ref().is_some_and(|old| old.is_alive && old.hello.disk_fault.is_none() == is_writable);
-        damage.filter(|_| same.is_none_or(|old| old.hello.damage != damage)).map(|(run, _)| run)
+        let is_as_before = |old: &Machine| {
+            old.is_alive && old.heartbeat.disk_fault.is_none() == heartbeat.disk_fault.is_none()
+        };
+        self.has_changed |= !same.as_ref().is_some_and(is_as_before);
+
+        let (mut holdings, mut holdings_version) =
+            same.map(|old| (old.holdings, old.holdings_version)).unwrap_or_default();
+        let mut damaged = Vec::new();
+        if update.since <= holdings_version {
+            holdings_version = update.version;
+            for (run, new) in update.runs {
+                let found_before = holdings.get(&run).map_or(0, |old| old.damage_found);
+                damaged.extend((new.damage_found != found_before).then_some(run));
+                self.changed_runs.insert(run);
+                holdings.insert(run, new);
+            }
+        }
+        self.machines.insert(
+            from.clone(),
+            Machine { heartbeat, heard_at: now, is_alive: true, holdings, holdings_version },
+        );
+        damaged
     }
 
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.has_changed |= self.recheck_at.take_if(|due| now >= *due).is_some();
-        if now > self.lull.1 + LULL_MEMORY {
-            self.lull = (Duration::ZERO, now);
+        if now > self.harmless_silence.1 + timing::SILENCE_MEMORY {
+            self.harmless_silence = (Duration::ZERO, now);
         }
         let silence = self.timeout();
         for machine in self.machines.values_mut().filter(|machine| machine.is_alive) {
-            if gap > OWN_PAUSE {
+            if gap > timing::OWN_PAUSE {
                 machine.heard_at = now.min(machine.heard_at + gap);
             }
             machine.is_alive = now < machine.heard_at + silence;
@@ -104,13 +113,13 @@ impl Roster {
 
     /// How long a silence is borne: longer after a series of failures, or if the network has lately been slow.
     pub fn timeout(&self) -> Duration {
-        let usual = SILENCE.max(self.lull.0 * 3 / 2);
-        (usual + SILENCE * self.failures.saturating_sub(1) / 2).min(4 * SILENCE)
+        let usual = MACHINE_SILENCE.max(self.harmless_silence.0 * 3 / 2);
+        (usual + MACHINE_SILENCE * self.failures.saturating_sub(1) / 2).min(timing::LONGEST_MACHINE_SILENCE)
     }
 
     /// A machine that is alive was left out of an epoch. No heartbeat will show when the cause has gone.
     pub fn note_exclusion(&mut self, now: Duration) {
-        self.recheck_at.get_or_insert(now + RECHECK);
+        self.recheck_at.get_or_insert(now + timing::RECHECK);
     }
 
     /// Whether any machine has come or gone since the last call.
@@ -118,75 +127,101 @@ impl Roster {
         std::mem::take(&mut self.has_changed)
     }
 
-    /// Whether every host has been heard from, or has had its chance.
-    pub fn is_complete(&self, now: Duration, is_patient: bool) -> bool {
-        let excused = self.predecessor.as_ref().filter(|_| !is_patient);
-        now >= self.last_arrival + if is_patient { LONG_GRACE } else { BRIEF_GRACE }
+    pub fn take_changed_runs(&mut self) -> BTreeSet<RunId> {
+        std::mem::take(&mut self.changed_runs)
+    }
+
+    /// Has the census look at every run again.
+    pub fn forget_census(&mut self) {
+        self.changed_runs.extend(self.machines.values().flat_map(|machine| machine.holdings.keys()));
+    }
+
+    /// Whether every host has been heard from, or has had this long since the last one was. A brief wait is not spent on
+    /// the last coordinator, which has most likely failed.
+    pub fn is_complete(&self, now: Duration, grace: Duration) -> bool {
+        let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
+        now >= self.last_arrival + grace
             || self.hosts.iter().all(|host| self.machines.contains_key(host) || Some(host) == excused)
     }
 
-    /// Whether machines that are not among the hosts, and that nobody would miss, have had their chance too.
+    /// Whether machines that are not among the hosts, and that nobody would miss, have had their chance to speak.
     pub fn has_settled(&self, now: Duration) -> bool {
-        self.is_complete(now, true) && now >= self.last_arrival + BRIEF_GRACE
+        now >= self.last_arrival + timing::BRIEF_GRACE
     }
 
-    /// The last heartbeat of a machine that is alive and runs the same program.
-    pub fn hello(&self, machine: &Address) -> Option<&AgentHeartbeat> {
-        let machine = self.machines.get(machine).filter(|machine| machine.is_alive)?;
-        Some(&machine.hello).filter(|hello| hello.build == self.build)
+    /// Why a process that was enrolled in an epoch can no longer be counted on there.
+    pub fn failure_of(&self, machine: &Address, incarnation: u64, epoch: EpochId) -> Option<String> {
+        let Some(heartbeat) = self.heartbeat(machine) else { return Some(format!("{machine} fell silent")) };
+        if heartbeat.incarnation != incarnation {
+            return Some(format!("{machine} restarted"));
+        }
+        match heartbeat.epochs.iter().find(|(other, _)| *other == epoch) {
+            Some((_, trouble)) => trouble.as_ref().map(|trouble| format!("on {machine}, {trouble}")),
+            None => (heartbeat.highest_epoch >= epoch).then(|| format!("{machine} has left the epoch")),
+        }
+    }
+
+    pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
+        self.heartbeat(machine)
+            .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
     }
 
     /// In the order of the list of hosts, and then by name, so that copysets change as little as they can.
     pub fn alive(&self) -> Vec<(&Address, &AgentHeartbeat)> {
-        self.known().filter_map(|machine| Some((machine, self.hello(machine)?))).collect()
+        self.known().filter_map(|machine| Some((machine, self.heartbeat(machine)?))).collect()
     }
 
-    /// The machines that cannot take part, each with the reason.
-    pub fn absent(&self) -> Vec<String> {
+    /// The machines that cannot take part, each with the reason if it is alive.
+    pub fn absent(&self) -> Absent {
         let describe = |address: &Address| match self.machines.get(address).filter(|machine| machine.is_alive)
         {
-            None => Some(address.to_string()),
-            Some(machine) if machine.hello.build != self.build => {
-                Some(format!("{address} (a different build)"))
+            None => Some(address.clone()),
+            Some(machine) if machine.heartbeat.build != self.build => {
+                Some(format!("{address} (a different build)").into())
             }
             Some(machine) => {
-                machine.hello.disk_fault.as_ref().map(|fault| format!("{address} (disk: {fault})"))
+                machine.heartbeat.disk_fault.as_ref().map(|fault| format!("{address} (disk: {fault})").into())
             }
         };
-        self.known().filter_map(describe).collect()
+        Absent(self.known().filter_map(describe).collect())
     }
 
-    pub fn hears_everyone(&self) -> bool {
-        self.alive().len() == self.known().count()
+    pub fn hears_a_minority(&self) -> bool {
+        2 * self.alive().len() < self.known().count()
     }
 
-    /// If most machines are out of hearing, it may be the coordinator that is cut off, so it lets another take over.
-    /// Only once, or two that are both cut off would take turns for ever, and neither would stop the run.
-    pub fn consider_making_way(&mut self, now: Duration, record: &mut Record) {
-        if 2 * self.alive().len() < self.known().count() && !std::mem::replace(&mut record.has_made_way, true)
-        {
-            self.making_way_until = now + MAKING_WAY;
-        }
+    pub fn highest_epoch(&self) -> EpochId {
+        self.machines.values().map(|machine| machine.heartbeat.highest_epoch).max().unwrap_or_default()
     }
 
-    pub fn highest_epoch(&self) -> u64 {
-        self.machines.values().map(|machine| machine.hello.epoch).max().unwrap_or(0)
-    }
-
-    /// The newest manifests that living machines have.
-    pub fn manifests(&self) -> impl Iterator<Item = (RunId, CheckpointId)> {
+    /// The manifests of a run that machines have said they hold, once for each machine.
+    pub fn manifests(&self, run: RunId) -> impl Iterator<Item = &ManifestSummary> {
         self.machines
-            .keys()
-            .filter_map(|machine| self.hello(machine))
-            .flat_map(|hello| hello.manifests.iter().copied())
+            .values()
+            .filter_map(move |machine| machine.holdings.get(&run))
+            .flat_map(|held| &held.manifests)
     }
 
-    pub fn new_probe(&mut self) -> u64 {
-        self.last_probe = self.last_probe.wrapping_add(1);
-        self.last_probe
+    pub fn has_holdings_of(&self, machine: &Address) -> bool {
+        self.machines.get(machine).is_some_and(|machine| machine.holdings_version > 0)
+    }
+
+    /// The machine's incarnation, and the version of its holdings.
+    pub fn holdings_version(&self, machine: &Address) -> Option<(u64, u64)> {
+        self.machines.get(machine).map(|machine| (machine.heartbeat.incarnation, machine.holdings_version))
+    }
+
+    pub fn hosts(&self) -> &[Address] {
+        &self.hosts
     }
 
     pub fn known(&self) -> impl Iterator<Item = &Address> {
         self.hosts.iter().chain(self.machines.keys().filter(|machine| !self.hosts.contains(machine)))
+    }
+
+    /// The last heartbeat of a machine that is alive and runs the same program.
+    fn heartbeat(&self, machine: &Address) -> Option<&AgentHeartbeat> {
+        let machine = self.machines.get(machine).filter(|machine| machine.is_alive)?;
+        Some(&machine.heartbeat).filter(|heartbeat| heartbeat.build == self.build)
     }
 }

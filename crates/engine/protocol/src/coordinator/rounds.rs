@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use tidewarp_balance::{Balancer, Move, WorkerLoad};
-use tidewarp_checkpoint::Settings;
+use tidewarp_checkpoint::{Settings, StopReason};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
-use super::Desk;
+use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
-use super::job::Setback;
 use super::pace::PaceController;
 use crate::round::Tally;
 use crate::{Measurement, Poll, Report, Work};
@@ -136,16 +135,16 @@ impl Rounds {
     }
 
     /// Ends the round, if everyone has reported.
-    pub(super) fn conclude(&mut self, desk: &mut Desk) -> Result<(), Setback> {
+    pub fn conclude(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
         let Some(report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
         let (before, pace) = (self.gvt(), self.pace.pace());
-        self.gvt.advance(desk.now, &report);
+        self.gvt.advance(context.now, &report);
         let span = self.gvt() - before;
         self.still_rounds = if span == 0 { self.still_rounds + 1 } else { 0 };
-        self.pace.observe(desk.now, report.counters, span);
+        self.pace.observe(context.now, report.counters, span);
         self.wants_cut = report.wants_cut;
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
-        desk.telemetry.note_round(desk.now - self.polled_at, self.gvt(), pace.step, report.counters);
+        context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
         let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers).min(GREATEST_INTERVAL);
         let is_awaited =
@@ -154,17 +153,17 @@ impl Rounds {
             (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
 
         if !report.measurements.is_empty() {
-            desk.telemetry.note_measurements(desk.now, &report.measurements, &self.owners);
-            self.plan_moves(report.measurements, desk)?;
+            context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
+            self.plan_moves(report.measurements, context)?;
         }
-        if self.settings.churn > 0.0 && desk.now >= self.churned_at + self.settings.churn_interval {
-            self.churned_at = desk.now;
+        if self.settings.churn > 0.0 && context.now >= self.churned_at + self.settings.churn_interval {
+            self.churned_at = context.now;
             self.churn();
         }
         Ok(())
     }
 
-    fn plan_moves(&mut self, measurements: Vec<Measurement>, desk: &Desk) -> Result<(), Setback> {
+    fn plan_moves(&mut self, measurements: Vec<Measurement>, context: &JobContext) -> Result<(), EpochEnd> {
         let mut loads: Vec<WorkerLoad> =
             measurements.into_iter().map(|measurement| measurement.load).collect();
         loads.sort_unstable_by_key(|load| load.worker);
@@ -172,10 +171,10 @@ impl Rounds {
             _ if self.is_closed => {}
             Ok(moves) => self.moves = moves,
             // A machine that is missing, or back but not yet at work, may bring the room.
-            Err(no_room) if self.machines == desk.roster.known().count() => {
-                return Err(Setback::Fatal(no_room.to_string()));
+            Err(no_room) if self.machines == context.roster.known().count() => {
+                return Err(EpochEnd::Fatal(StopReason::NoRoom(no_room.to_string())));
             }
-            Err(no_room) => return Err(Setback::Trouble(no_room.to_string())),
+            Err(no_room) => return Err(EpochEnd::Shortage(StopReason::NoRoom(no_room.to_string()))),
         }
         Ok(())
     }

@@ -1,8 +1,9 @@
 //! The coordinator's notes on its latest run: statistics, the timeline, and what the live page shows.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Counters, Manifest, RunId};
+use tidewarp_checkpoint::{Counters, EpochId, Manifest, Outcome, RunId};
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use crate::tree::Tree;
@@ -18,6 +19,8 @@ pub struct Telemetry {
     notes: Option<Notes>,
     /// When the coordinator took up the run.
     taken_up_at: Duration,
+    /// Why each run's last epoch ended, so that a lasting fault is reported once.
+    last_endings: BTreeMap<RunId, String>,
 }
 
 struct Notes {
@@ -48,7 +51,12 @@ impl Telemetry {
         self.taken_up_at = now;
     }
 
-    pub fn note(&mut self, now: Duration, run: RunId, text: String) {
+    pub fn note_ending(&mut self, now: Duration, run: RunId, epoch: Option<EpochId>, why: String) {
+        if self.last_endings.get(&run) == Some(&why) {
+            return;
+        }
+        let text = format!("epoch {} ended: {why}", epoch.unwrap_or_default());
+        self.last_endings.insert(run, why);
         tracing::warn!(%run, "{text}");
         if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.run == run) {
             notes.add_incident(now, text);
@@ -65,7 +73,7 @@ impl Telemetry {
         is_recovery: bool,
     ) {
         // This coordinator's own notes go further than the manifest's: they include work that was lost.
-        let earlier = self.notes.take().filter(|notes| notes.overview.run == manifest.run);
+        let earlier = self.notes.take().filter(|notes| notes.overview.run == manifest.run());
         let (mut statistics, incidents, timeline, clock) = match earlier {
             Some(Notes { overview, timeline, clock, .. }) => {
                 (overview.statistics, overview.incidents, timeline, clock)
@@ -85,7 +93,7 @@ impl Telemetry {
             statistics.workers,
             statistics.machines
         );
-        tracing::info!(run = %manifest.run, "{text}");
+        tracing::info!(run = %manifest.run(), "{text}");
         let machines = tree.members.iter().zip(&work.workers_per_machine);
         let machine = |(address, &workers): (&_, &u32)| MachineOverview {
             address: Clone::clone(address),
@@ -93,10 +101,10 @@ impl Telemetry {
             ..Default::default()
         };
         let overview = Overview {
-            run: manifest.run,
-            epoch: manifest.id.epoch,
+            run: manifest.run(),
+            epoch: manifest.id.epoch.number.into(),
             gvt: work.gvt,
-            events_committed: if work.gvt == manifest.gvt { manifest.events_committed } else { 0 },
+            events_committed: manifest.events_committed,
             step: 0,
             statistics,
             machines: machines.map(machine).collect(),
@@ -164,7 +172,12 @@ impl Telemetry {
 
     /// Puts the statistics so far in a manifest that is about to be written.
     pub fn sign(&mut self, now: Duration, manifest: &mut Manifest) {
-        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.epoch == manifest.id.epoch) {
+        if manifest.id.sequence > 0 || manifest.outcome == Outcome::Finished {
+            self.last_endings.remove(&manifest.run());
+        }
+        if let Some(notes) =
+            self.notes.as_mut().filter(|notes| notes.overview.epoch == u64::from(manifest.id.epoch.number))
+        {
             notes.overview.statistics.checkpoints += u64::from(manifest.id.sequence > 0);
             notes.overview.statistics.elapsed_ns = nanoseconds(notes.elapsed(now));
             manifest.statistics = notes.overview.statistics.clone();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
-use tidewarp_checkpoint::{Address, Settings};
+use tidewarp_checkpoint::{Address, EpochId, Settings};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, TileId, Time, WorkerId};
 use tidewarp_rows::Block;
@@ -16,7 +16,7 @@ use crate::{Poll, Report};
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub epoch: u64,
+    pub epoch: EpochId,
     pub worker: WorkerId,
     /// Its position among its machine's workers.
     pub slot: u32,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::Pacing;
+use tidewarp_checkpoint::{EpochId, Pacing};
 use tidewarp_kernel::{Batch, Released};
 use tidewarp_model::{Time, WorkerId};
 
@@ -17,7 +17,7 @@ const FRAME_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame<'a> {
-    pub epoch: u64,
+    pub epoch: EpochId,
     /// Counts the channel's frames, from 0.
     pub sequence: u64,
     pub colour: u64,
@@ -61,7 +61,7 @@ impl Default for Channel {
 }
 
 pub struct FrameLedger {
-    epoch: u64,
+    epoch: EpochId,
     pacing: Pacing,
     channels: BTreeMap<WorkerId, Channel>,
     /// The next report's account of frames. Its round is the one after the present colour.
@@ -71,7 +71,7 @@ pub struct FrameLedger {
 }
 
 impl FrameLedger {
-    pub fn new(epoch: u64, pacing: Pacing) -> Self {
+    pub fn new(epoch: EpochId, pacing: Pacing) -> Self {
         Self { epoch, pacing, channels: BTreeMap::new(), account: Report::empty(1), early_tiles: false }
     }
 

@@ -16,6 +16,7 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
 use tidewarp_model::WorkerId;
@@ -36,7 +37,7 @@ pub(crate) enum Arrival<'a> {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Greeting {
-    epoch: u64,
+    epoch: EpochId,
     from: WorkerId,
     to: WorkerId,
 }
@@ -63,7 +64,7 @@ enum Channel {
 }
 
 pub(crate) struct PeerSockets {
-    epoch: u64,
+    epoch: EpochId,
     me: WorkerId,
     registry: Registry,
     listener: TcpListener,
@@ -82,7 +83,7 @@ impl PeerSockets {
         registry: &Registry,
         listener: std::net::TcpListener,
         credentials: &Credentials,
-        epoch: u64,
+        epoch: EpochId,
         me: WorkerId,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);

@@ -15,11 +15,18 @@ struct End {
 }
 
 impl End {
-    fn new(credentials: &Credentials, epoch: u64, me: WorkerId) -> Self {
+    fn new(credentials: &Credentials, number: u32, me: WorkerId) -> Self {
         let poll = Poll::new().unwrap();
         let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let port = listener.local_addr().unwrap().port();
-        let channels = PeerSockets::new(poll.registry(), listener, credentials, epoch, me).unwrap();
+        let channels = PeerSockets::new(
+            poll.registry(),
+            listener,
+            credentials,
+            EpochId { number, ..EpochId::default() },
+            me,
+        )
+        .unwrap();
         Self { poll, channels, port, frames: Vec::new(), broken: Vec::new() }
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Disk, Manifest, PieceId, PieceKind, PieceStore, RunId, StoreError,
+    Address, CheckpointId, Completeness, CutId, Disk, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
+    PieceKind, PieceStore, RunId, StoreError,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -19,56 +20,28 @@ use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 const SPARE_BYTES: usize = 1 << 20;
 
 pub struct BlockingTask {
-    epoch: u64,
+    epoch: EpochId,
     task: Task,
 }
 
 pub struct TaskResult {
-    pub(super) epoch: u64,
-    pub(super) outcome: TaskOutput,
+    pub(crate) epoch: EpochId,
+    pub(crate) output: TaskOutput,
 }
 
 pub(crate) enum Task {
-    Gather {
-        run: RunId,
-    },
-    ModelInfo(Scenario),
-    ReadManifest {
-        run: RunId,
-        id: CheckpointId,
-    },
+    TakeInventory(HistoryId),
+    BuildModel(Scenario),
+    ReadManifest { run: RunId, id: CheckpointId },
     ReadScenario(PieceId),
-    ReadPiece {
-        piece: PieceId,
-        to: Address,
-    },
-    ReadTiles {
-        piece: PieceId,
-        tiles: Vec<TileId>,
-        to: Address,
-    },
-    MakeState {
-        run: RunId,
-        born: CheckpointId,
-        tiles: Vec<(TileId, Bytes)>,
-    },
-    MakePart {
-        run: RunId,
-        born: CheckpointId,
-        order: u32,
-        table: Table,
-        keys: Range<Key>,
-        sources: Vec<Vec<Block>>,
-    },
-    Keep {
-        piece: PieceId,
-        bytes: Bytes,
-    },
+    ReadPiece { piece: PieceId, to: Address },
+    ReadTiles { piece: PieceId, tiles: Vec<TileId>, to: Address },
+    MakeState { history: HistoryId, cut: CutId, tiles: Vec<(TileId, Bytes)> },
+    MakePart { history: HistoryId, order: u32, table: Table, keys: Range<Key>, sources: Vec<Vec<Block>> },
+    Keep { piece: PieceId, bytes: Bytes },
     KeepManifest(Arc<Manifest>),
-    Tidy(Arc<Manifest>),
-    TrySpace {
-        bytes: usize,
-    },
+    Tidy { manifest: Arc<Manifest>, completeness: Completeness },
+    TrySpace { bytes: usize },
 }
 
 #[derive(Clone)]
@@ -77,13 +50,13 @@ pub(crate) struct ModelInfo {
     pub map: TileGeometry,
 }
 
-pub(super) enum TaskOutput {
+pub(crate) enum TaskOutput {
     Nothing,
-    Gathered {
+    Inventory {
         run: RunId,
         inventory: Inventory,
     },
-    Surveyed(Result<ModelInfo, String>),
+    ModelInfo(Result<ModelInfo, String>),
     ForCoordinator(ToCoordinator),
     ForAgent(Address, ToAgent),
     /// A new piece for the copyset to keep, and the news of it for the coordinator.
@@ -92,9 +65,10 @@ pub(super) enum TaskOutput {
         bytes: Bytes,
         news: ToCoordinator,
     },
-    ManifestKept {
+    ManifestKept(ManifestSummary),
+    Tidied {
         run: RunId,
-        id: CheckpointId,
+        removed: Vec<CheckpointId>,
     },
     DiskFault {
         reason: String,
@@ -105,30 +79,32 @@ pub(super) enum TaskOutput {
 }
 
 impl Task {
-    pub fn for_epoch(self, epoch: u64) -> AgentOutput {
+    pub fn for_epoch(self, epoch: EpochId) -> AgentOutput {
         AgentOutput::BlockingTask(BlockingTask { epoch, task: self })
     }
 }
 
 impl BlockingTask {
     pub fn run(self, disk: &dyn Disk, catalog: &Catalog) -> TaskResult {
-        let outcome = perform(self.task, self.epoch, PieceStore(disk), catalog);
+        let output = perform(self.task, self.epoch, PieceStore(disk), catalog);
         TaskResult {
             epoch: self.epoch,
-            outcome: outcome.unwrap_or_else(|error| TaskOutput::Trouble(error.to_string())),
+            output: output.unwrap_or_else(|error| TaskOutput::Trouble(error.to_string())),
         }
     }
 }
 
 fn perform(
     task: Task,
-    epoch: u64,
+    epoch: EpochId,
     store: PieceStore,
     catalog: &Catalog,
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
     Ok(match task {
-        Task::Gather { run } => TaskOutput::Gathered { run, inventory: take_stock(store, epoch, run) },
-        Task::ModelInfo(scenario) => TaskOutput::Surveyed(match catalog(&scenario) {
+        Task::TakeInventory(history) => {
+            TaskOutput::Inventory { run: history.run, inventory: take_inventory(store, epoch, history) }
+        }
+        Task::BuildModel(scenario) => TaskOutput::ModelInfo(match catalog(&scenario) {
             Ok(simulation) => Ok(ModelInfo { spec: simulation.spec(), map: simulation.map() }),
             Err(error) => Err(error.to_string()),
         }),
@@ -152,14 +128,14 @@ fn perform(
                 ToAgent::Tiles(wanted.map(|(tile, state)| (tile, bytes.slice_ref(state))).collect()),
             )
         }
-        Task::MakeState { run, born, tiles } => {
+        Task::MakeState { history, cut, tiles } => {
             let bytes = Bytes::from(STATE.pack(&tiles));
-            let piece = PieceId::of(run, born, PieceKind::State, &bytes);
+            let piece = PieceId::of(history, PieceKind::State(cut), &bytes);
             TaskOutput::Made { piece, bytes, news: ToCoordinator::StateMade(piece) }
         }
-        Task::MakePart { run, born, order, table, keys, sources } => {
+        Task::MakePart { history, order, table, keys, sources } => {
             let tidewarp_rows::Part { parquet, digest } = tidewarp_rows::assemble(&table, &sources, keys)?;
-            let piece = PieceId::of(run, born, PieceKind::Part, &parquet);
+            let piece = PieceId::of(history, PieceKind::Part, &parquet);
             let news = ToCoordinator::PartMade { order, piece, bytes: parquet.len() as u64, digest };
             TaskOutput::Made { piece, bytes: parquet, news }
         }
@@ -171,12 +147,13 @@ fn perform(
             bytes.len(),
             TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)),
         ),
-        Task::KeepManifest(manifest) => written(
-            store.keep_manifest(&manifest),
-            0,
-            TaskOutput::ManifestKept { run: manifest.run, id: manifest.id },
-        ),
-        Task::Tidy(manifest) => store.tidy(&manifest).map(|()| TaskOutput::Nothing)?,
+        Task::KeepManifest(manifest) => {
+            written(store.keep_manifest(&manifest), 0, TaskOutput::ManifestKept(manifest.summary()))
+        }
+        Task::Tidy { manifest, completeness } => TaskOutput::Tidied {
+            run: manifest.run(),
+            removed: store.tidy(&manifest, completeness).unwrap_or_default(),
+        },
         Task::TrySpace { bytes } => {
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
         }
@@ -188,7 +165,7 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 }
 
 /// Reads every file of the run. A damaged one is left out, so that the coordinator has it copied again.
-fn take_stock(store: PieceStore, epoch: u64, run: RunId) -> Inventory {
+fn take_inventory(store: PieceStore, epoch: EpochId, history: HistoryId) -> Inventory {
     let mut inventory = Inventory {
         disk_fault: store.keep_epoch(epoch).err().map(|error| error.to_string()),
         ..Inventory::default()
@@ -197,11 +174,14 @@ fn take_stock(store: PieceStore, epoch: u64, run: RunId) -> Inventory {
         inventory.disk_fault = Some(error.to_string());
         Default::default()
     });
-    let is_intact =
-        |read: Result<(), StoreError>| read.inspect_err(|error| tracing::warn!(%error, "unreadable")).is_ok();
-    let manifests = contents.manifests.into_iter().filter(|&(of, _)| of == run).map(|(_, id)| id);
-    inventory.manifests.extend(manifests.filter(|&id| is_intact(store.manifest(run, id).map(drop))));
-    let pieces = contents.pieces.into_iter().filter(|piece| piece.run == run);
-    inventory.pieces.extend(pieces.filter(|&piece| is_intact(store.piece(piece).map(drop))));
+    let manifests = contents.manifests.into_iter().filter(|&(run, _)| run == history.run);
+    let manifests = manifests.filter_map(|(run, id)| intact(store.manifest(run, id)));
+    inventory.manifests.extend(manifests.map(|manifest| manifest.summary()));
+    let pieces = contents.pieces.into_iter().filter(|piece| piece.history == history);
+    inventory.pieces.extend(pieces.filter(|&piece| intact(store.piece(piece)).is_some()));
     inventory
+}
+
+fn intact<T>(read: Result<T, StoreError>) -> Option<T> {
+    read.inspect_err(|error| tracing::warn!(%error, "unreadable")).ok()
 }

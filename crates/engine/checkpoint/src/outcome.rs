@@ -1,0 +1,97 @@
+//! Whether a run goes on, and if not, why.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// A reason names at most this many machines.
+const NAMED_MACHINES: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Running,
+    Finished,
+    Stopped { reason: StopReason },
+}
+
+impl Outcome {
+    /// As users are told it.
+    pub fn state_and_reason(&self) -> (&'static str, Option<String>) {
+        match self {
+            Self::Running => ("running", None),
+            Self::Finished => ("finished", None),
+            Self::Stopped { reason } => ("stopped", Some(reason.to_string())),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StopReason {
+    /// In the user's own words.
+    #[error("{0}")]
+    Cancelled(String),
+    #[error("{0}")]
+    BadScenario(String),
+    #[error("{0}")]
+    ModelFault(String),
+    #[error("{0}")]
+    NoRoom(String),
+    #[error(
+        "too few machines: {present} can take part, and {copies} copies are needed{absent}. \
+         Bring them back or add others, and resume"
+    )]
+    TooFewMachines { present: u32, copies: u32, absent: Absent },
+    #[error(
+        "no copy is left of {what}, last held by {holders}{absent}. \
+         Bring a holder back and resume, or resume with --recompute"
+    )]
+    MissingPieces { what: String, holders: Machines, absent: Absent },
+    #[error("no copy is left of the last manifest{absent}. Bring a machine back that has it, and resume")]
+    MissingManifest { absent: Absent },
+    #[error("the run failed again and again, last because {last}{absent}")]
+    RepeatedFailures { last: String, absent: Absent },
+    #[error("a different build saved this run; resume it with that, or with --recompute")]
+    OtherBuild,
+    #[error("the results that were computed again differ from those that were saved")]
+    RecomputationDiffers,
+}
+
+impl StopReason {
+    /// Whether something that was saved is out of reach.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::MissingPieces { .. } | Self::MissingManifest { .. })
+    }
+}
+
+/// A list of machines that is cut short if it is long, since reasons go into the cluster's record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machines {
+    named: Vec<Address>,
+    others: u32,
+}
+
+impl FromIterator<Address> for Machines {
+    fn from_iter<I: IntoIterator<Item = Address>>(machines: I) -> Self {
+        let mut machines = machines.into_iter().fuse();
+        Self { named: machines.by_ref().take(NAMED_MACHINES).collect(), others: machines.count() as u32 }
+    }
+}
+
+impl fmt::Display for Machines {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.named.join(", "))?;
+        if self.others > 0 { write!(formatter, " and {} more", self.others) } else { Ok(()) }
+    }
+}
+
+/// The machines that cannot take part. It is shown as a clause, or as nothing if there are none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absent(pub Machines);
+
+impl fmt::Display for Absent {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        if self.0.named.is_empty() { Ok(()) } else { write!(formatter, "; machines missing: {}", self.0) }
+    }
+}

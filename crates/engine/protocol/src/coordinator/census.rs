@@ -1,0 +1,92 @@
+//! Enters in the record the runs that the disks hold from before it was made.
+//!
+//! An old disk cannot be told from a current one, so no number of disks can prove how far a run had got. A run that is
+//! found here therefore catches up in silence, unless enough disks show that it had reached its end.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{EpochId, Lineage, ManifestSummary, Outcome, RunId};
+
+use super::roster::Roster;
+use crate::{Census, Entry, Record, Standing};
+
+/// Takes in what the machines have lately said of these runs, and names those whose entries have changed.
+pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<RunId>) -> Vec<RunId> {
+    let lineage = record.lineage();
+    let revise = |run| {
+        let found: Vec<_> = roster.manifests(run).filter(|found| found.id.epoch.lineage != lineage).collect();
+        let submitted_in = found.first()?.submitted_in;
+        let entry = match record.entry(run) {
+            None => first_entry(&found)?,
+            Some(old) => revised_entry(old, &found, lineage)?,
+        };
+        Some((submitted_in, entry))
+    };
+    let mut entries: Vec<(EpochId, Entry)> = runs.into_iter().filter_map(revise).collect();
+    entries.sort_by_key(|&(submitted_in, _)| submitted_in);
+    let changed = entries.iter().map(|(_, entry)| entry.run()).collect();
+    entries.into_iter().for_each(|(_, entry)| record.enter(entry));
+
+    let awaited = match &record.census {
+        Census::NotTaken => roster.hosts(),
+        Census::Incomplete { unheard } => unheard,
+        Census::Complete => return changed,
+    };
+    let unheard: Vec<_> = awaited.iter().filter(|&host| !roster.has_holdings_of(host)).cloned().collect();
+    let is_complete = unheard.is_empty() && roster.has_settled(now);
+    let census = if is_complete { Census::Complete } else { Census::Incomplete { unheard } };
+    if census != record.census {
+        record.change().census = census;
+    }
+    changed
+}
+
+/// For a record that has been found to have lost writes, and so is no better than a new one.
+pub fn begin_again(record: &mut Record, lineage: Lineage) {
+    let record = record.change();
+    (record.epoch.lineage, record.census) = (lineage, Census::NotTaken);
+    for entry in record.runs.iter_mut().filter(|entry| entry.outcome != Outcome::Finished) {
+        entry.standing = Standing::CatchingUp;
+    }
+}
+
+fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
+    // Two scenarios under one id can come only from a client that used the id again while this run was out of reach.
+    let history = found.iter().max_by_key(|found| found.submitted_in)?.history;
+    let found = || found.iter().copied().filter(|found| found.history == history);
+    let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
+    let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
+    let copies = found().filter(|found| found.id == furthest.id).count();
+    let is_finished = furthest.outcome == Outcome::Finished && copies >= furthest.copies as usize;
+    Some(Entry {
+        history,
+        outcome: if is_finished { Outcome::Finished } else { unproven(&latest.outcome) },
+        decided_in: latest.decided_in,
+        standing: if is_finished { Standing::Current } else { Standing::CatchingUp },
+        manifest: furthest.id,
+        gvt: furthest.gvt,
+        settled: furthest.id,
+    })
+}
+
+/// Further checkpoints are left for the run's next epoch to take up. Only two things cannot wait for that.
+fn revised_entry(old: &Entry, found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
+    let found = || found.iter().copied().filter(|found| found.history == old.history);
+    let mut entry = old.clone();
+    if found().any(|found| found.gvt > old.gvt) {
+        entry.standing = Standing::CatchingUp;
+    }
+    // What was decided under this record is later than anything from before it.
+    let may_be_stale = old.decided_in.lineage != lineage && old.outcome != Outcome::Finished;
+    let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
+    if may_be_stale && latest.decided_in > old.decided_in {
+        (entry.outcome, entry.decided_in) = (unproven(&latest.outcome), latest.decided_in);
+    }
+    (entry != *old).then_some(entry)
+}
+
+/// A run counts as finished only once its last manifest is known to be on enough disks, which an epoch will see to.
+fn unproven(outcome: &Outcome) -> Outcome {
+    if *outcome == Outcome::Finished { Outcome::Running } else { outcome.clone() }
+}

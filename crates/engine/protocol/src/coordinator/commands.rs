@@ -1,0 +1,151 @@
+//! Carries out what clients ask.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+
+use super::Coordinator;
+use super::job::Job;
+use super::run_job::{Intent, RunJob};
+use super::stage::Stage;
+use crate::outbox::Outbox;
+use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing};
+
+/// etcd takes values of 1.5 MiB, and entries grow when their runs stop.
+const LARGEST_RECORD: usize = 1 << 20;
+
+enum Accepted {
+    Done,
+    /// It is done once the run's job has saved its opening manifest.
+    AwaitsJob,
+}
+
+impl Coordinator {
+    pub fn command(&mut self, now: Duration, request: u64, command: Command, outbox: &mut Outbox) {
+        let (run, accepted) = match command {
+            _ if self.record.census == Census::NotTaken => {
+                return self.answers.push((
+                    0,
+                    request,
+                    Err(Refusal::NotYet(NoAnswer::CensusUnderWay.to_string())),
+                ));
+            }
+            Command::Submit { history, scenario, settings, first_tried_under } => {
+                let is_first_life = first_tried_under.is_none_or(|then| then == self.record.lineage());
+                let standing = if is_first_life { Standing::Current } else { Standing::CatchingUp };
+                (history.run, self.submit(now, history, Intent::Submit { scenario, settings, standing }))
+            }
+            Command::Resume { run, settings, recompute, dead } => {
+                self.declare_dead(&dead);
+                let history = self.known(run).map(|entry| entry.history);
+                (
+                    run,
+                    history
+                        .and_then(|history| self.start(now, history, Intent::Resume { settings, recompute })),
+                )
+            }
+            Command::Cancel { run, reason } => (run, self.cancel(now, run, reason, outbox)),
+        };
+        match accepted {
+            Ok(Accepted::AwaitsJob) => self.requests.push((run, request)),
+            result => self.answers.push((self.record.revision, request, result.map(drop))),
+        }
+    }
+
+    fn known(&self, run: RunId) -> Result<&Entry, Refusal> {
+        self.record.entry(run).ok_or_else(|| match self.record.explain_absence() {
+            NoAnswer::UnknownRun => Refusal::UnknownRun(run),
+            unsure => Refusal::NotYet(unsure.to_string()),
+        })
+    }
+
+    fn declare_dead(&mut self, dead: &[Address]) {
+        if let Census::Incomplete { unheard } = &self.record.census
+            && unheard.iter().any(|host| dead.contains(host))
+        {
+            let unheard = unheard.iter().filter(|host| !dead.contains(host)).cloned().collect();
+            self.record.change().census = Census::Incomplete { unheard };
+        }
+    }
+
+    fn submit(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
+        let run = history.run;
+        match (self.record.entry(run), self.jobs.get(&run)) {
+            (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
+            // It was found on the disks, and perhaps on only one.
+            (Some(entry), _) if entry.outcome == Outcome::Running && !self.is_own(entry.settled) => {
+                Err(Refusal::NotYet("the run is being taken up from the disks".into()))
+            }
+            (Some(_), _) => Ok(Accepted::Done),
+            (None, Some(Job::Run(job))) if job.history != history => Err(Refusal::OtherScenario(run)),
+            (None, _) if self.record.encode().len() > LARGEST_RECORD => Err(Refusal::RecordFull),
+            (None, _) => self.start(now, history, intent),
+        }
+    }
+
+    fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
+        if let Some(Err(reason)) = intent.settings().map(Settings::check) {
+            return Err(Refusal::BadInput(reason.into()));
+        }
+        let job = self.jobs.values().find_map(|job| if let Job::Run(job) = job { Some(job) } else { None });
+        let busy_with = job.map(RunJob::run).or(self.record.running().map(Entry::run));
+        if let Some(other) = busy_with.filter(|&other| other != history.run) {
+            return Err(Refusal::Busy(other));
+        }
+        match job {
+            Some(job) if job.has_done(&intent) => return Ok(Accepted::Done),
+            Some(job) if job.intends(&intent) => {}
+            _ => {
+                self.answer(
+                    history.run,
+                    Err(Refusal::NotYet("a later command has taken this one's place".into())),
+                );
+                self.start_run(now, RunJob::new(now, history, intent));
+            }
+        }
+        Ok(Accepted::AwaitsJob)
+    }
+
+    /// The stop takes effect through the record at once. It is acknowledged when a repair has put it on the disks.
+    fn cancel(
+        &mut self,
+        now: Duration,
+        run: RunId,
+        note: String,
+        outbox: &mut Outbox,
+    ) -> Result<Accepted, Refusal> {
+        let reason = StopReason::Cancelled(note);
+        if let Some(Job::Run(job)) = self.jobs.get(&run) {
+            if self.record.entry(run).is_none() && matches!(job.stage, Stage::Active(_)) {
+                return Err(Refusal::NotYet("the run is just beginning".into()));
+            }
+            self.jobs.remove(&run);
+            self.answer(run, Err(Refusal::Stopped(reason.clone())));
+            self.repairs.add(now, run);
+        }
+        let entry = self.known(run)?.clone();
+        let epoch = self.record.epoch;
+        match entry.outcome {
+            Outcome::Finished => return Ok(Accepted::Done),
+            Outcome::Running => {
+                outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });
+                let settled = CheckpointId { epoch, sequence: u32::MAX };
+                self.record.enter(Entry { settled, ..entry.after_stopping(reason, epoch) });
+            }
+            // A stop that was only found on the disks could yet be overruled by a later decision found on others.
+            Outcome::Stopped { .. } if entry.decided_in.lineage != epoch.lineage => {
+                self.record.enter(Entry { decided_in: epoch, ..entry });
+            }
+            Outcome::Stopped { .. } if self.requests.iter().any(|&(of, _)| of == run) => {
+                return Ok(Accepted::AwaitsJob);
+            }
+            Outcome::Stopped { .. } => {}
+        }
+        self.jobs.insert(run, Job::Repair(self.repairs.urgent(now, entry.history)));
+        Ok(Accepted::AwaitsJob)
+    }
+
+    fn is_own(&self, checkpoint: CheckpointId) -> bool {
+        checkpoint.epoch.lineage == self.record.lineage()
+    }
+}

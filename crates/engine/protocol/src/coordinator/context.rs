@@ -1,0 +1,72 @@
+//! What a job is given, and what it gives back.
+
+use std::fmt;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, EpochId, StopReason};
+
+use super::roster::Roster;
+use super::telemetry::Telemetry;
+use crate::outbox::Outbox;
+use crate::{Entry, Record, Refusal};
+
+pub struct JobContext<'a> {
+    pub now: Duration,
+    /// Whether to check on the machines and on deadlines.
+    pub is_review_due: bool,
+    /// Epochs are claimed one at a time, so that agents hear of them in order.
+    pub may_claim: bool,
+    /// What the coordinator wants the register to hold.
+    pub record: &'a Record,
+    /// What the register is known to hold.
+    pub recorded: &'a Record,
+    pub roster: &'a Roster,
+    pub telemetry: &'a mut Telemetry,
+    pub outbox: &'a mut Outbox,
+    pub events: Vec<JobEvent>,
+}
+
+pub enum JobEvent {
+    Claim(EpochId),
+    /// The machines have been asked for their inventories, which will show any damage done before now.
+    Enrolling,
+    LeftOutMachine,
+    Enter(Entry),
+    /// The epoch's opening manifest is saved and recorded, and with it whatever a client had asked for.
+    Opened,
+    /// The run has saved a new checkpoint.
+    Advanced,
+    /// An epoch has failed.
+    Failed,
+    /// An epoch found machines or pieces missing.
+    Short,
+    /// The epoch was abandoned, and its workers are to stop.
+    Dismiss(EpochId),
+    /// Each of the rest ends the job.
+    Done,
+    RepairFailed(EpochEnd),
+    GaveUp(Refusal),
+}
+
+/// Why an epoch ends early.
+#[derive(Clone)]
+pub enum EpochEnd {
+    /// Something failed, and another epoch may do better.
+    Failure(String),
+    /// Nothing failed, but this machine wants to join.
+    Join(Address),
+    /// Machines are missing, with pieces or memory that the run needs, and may return.
+    Shortage(StopReason),
+    /// No epoch could do better.
+    Fatal(StopReason),
+}
+
+impl fmt::Display for EpochEnd {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Failure(what) => what.fmt(formatter),
+            Self::Join(machine) => write!(formatter, "{machine} joins"),
+            Self::Shortage(reason) | Self::Fatal(reason) => reason.fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Watches an epoch's members: for any that has failed or been cut off, and for machines that could join them.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, EpochId};
+
+use super::context::{EpochEnd, JobContext};
+use super::recovery::probe_number;
+use crate::tree::Tree;
+use crate::{Broadcast, Message, timing};
+
+pub struct Members {
+    pub epoch: EpochId,
+    pub tree: Tree,
+    /// Which process each was when it enrolled, by rank.
+    incarnations: Vec<u64>,
+    probes: u64,
+    next_probe: Duration,
+    failure: Option<String>,
+    /// A machine that can reach every member, and is to be let in after the next checkpoint.
+    pub newcomer: Option<Address>,
+}
+
+impl Members {
+    pub fn new(epoch: EpochId, tree: Tree, incarnations: Vec<u64>, context: &JobContext) -> Self {
+        let next_probe = context.now + context.roster.timeout() + timing::PROBE_GAP;
+        Self { epoch, tree, incarnations, probes: 0, next_probe, failure: None, newcomer: None }
+    }
+
+    pub fn broadcast(&self, broadcast: &Broadcast, context: &mut JobContext) {
+        context.outbox.broadcast(self.tree.children(None), self.epoch, broadcast);
+    }
+
+    pub fn accuse(&mut self, machine: &Address, reason: String) {
+        if self.tree.rank(machine).is_some() {
+            self.failure.get_or_insert(reason);
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        match (self.tree.rank(from), unreachable.first()) {
+            _ if probe != probe_number(self.epoch, self.probes) || self.probes == 0 => {}
+            (Some(_), Some(other)) => self.accuse(from, format!("{from} cannot reach {other}")),
+            (None, None) => self.newcomer = Some(from.clone()),
+            _ => {}
+        }
+    }
+
+    pub fn check(&mut self, context: &JobContext) -> Result<(), EpochEnd> {
+        let members = self.tree.members.iter().zip(&self.incarnations).filter(|_| context.is_review_due);
+        let mut failures = members.filter_map(|(machine, &incarnation)| {
+            context.roster.failure_of(machine, incarnation, self.epoch)
+        });
+        self.failure.take().or_else(|| failures.next()).map(EpochEnd::Failure).map_or(Ok(()), Err)
+    }
+
+    /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
+    /// others if they are welcome.
+    pub fn probe(&mut self, is_stalled: bool, are_others_welcome: bool, context: &mut JobContext) {
+        if context.now < self.next_probe {
+            return;
+        }
+        let timeout = context.roster.timeout();
+        (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
+        for (machine, heartbeat) in context.roster.alive() {
+            let is_member = self.tree.rank(machine).is_some();
+            if if is_member { is_stalled } else { are_others_welcome && heartbeat.disk_fault.is_none() } {
+                let (probe, machines) = (probe_number(self.epoch, self.probes), self.tree.members.to_vec());
+                context.outbox.send(machine, Message::Probe { probe, timeout, machines });
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Chooses the machines of an epoch: those that have taken an inventory in time, and can all reach each other.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, EpochId, HistoryId};
+use tidewarp_model::hash::mix;
+
+use super::findings::Machine;
+use super::probe_number;
+use crate::coordinator::context::{JobContext, JobEvent};
+use crate::{Inventory, Message, timing};
+
+pub struct Enrolment {
+    epoch: EpochId,
+    probe_timeout: Duration,
+    began: Duration,
+    /// In the roster's order.
+    candidates: Vec<Candidate>,
+}
+
+struct Candidate {
+    address: Address,
+    incarnation: u64,
+    cores: u32,
+    inventory: Option<Inventory>,
+    unreachable: Option<BTreeSet<Address>>,
+}
+
+impl Enrolment {
+    pub fn begin(epoch: EpochId, history: HistoryId, context: &mut JobContext) -> Self {
+        let (probe, timeout) = (probe_number(epoch, 0), context.roster.timeout());
+        let alive = context.roster.alive();
+        let machines: Vec<Address> = alive.iter().map(|&(address, _)| address.clone()).collect();
+        let mut candidates = Vec::new();
+        for (address, heartbeat) in alive {
+            context.outbox.send(address, Message::Enrol { epoch, history });
+            context.outbox.send(address, Message::Probe { probe, timeout, machines: machines.clone() });
+            let (address, cores, incarnation) = (address.clone(), heartbeat.cores, heartbeat.incarnation);
+            candidates.push(Candidate { address, cores, incarnation, inventory: None, unreachable: None });
+        }
+        Self { epoch, probe_timeout: timeout, began: context.now, candidates }
+    }
+
+    pub fn take_inventory(&mut self, from: &Address, inventory: Inventory) {
+        if let Some(candidate) = self.candidate(from) {
+            candidate.inventory = Some(inventory);
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        if probe == probe_number(self.epoch, 0)
+            && let Some(candidate) = self.candidate(from)
+        {
+            candidate.unreachable = Some(unreachable.iter().cloned().collect());
+        }
+    }
+
+    /// Leaves out machines that do not answer, and gives the rest once they all have.
+    pub fn advance(&mut self, context: &mut JobContext) -> Option<Vec<Machine>> {
+        let (roster, waited) = (context.roster, context.now - self.began);
+        if !context.is_review_due && !self.candidates.iter().all(Candidate::has_answered) {
+            return None;
+        }
+        self.candidates.retain(|candidate| {
+            let Candidate { address, incarnation, unreachable, .. } = candidate;
+            let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
+            let allowance = if has_joined { timing::INVENTORY } else { self.probe_timeout + timing::JOINING };
+            roster.failure_of(address, *incarnation, self.epoch).is_none()
+                && (candidate.has_answered() || waited < allowance)
+        });
+        if !self.candidates.iter().all(Candidate::has_answered) {
+            return None;
+        }
+        while let Some(position) = self.worst_connected(&context.outbox.address) {
+            self.candidates.remove(position);
+        }
+        if self.candidates.len() < roster.alive().len() {
+            context.events.push(JobEvent::LeftOutMachine);
+        }
+        let machine = |Candidate { address, incarnation, cores, inventory, .. }| {
+            Some(Machine { address, incarnation, cores, inventory: inventory? })
+        };
+        self.candidates.drain(..).map(machine).collect()
+    }
+
+    fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.address == *address)
+    }
+
+    /// The machine that is cut off from the most others, if any is. Ties fall differently in each epoch, in case
+    /// one choice leaves out the only holder of a piece. It is never the coordinator's, which all must reach.
+    fn worst_connected(&self, coordinator: &Address) -> Option<usize> {
+        let misses =
+            |from: &Candidate, to: &Candidate| from.unreachable.iter().any(|set| set.contains(&to.address));
+        let cuts =
+            |one| self.candidates.iter().filter(|other| misses(one, other) || misses(other, one)).count();
+        let scores = self.candidates.iter().map(cuts).enumerate().filter(|&(_, cuts)| cuts > 0);
+        scores
+            .filter(|&(position, _)| self.candidates[position].address != *coordinator)
+            .max_by_key(|&(position, cuts)| (cuts, mix(mix(self.epoch.number.into()) ^ position as u64)))
+            .map(|(position, _)| position)
+    }
+}
+
+impl Candidate {
+    fn has_answered(&self) -> bool {
+        self.inventory.is_some() && self.unreachable.is_some()
+    }
+}

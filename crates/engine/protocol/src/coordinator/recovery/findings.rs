@@ -1,0 +1,86 @@
+//! What an epoch's machines hold of a run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, Manifest, PieceId, Settings};
+use tidewarp_model::Scenario;
+
+use super::base::{self, Base, Goal};
+use crate::coordinator::context::EpochEnd;
+use crate::coordinator::roster::Roster;
+use crate::{Entry, Inventory};
+
+pub struct Findings {
+    pub epoch: EpochId,
+    pub history: HistoryId,
+    /// They can all reach each other.
+    pub machines: Vec<Machine>,
+    /// The members that hold each piece, or failing that one other machine.
+    pub holders: BTreeMap<PieceId, Vec<Address>>,
+    pub manifests: Vec<Arc<Manifest>>,
+    /// It is fetched only if there is work to do, and the job does not have it yet.
+    pub scenario: Option<Scenario>,
+}
+
+pub struct Machine {
+    pub address: Address,
+    pub incarnation: u64,
+    pub cores: u32,
+    pub inventory: Inventory,
+}
+
+impl Machine {
+    /// A machine whose disk takes no writes is not a member, but still hands over what it holds.
+    pub fn is_member(&self) -> bool {
+        self.inventory.disk_fault.is_none()
+    }
+}
+
+impl Findings {
+    pub fn new(epoch: EpochId, history: HistoryId, machines: Vec<Machine>) -> Self {
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        let (members, others): (Vec<_>, Vec<_>) = machines.iter().partition(|machine| machine.is_member());
+        for machine in members.into_iter().chain(others) {
+            for &piece in &machine.inventory.pieces {
+                // Nobody watches a machine that is not a member, so it is asked only for pieces that no member has.
+                let known = holders.entry(piece).or_default();
+                if machine.is_member() || known.is_empty() {
+                    known.push(machine.address.clone());
+                }
+            }
+        }
+        Self { epoch, history, machines, holders, manifests: Vec::new(), scenario: None }
+    }
+
+    /// A machine to ask for each manifest of the history.
+    pub fn manifest_sources(&self) -> BTreeMap<CheckpointId, Address> {
+        let mut sources = BTreeMap::new();
+        for machine in &self.machines {
+            for manifest in
+                machine.inventory.manifests.iter().filter(|manifest| manifest.history == self.history)
+            {
+                sources.entry(manifest.id).or_insert_with(|| machine.address.clone());
+            }
+        }
+        sources
+    }
+
+    pub fn failure(&self, roster: &Roster) -> Option<String> {
+        self.machines
+            .iter()
+            .find_map(|machine| roster.failure_of(&machine.address, machine.incarnation, self.epoch))
+    }
+
+    /// Those that the user chose last.
+    pub fn settings(&self) -> Settings {
+        let latest = self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id));
+        latest.map(|manifest| manifest.settings.clone()).unwrap_or_default()
+    }
+
+    pub fn choose_base(&self, goal: Goal, entry: Option<&Entry>, roster: &Roster) -> Result<Base, EpochEnd> {
+        let is_held = |piece: &PieceId| self.holders.contains_key(piece);
+        base::choose(goal, entry, &self.manifests, is_held, roster.build)
+            .map_err(|why| why.ending(roster.absent()))
+    }
+}

@@ -1,0 +1,102 @@
+//! The start of an epoch: which machines can all reach each other, what they hold, and the checkpoint to start from.
+
+mod base;
+mod enrolment;
+mod findings;
+mod model;
+mod plan;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub use base::{Base, Goal};
+use enrolment::Enrolment;
+use findings::Findings;
+pub use model::Model;
+pub use plan::{EpochPlan, Launch, plan_epoch};
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId};
+use tidewarp_model::hash::mix;
+
+use super::context::{EpochEnd, JobContext, JobEvent};
+use crate::{ToAgent, ToCoordinator, timing};
+
+pub struct Recovery {
+    pub epoch: EpochId,
+    history: HistoryId,
+    step: Step,
+}
+
+enum Step {
+    /// Waiting for the register to hold the epoch, which fences off every earlier coordinator.
+    Claiming,
+    Enrolling(Enrolment),
+    /// Fetching one copy of each manifest that the machines hold.
+    Fetching {
+        findings: Findings,
+        awaited: BTreeSet<CheckpointId>,
+        deadline: Duration,
+    },
+}
+
+impl Recovery {
+    pub fn begin(history: HistoryId, context: &mut JobContext) -> Self {
+        let number = context.record.epoch.max(context.roster.highest_epoch()).number.saturating_add(1);
+        let epoch = EpochId { number, lineage: context.record.lineage() };
+        context.events.push(JobEvent::Claim(epoch));
+        Self { epoch, history, step: Step::Claiming }
+    }
+
+    pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
+        match (body, &mut self.step) {
+            (ToCoordinator::Inventory(inventory), Step::Enrolling(enrolment)) => {
+                enrolment.take_inventory(from, inventory)
+            }
+            (ToCoordinator::Manifest(manifest), Step::Fetching { findings, awaited, .. }) => {
+                let is_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
+                findings.manifests.extend(is_awaited.then_some(manifest));
+            }
+            (ToCoordinator::Scenario(scenario), Step::Fetching { findings, .. }) => {
+                findings.scenario = Some(scenario)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        if let Step::Enrolling(enrolment) = &mut self.step {
+            enrolment.take_probe(from, probe, unreachable);
+        }
+    }
+
+    /// Gives what it has found, once that is everything, and again at each call.
+    pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<&Findings>, EpochEnd> {
+        if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
+            context.events.push(JobEvent::Enrolling);
+            self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
+        }
+        if let Step::Enrolling(enrolment) = &mut self.step
+            && let Some(machines) = enrolment.advance(context)
+        {
+            let findings = Findings::new(self.epoch, self.history, machines);
+            let sources = findings.manifest_sources();
+            for (&id, holder) in &sources {
+                context.outbox.tell(holder, self.epoch, ToAgent::SendManifest(id));
+            }
+            let awaited = sources.into_keys().collect();
+            self.step = Step::Fetching { findings, awaited, deadline: context.now + timing::FETCH };
+        }
+        let Step::Fetching { findings, awaited, deadline } = &self.step else { return Ok(None) };
+        if let Some(failure) = findings.failure(context.roster) {
+            return Err(EpochEnd::Failure(failure));
+        }
+        if !awaited.is_empty() && context.now > *deadline {
+            return Err(EpochEnd::Failure("the last checkpoint could not be fetched".into()));
+        }
+        Ok(awaited.is_empty().then_some(findings))
+    }
+}
+
+/// No two probes share a number, whichever coordinator sends them.
+pub fn probe_number(epoch: EpochId, count: u64) -> u64 {
+    mix(u64::from(epoch.lineage.0) << 32 | u64::from(epoch.number)).wrapping_add(count)
+}

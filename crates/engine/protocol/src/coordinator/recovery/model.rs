@@ -1,0 +1,64 @@
+//! Gets a run's scenario from the disks if need be, and has its model built.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{EpochId, PieceKind, StopReason};
+use tidewarp_model::Scenario;
+
+use super::findings::Findings;
+use crate::coordinator::context::{EpochEnd, JobContext};
+use crate::task::{ModelInfo, Task};
+use crate::{ToAgent, timing};
+
+pub enum Model {
+    Unknown,
+    Fetching { epoch: EpochId, deadline: Duration },
+    Unbuilt(Scenario),
+    Building { epoch: EpochId, scenario: Scenario },
+    Built(Scenario, Result<ModelInfo, String>),
+}
+
+impl Model {
+    pub fn new(scenario: Option<Scenario>) -> Self {
+        scenario.map_or(Self::Unknown, Self::Unbuilt)
+    }
+
+    pub fn take_info(&mut self, info: Result<ModelInfo, String>) {
+        if let Self::Building { scenario, .. } = self {
+            *self = Self::Built(std::mem::take(scenario), info);
+        }
+    }
+
+    /// A step that an earlier epoch left unfinished is begun again, since its answer would be dropped.
+    pub fn advance(
+        &mut self,
+        findings: &Findings,
+        context: &mut JobContext,
+    ) -> Result<Option<(Scenario, ModelInfo)>, EpochEnd> {
+        let current = findings.epoch;
+        match (&*self, &findings.scenario) {
+            (Self::Built(scenario, Ok(info)), _) => return Ok(Some((scenario.clone(), info.clone()))),
+            (Self::Built(_, Err(problem)), _) => {
+                return Err(EpochEnd::Fatal(StopReason::BadScenario(problem.clone())));
+            }
+            (Self::Building { epoch, .. }, _) if *epoch == current => {}
+            (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
+                context.outbox.push(Task::BuildModel(scenario.clone()).for_epoch(current));
+                *self = Self::Building { epoch: current, scenario: scenario.clone() };
+            }
+            (Self::Fetching { epoch, deadline }, None) if *epoch == current => {
+                if context.now > *deadline {
+                    return Err(EpochEnd::Failure("the scenario could not be fetched".into()));
+                }
+            }
+            (Self::Unknown | Self::Fetching { .. }, None) => {
+                let (&piece, holders) =
+                    (findings.holders.iter().find(|(piece, _)| piece.kind == PieceKind::Scenario))
+                        .expect("a base that has work has its scenario");
+                context.outbox.tell(&holders[0], current, ToAgent::SendScenario(piece));
+                *self = Self::Fetching { epoch: current, deadline: context.now + timing::FETCH };
+            }
+        }
+        Ok(None)
+    }
+}

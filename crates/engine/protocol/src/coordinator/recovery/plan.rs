@@ -1,0 +1,181 @@
+//! From what was found to what an epoch starts with: its opening manifest, and its members' work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewarp_checkpoint::{
+    Address, CheckpointId, Manifest, Outcome, PieceId, PieceKind, Settings, Statistics, StopReason,
+};
+use tidewarp_format::SCENARIO;
+use tidewarp_model::{Scenario, TileGeometry, WorkerId};
+
+use super::base::Base;
+use super::findings::{Findings, Machine};
+use crate::coordinator::context::{EpochEnd, JobContext};
+use crate::task::ModelInfo;
+use crate::tree::Tree;
+use crate::{Source, Standing, Work};
+
+/// A worker's timeout grows to at most this many times the setting.
+const GREATEST_TIMEOUT_FACTOR: u32 = 9;
+
+/// What it takes to start workers.
+pub struct Launch {
+    pub scenario: Scenario,
+    pub info: ModelInfo,
+    pub settings: Settings,
+    pub follows_failure: bool,
+    /// A silence may be that of a slow model, so each failure in a row that could have been one allows longer.
+    pub slow_failures: u32,
+}
+
+pub struct EpochPlan {
+    pub manifest: Manifest,
+    pub standing: Standing,
+    pub ahead: Option<Arc<Manifest>>,
+    pub tree: Tree,
+    /// By rank.
+    pub incarnations: Vec<u64>,
+    pub holders: BTreeMap<PieceId, Vec<Address>>,
+    /// The scenario, if the run begins at its start and nobody holds that yet.
+    pub scenario_piece: Option<Bytes>,
+    /// `None` if the run is over or stopped, and its pieces are only to be repaired.
+    pub start: Option<Start>,
+}
+
+pub struct Start {
+    pub work: Work,
+    pub geometry: TileGeometry,
+    pub follows_failure: bool,
+}
+
+pub fn plan_epoch(
+    findings: &Findings,
+    base: Base,
+    launch: Option<Launch>,
+    context: &JobContext,
+) -> Result<EpochPlan, EpochEnd> {
+    let members: Vec<&Machine> = findings.machines.iter().filter(|machine| machine.is_member()).collect();
+    let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
+        (Some(manifest), _) => (Manifest::clone(manifest), None),
+        (None, Some(launch)) => first_manifest(findings, launch, base.ahead.as_deref()),
+        (None, None) => unreachable!("only a run that has work begins at its start"),
+    };
+    manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
+    manifest.outcome = base.outcome;
+    manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
+    // A decision made under this record is dated afresh, so that it outranks any from before that the machines know of.
+    let decided_in = context.record.entry(findings.history.run).map(|entry| entry.decided_in);
+    let inherited = decided_in.filter(|epoch| !base.is_commanded && epoch.lineage != findings.epoch.lineage);
+    manifest.decided_in = inherited.unwrap_or(findings.epoch);
+    if let Some(launch) = &launch {
+        if manifest.settings.workers != launch.settings.workers || manifest.machines_planned == 0 {
+            manifest.machines_planned = members.len() as u32;
+        }
+        (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
+    }
+    let (present, copies) = (members.len() as u32, manifest.settings.copies);
+    if present < copies {
+        return Err(EpochEnd::Shortage(StopReason::TooFewMachines {
+            present,
+            copies,
+            absent: context.roster.absent(),
+        }));
+    }
+    Ok(EpochPlan {
+        start: launch.map(|launch| share_out(launch, &manifest, &members, &findings.holders)),
+        manifest,
+        standing: base.standing,
+        ahead: base.ahead,
+        tree: Tree {
+            members: members.iter().map(|member| member.address.clone()).collect(),
+            copies: copies as usize,
+        },
+        incarnations: members.iter().map(|member| member.incarnation).collect(),
+        holders: findings.holders.clone(),
+        scenario_piece,
+    })
+}
+
+/// The manifest of the model's start, and the scenario's bytes unless they are on the disks already.
+fn first_manifest(
+    findings: &Findings,
+    launch: &Launch,
+    earlier: Option<&Manifest>,
+) -> (Manifest, Option<Bytes>) {
+    let spec = &launch.info.spec;
+    let bytes = Bytes::from(SCENARIO.encode(&launch.scenario));
+    let scenario = PieceId::of(findings.history, PieceKind::Scenario, &bytes);
+    let manifest = Manifest {
+        id: CheckpointId::default(),
+        submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
+        build: 0,
+        scenario: scenario.into(),
+        spec: spec.clone(),
+        settings: Settings::default(),
+        machines_planned: 0,
+        outcome: Outcome::Running,
+        decided_in: findings.epoch,
+        gvt: spec.start,
+        is_catching_up: false,
+        state: Vec::new(),
+        parts: vec![Vec::new(); spec.tables.len()],
+        events_committed: 0,
+        event_digest: 0,
+        totals: Vec::new(),
+        statistics: earlier.map_or_else(Statistics::default, |earlier| earlier.statistics.clone()),
+    };
+    (manifest, (!findings.holders.contains_key(&scenario)).then_some(bytes))
+}
+
+fn share_out(
+    launch: Launch,
+    manifest: &Manifest,
+    members: &[&Machine],
+    holders: &BTreeMap<PieceId, Vec<Address>>,
+) -> Start {
+    let Launch {
+        scenario,
+        info: ModelInfo { map: geometry, .. },
+        mut settings,
+        follows_failure,
+        slow_failures,
+    } = launch;
+    // A machine runs as many workers as was planned, however many others have left or joined.
+    let planned = manifest.machines_planned;
+    let workers_on = |(rank, member): (u32, &&Machine)| match settings.workers {
+        None => member.cores.max(1),
+        Some(workers) if rank < planned => workers / planned + u32::from(rank < workers % planned),
+        Some(workers) => (workers / planned).max(1),
+    };
+    let workers_per_machine: Vec<u32> = (0..).zip(members).map(workers_on).collect();
+
+    let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles as usize];
+    let mut sources = Vec::new();
+    for state in &manifest.state {
+        let rank = members.iter().position(|member| member.address == state.machine);
+        if let Some(rank) =
+            rank.filter(|&rank| workers_per_machine[rank] as usize == state.tiles_by_worker.len())
+        {
+            let first: WorkerId = workers_per_machine[..rank].iter().sum();
+            for (worker, tiles) in (first..).zip(&state.tiles_by_worker) {
+                tiles.iter().for_each(|&tile| previous[tile as usize] = Some(worker));
+            }
+        }
+        let piece = state.piece.id;
+        sources.push(Source {
+            piece,
+            holders: holders[&piece].clone(),
+            tiles: state.tiles_by_worker.concat(),
+        });
+    }
+    let owners = if previous.iter().any(Option::is_some) {
+        tidewarp_balance::inherit(&geometry, &workers_per_machine, settings.placement, &previous)
+    } else {
+        tidewarp_balance::place(&geometry, &workers_per_machine, settings.placement)
+    };
+    settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
+    let work = Work { scenario, settings, gvt: manifest.gvt, workers_per_machine, owners, sources };
+    Start { work, geometry, follows_failure }
+}

@@ -1,0 +1,213 @@
+//! One run in the coordinator's hands, through as many epochs as it takes.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_model::Scenario;
+
+use super::context::{EpochEnd, JobContext, JobEvent};
+use super::epoch::Epoch;
+use super::recovery::{Base, Goal, Launch, Model, plan_epoch};
+use super::stage::Stage;
+use crate::task::ModelInfo;
+use crate::{AgentOutput, Entry, Refusal, Standing, timing};
+
+/// The run stops after this many epochs in a row have saved nothing, if they have also used up its patience twice.
+const MOST_FAILURES: u32 = 10;
+
+/// What the job is to do that is not yet in a saved manifest.
+#[derive(Clone, PartialEq)]
+pub enum Intent {
+    Submit {
+        scenario: Scenario,
+        settings: Settings,
+        standing: Standing,
+    },
+    Resume {
+        settings: Option<Settings>,
+        recompute: bool,
+    },
+    /// Nothing but to go on.
+    Continue,
+}
+
+impl Intent {
+    pub fn settings(&self) -> Option<&Settings> {
+        match self {
+            Self::Submit { settings, .. } => Some(settings),
+            Self::Resume { settings, .. } => settings.as_ref(),
+            Self::Continue => None,
+        }
+    }
+}
+
+pub struct RunJob {
+    pub history: HistoryId,
+    pub stage: Stage,
+    intent: Intent,
+    /// Known once a manifest has been read, if not before.
+    settings: Option<Settings>,
+    /// Kept from one epoch to the next, since building it may be slow.
+    model: Model,
+    setbacks: Setbacks,
+    /// Whether the next epoch follows a failure, and so counts as a recovery.
+    follows_failure: bool,
+}
+
+/// Since the run last saved a checkpoint.
+struct Setbacks {
+    since: Duration,
+    failures: u32,
+    /// Those that may have come about only because a worker was slow.
+    slow_failures: u32,
+    short_since: Option<Duration>,
+}
+
+impl Setbacks {
+    fn none(now: Duration) -> Self {
+        Self { since: now, failures: 0, slow_failures: 0, short_since: None }
+    }
+}
+
+impl RunJob {
+    pub fn new(now: Duration, history: HistoryId, intent: Intent) -> Self {
+        Self {
+            history,
+            stage: Stage::Waiting { until: now },
+            settings: intent.settings().cloned(),
+            model: match &intent {
+                Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
+                _ => Model::new(None),
+            },
+            setbacks: Setbacks::none(now),
+            follows_failure: intent == Intent::Continue,
+            intent,
+        }
+    }
+
+    pub fn run(&self) -> RunId {
+        self.history.run
+    }
+
+    pub fn intends(&self, intent: &Intent) -> bool {
+        self.intent == *intent
+    }
+
+    /// Whether the run is going, and the command would change nothing.
+    pub fn has_done(&self, intent: &Intent) -> bool {
+        let Intent::Resume { settings, recompute: false } = intent else { return false };
+        let is_going = matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened());
+        is_going && (settings.is_none() || *settings == self.settings)
+    }
+
+    pub fn take_model_info(&mut self, info: Result<ModelInfo, String>) {
+        self.model.take_info(info);
+    }
+
+    pub fn advance(&mut self, context: &mut JobContext) {
+        let Err(end) = self.step(context) else { return };
+        context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
+        self.follows_failure |= matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_));
+        match self.rest_after(end, context) {
+            Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
+            Err(reason) => self.give_up(reason, context),
+        }
+    }
+
+    fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        match &mut self.stage {
+            Stage::Waiting { .. } => {
+                let grace =
+                    if self.intent == Intent::Continue { timing::BRIEF_GRACE } else { timing::LONG_GRACE };
+                self.stage.recover_if_due(self.history, grace, context);
+            }
+            Stage::Recovering(recovery) => {
+                let Some(findings) = recovery.advance(context)? else { return Ok(()) };
+                let settings = self.settings.get_or_insert_with(|| findings.settings()).clone();
+                let entry = context.record.entry(self.history.run);
+                let goal = match self.intent {
+                    Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
+                    Intent::Resume { recompute: true, .. } => Goal::Recompute,
+                    _ => Goal::GoOn,
+                };
+                let base = findings.choose_base(goal, entry, context.roster)?;
+                let launch = if base.has_work() {
+                    let Some((scenario, info)) = self.model.advance(findings, context)? else {
+                        return Ok(());
+                    };
+                    Some(Launch {
+                        scenario,
+                        info,
+                        settings,
+                        follows_failure: std::mem::take(&mut self.follows_failure),
+                        slow_failures: self.setbacks.slow_failures,
+                    })
+                } else {
+                    None
+                };
+                let base = Base { is_commanded: self.intent != Intent::Continue, ..base };
+                let plan = plan_epoch(findings, base, launch, context)?;
+                self.stage = Stage::Active(Epoch::begin(plan, context));
+            }
+            Stage::Active(epoch) => {
+                let Some(saved) = epoch.advance(context)? else { return Ok(()) };
+                if saved.id.sequence == 0 {
+                    self.intent = Intent::Continue;
+                    context.events.push(JobEvent::Opened);
+                }
+                if saved.id.sequence > 0 || saved.is_final() {
+                    self.setbacks = Setbacks::none(context.now);
+                    context.events.push(JobEvent::Advanced);
+                }
+                context.events.extend(saved.is_final().then_some(JobEvent::Done));
+            }
+        }
+        Ok(())
+    }
+
+    /// How long to wait before the next epoch, or why there is to be none.
+    fn rest_after(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<Duration, StopReason> {
+        let (now, setbacks) = (context.now, &mut self.setbacks);
+        let patience =
+            self.settings.as_ref().map_or(Settings::default().patience, |settings| settings.patience);
+        setbacks.short_since.take_if(|_| !matches!(end, EpochEnd::Shortage(_)));
+        match end {
+            EpochEnd::Join(_) => Ok(Duration::ZERO),
+            EpochEnd::Failure(last) => {
+                context.events.push(JobEvent::Failed);
+                setbacks.failures += 1;
+                let may_be_slow =
+                    matches!(&self.stage, Stage::Active(epoch) if epoch.may_have_timed_out(now));
+                setbacks.slow_failures += u32::from(may_be_slow);
+                if setbacks.failures >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
+                    return Err(StopReason::RepeatedFailures { last, absent: context.roster.absent() });
+                }
+                Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
+            }
+            EpochEnd::Shortage(reason) => {
+                context.events.push(JobEvent::Short);
+                let may_wait = now < *setbacks.short_since.get_or_insert(now) + patience;
+                may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
+            }
+            EpochEnd::Fatal(reason) => Err(reason),
+        }
+    }
+
+    fn give_up(&self, reason: StopReason, context: &mut JobContext) {
+        context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
+        let epoch = context.record.epoch;
+        let stopped =
+            context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone(), epoch));
+        if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
+            context.outbox.push(AgentOutput::Stopping { run: self.run(), reason: reason.clone() });
+        }
+        let settled = CheckpointId { epoch, sequence: u32::MAX };
+        context.events.extend(stopped.map(|entry| JobEvent::Enter(Entry { settled, ..entry })));
+        context.events.push(JobEvent::GaveUp(match reason {
+            StopReason::BadScenario(problem) if matches!(self.intent, Intent::Submit { .. }) => {
+                Refusal::BadInput(problem)
+            }
+            reason => Refusal::Stopped(reason),
+        }));
+    }
+}

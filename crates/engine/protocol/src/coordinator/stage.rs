@@ -1,0 +1,34 @@
+//! The stages that every epoch goes through, whether for a run or for a repair.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{EpochId, HistoryId};
+
+use super::context::JobContext;
+use super::epoch::Epoch;
+use super::recovery::Recovery;
+
+#[expect(clippy::large_enum_variant, reason = "there are only a few")]
+pub enum Stage {
+    Waiting { until: Duration },
+    Recovering(Recovery),
+    Active(Epoch),
+}
+
+impl Stage {
+    pub fn epoch(&self) -> Option<EpochId> {
+        match self {
+            Self::Waiting { .. } => None,
+            Self::Recovering(recovery) => Some(recovery.epoch),
+            Self::Active(epoch) => Some(epoch.id()),
+        }
+    }
+
+    /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.
+    pub fn recover_if_due(&mut self, history: HistoryId, grace: Duration, context: &mut JobContext) {
+        let is_due = matches!(*self, Self::Waiting { until } if context.now >= until);
+        if is_due && context.may_claim && context.roster.is_complete(context.now, grace) {
+            *self = Self::Recovering(Recovery::begin(history, context));
+        }
+    }
+}

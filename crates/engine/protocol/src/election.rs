@@ -1,0 +1,247 @@
+//! Who coordinates: whoever last swapped its name into the record.
+//!
+//! An agent that stops hearing from the coordinator writes a challenge into the record, and takes over only if that goes
+//! unanswered. The coordinator reads the record several times a second, to answer challenges and to learn whether it has
+//! been replaced. So one agent that is cut off cannot unseat a coordinator that works, no clock needs to be right, and a
+//! cluster at rest writes nothing. If it is the coordinator that is cut off from the agents, it abdicates by not
+//! answering.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewarp_checkpoint::{Address, Lineage};
+
+use crate::coordinator::Coordinator;
+use crate::outbox::Outbox;
+use crate::{AgentConfig, AgentOutput, Record, timing};
+
+#[derive(Clone, Debug)]
+pub enum Swapped {
+    Done,
+    Conflict(Option<Bytes>),
+}
+
+pub struct Election {
+    config: AgentConfig,
+    term: u64,
+    leader: Option<Address>,
+    role: Role,
+    request: Option<Request>,
+    next_request: Duration,
+}
+
+#[expect(clippy::large_enum_variant, reason = "there is only one")]
+enum Role {
+    Follower {
+        heard_at: Option<Duration>,
+    },
+    /// The record has held these bytes, with a challenge in them, since this time.
+    Challenger {
+        record: Bytes,
+        since: Duration,
+    },
+    Leader(Leadership),
+}
+
+struct Leadership {
+    coordinator: Coordinator,
+    /// What the register is known to have held last, and when that was found.
+    recorded: Record,
+    recorded_at: Duration,
+}
+
+enum Request {
+    Read,
+    Challenge(Bytes),
+    Claim(Record),
+    Write(Record),
+}
+
+impl Election {
+    pub fn new(config: AgentConfig) -> Self {
+        let role = Role::Follower { heard_at: None };
+        Self { config, term: 0, leader: None, role, request: None, next_request: Duration::ZERO }
+    }
+
+    /// The agent that is taken to coordinate, and its term.
+    pub fn leader(&self) -> Option<(&Address, u64)> {
+        self.leader.as_ref().map(|leader| (leader, self.term))
+    }
+
+    pub fn coordinator(&self) -> Option<&Coordinator> {
+        if let Role::Leader(leadership) = &self.role { Some(&leadership.coordinator) } else { None }
+    }
+
+    pub fn coordinator_mut(&mut self) -> Option<&mut Coordinator> {
+        if let Role::Leader(leadership) = &mut self.role { Some(&mut leadership.coordinator) } else { None }
+    }
+
+    pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
+        if let Some(coordinator) = self.coordinator_mut() {
+            coordinator.tick(now);
+        } else if self.is_suspicious(now) && self.request.is_none() && now >= self.next_request {
+            self.next_request = now + timing::HEARTBEAT;
+            self.read(outbox);
+        }
+    }
+
+    /// Lets the coordinator act. Writes its record if that has changed, and otherwise reads it now and then.
+    pub fn advance(&mut self, now: Duration, outbox: &mut Outbox) {
+        let Role::Leader(Leadership { coordinator, recorded, recorded_at }) = &mut self.role else { return };
+        coordinator.advance(now, recorded, outbox);
+        if self.request.is_some() || now < self.next_request {
+            return;
+        }
+        if coordinator.record().revision != recorded.revision {
+            let record = coordinator.record().clone();
+            outbox
+                .push(AgentOutput::SwapRegister { expected: Some(recorded.encode()), new: record.encode() });
+            self.request = Some(Request::Write(record));
+        } else if now >= *recorded_at + timing::HEARTBEAT {
+            self.read(outbox);
+        }
+    }
+
+    /// Says whether the sender is now taken to coordinate.
+    pub fn hear_leader(&mut self, now: Duration, from: &Address, term: u64, outbox: &mut Outbox) -> bool {
+        if *from == self.config.address {
+            return self.coordinator().is_some() && term == self.term;
+        }
+        // Terms start again from a low number if etcd is formed afresh, so after a silence any term will do.
+        let is_credible = match self.role {
+            Role::Leader(_) => term > self.term,
+            _ => term >= self.term || self.is_suspicious(now),
+        };
+        if is_credible {
+            self.resign(outbox);
+            (self.leader, self.term) = (Some(from.clone()), term);
+            self.role = Role::Follower { heard_at: Some(now) };
+        }
+        is_credible
+    }
+
+    pub fn take_read(&mut self, now: Duration, result: Result<Option<Bytes>, String>, outbox: &mut Outbox) {
+        self.request = None;
+        match result {
+            Ok(bytes) => self.take_value(now, bytes, outbox),
+            Err(reason) => self.take_error(now, &reason, outbox),
+        }
+    }
+
+    pub fn take_swap(&mut self, now: Duration, result: Result<Swapped, String>, outbox: &mut Outbox) {
+        match (self.request.take(), result) {
+            (Some(Request::Claim(record)), Ok(Swapped::Done)) => self.become_coordinator(now, record, outbox),
+            (Some(Request::Challenge(record)), Ok(Swapped::Done)) if self.is_suspicious(now) => {
+                self.role = Role::Challenger { record, since: now };
+            }
+            (Some(Request::Write(record)), Ok(Swapped::Done)) => self.confirm(now, Some(record), outbox),
+            (_, Ok(Swapped::Done)) => {}
+            (_, Ok(Swapped::Conflict(bytes))) => self.take_value(now, bytes, outbox),
+            (_, Err(reason)) => self.take_error(now, &reason, outbox),
+        }
+    }
+
+    fn read(&mut self, outbox: &mut Outbox) {
+        self.request = Some(Request::Read);
+        outbox.push(AgentOutput::ReadRegister);
+    }
+
+    fn is_suspicious(&self, now: Duration) -> bool {
+        match self.role {
+            Role::Follower { heard_at } => heard_at.is_none_or(|then| now >= then + timing::LEADER_SILENCE),
+            Role::Challenger { .. } => true,
+            Role::Leader(_) => false,
+        }
+    }
+
+    fn take_value(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
+        if matches!(self.role, Role::Leader(_)) {
+            self.confirm(now, bytes.and_then(|bytes| Record::decode(&bytes)), outbox);
+        } else if self.is_suspicious(now) {
+            self.contend(now, bytes, outbox);
+        }
+    }
+
+    fn take_error(&mut self, now: Duration, reason: &str, outbox: &mut Outbox) {
+        tracing::debug!(reason, "the register did not answer");
+        self.next_request = now + timing::REGISTER_RETRY;
+        match &self.role {
+            Role::Leader(leadership) if now >= leadership.recorded_at + timing::RESIGNATION => {
+                self.resign(outbox)
+            }
+            // While etcd is down a challenge goes unanswered through no fault of the coordinator's.
+            Role::Challenger { .. } => self.role = Role::Follower { heard_at: None },
+            _ => {}
+        }
+    }
+
+    /// Takes the next step towards replacing the coordinator that the record names.
+    fn contend(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
+        let Some((record, bytes)) = bytes.as_ref().and_then(|bytes| Record::decode(bytes)).zip(bytes.clone())
+        else {
+            let lineage = Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64);
+            return self.claim(bytes, Record::new(lineage), outbox);
+        };
+        // A record that names this address is left over from an earlier process or an earlier term of this one.
+        if record.coordinator == self.config.address {
+            return self.claim(Some(bytes), record, outbox);
+        }
+        // It is first given a moment to be heard, if this agent has only now learnt of it.
+        let is_known = self.leader() == Some((&record.coordinator, record.term));
+        (self.leader, self.term) = (Some(record.coordinator.clone()), record.term);
+        match &self.role {
+            Role::Challenger { record: watched, since } if *watched == bytes => {
+                if now >= *since + timing::CHALLENGE {
+                    self.claim(Some(bytes), record, outbox);
+                }
+            }
+            _ if record.is_challenged => self.role = Role::Challenger { record: bytes, since: now },
+            _ if is_known => {
+                let challenge = Record { is_challenged: true, ..record }.encode();
+                outbox.push(AgentOutput::SwapRegister { expected: Some(bytes), new: challenge.clone() });
+                self.request = Some(Request::Challenge(challenge));
+            }
+            _ => {}
+        }
+    }
+
+    fn claim(&mut self, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
+        let claim = Record {
+            term: old.term.max(self.term) + 1,
+            coordinator: self.config.address.clone(),
+            incarnation: self.config.incarnation,
+            is_challenged: false,
+            ..old
+        };
+        outbox.push(AgentOutput::SwapRegister { expected, new: claim.encode() });
+        self.request = Some(Request::Claim(claim));
+    }
+
+    fn become_coordinator(&mut self, now: Duration, record: Record, outbox: &mut Outbox) {
+        tracing::info!(term = record.term, "coordinating the cluster");
+        let predecessor = self.leader.replace(record.coordinator.clone());
+        (self.term, self.next_request) = (record.term, now);
+        let coordinator = Coordinator::new(now, &self.config, record.clone(), predecessor, outbox);
+        self.role = Role::Leader(Leadership { coordinator, recorded: record, recorded_at: now });
+    }
+
+    /// Takes note of what the register holds. A record of this term is one of this coordinator's own writes, perhaps one
+    /// whose answer was lost, and perhaps with a challenge added.
+    fn confirm(&mut self, now: Duration, record: Option<Record>, outbox: &mut Outbox) {
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let holder = |record: &Record| (record.term, record.coordinator.clone(), record.incarnation);
+        match record.filter(|record| holder(record) == holder(&leadership.recorded)) {
+            Some(record) => (leadership.recorded, leadership.recorded_at) = (record, now),
+            None => self.resign(outbox),
+        }
+    }
+
+    fn resign(&mut self, outbox: &mut Outbox) {
+        if let Role::Leader(leadership) = std::mem::replace(&mut self.role, Role::Follower { heard_at: None })
+        {
+            tracing::warn!(term = self.term, "no longer coordinating the cluster");
+            leadership.coordinator.resign(outbox);
+            self.leader = None;
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Every timeout of the protocols, and the relations that must hold between them.
+//!
+//! None of these is needed for a right answer. One that is too short costs a needless recovery, and one that is too long
+//! a stall.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// How often an agent looks at its deadlines.
+pub const TICK: Duration = ms(50);
+/// How often an agent speaks to the coordinator, and the coordinator reads the record.
+pub const HEARTBEAT: Duration = ms(250);
+
+// Elections.
+
+/// An agent that has not heard from the coordinator for this long challenges it through the record.
+pub const LEADER_SILENCE: Duration = ms(700);
+/// If the challenge goes unanswered for this long, the agent takes over.
+pub const CHALLENGE: Duration = ms(1000);
+/// A coordinator that abdicates answers no challenge for this long.
+pub const ABDICATION: Duration = ms(2500);
+/// A coordinator that cannot reach the register for this long resigns, so that its agents look for another.
+pub const RESIGNATION: Duration = ms(6000);
+pub const REGISTER_RETRY: Duration = ms(100);
+
+// Membership.
+
+/// A machine is taken for lost after this long without a heartbeat, or an answer to a probe.
+pub const MACHINE_SILENCE: Duration = ms(1500);
+/// A slow network or a series of failures lengthens that, up to this.
+pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
+/// A silence that proved harmless lengthens the timeout for this long.
+pub const SILENCE_MEMORY: Duration = ms(30_000);
+/// A gap between ticks this long means that the coordinator itself was not listening.
+pub const OWN_PAUSE: Duration = ms(500);
+/// How long to wait for hosts that have not been heard from, if a run is waiting to go on.
+pub const BRIEF_GRACE: Duration = ms(1000);
+/// The same, if they may have something to add to a new record or to a new run.
+pub const LONG_GRACE: Duration = ms(6000);
+
+// Recovery.
+
+/// A machine is left out of an epoch if it has not joined this long after the probe's timeout.
+pub const JOINING: Duration = ms(1500);
+/// A machine that has joined is left out if it takes longer than this to read its files.
+pub const INVENTORY: Duration = ms(120_000);
+/// For a manifest or a scenario to come from the machine that has it.
+pub const FETCH: Duration = ms(20_000);
+/// Before the next epoch, for each one that has failed in a row after the first.
+pub const REST_AFTER_FAILURE: Duration = ms(100);
+/// Between two epochs that find machines or pieces missing.
+pub const REST_WHILE_SHORT: Duration = ms(1000);
+/// How long after leaving out a living machine the saved runs are checked again.
+pub const RECHECK: Duration = ms(10_000);
+/// A disk that has refused a write is tried again after this long, and after longer each time.
+pub const DISK_RETRY: Duration = ms(5000);
+
+// A running epoch.
+
+/// After a stall this long, the members check that they can reach each other.
+pub const SUSPICIOUS_STALL: Duration = ms(2000);
+/// From the end of one probe to the start of the next, which makes its answers worthless.
+pub const PROBE_GAP: Duration = ms(500);
+/// After a failure the first cut comes this soon, so that a run under repeated failures still advances.
+pub const FIRST_CUT_AFTER_FAILURE: Duration = ms(1000);
+/// A stall of this many worker timeouts ends the epoch even if no cause is found.
+pub const TIMEOUTS_IN_ENDLESS_STALL: u32 = 4;
+/// Loading may take this many worker timeouts.
+pub const TIMEOUTS_FOR_LOADING: u32 = 3;
+
+const _: () = {
+    const fn fits(parts: &[Duration], whole: Duration) -> bool {
+        let (mut sum, mut index) = (0, 0);
+        while index < parts.len() {
+            sum += parts[index].as_millis();
+            index += 1;
+        }
+        sum < whole.as_millis()
+    }
+    assert!(fits(&[HEARTBEAT, HEARTBEAT, TICK], LEADER_SILENCE), "one lost heartbeat starts no challenge");
+    assert!(fits(&[HEARTBEAT, HEARTBEAT, TICK], MACHINE_SILENCE), "one lost heartbeat ends no epoch");
+    assert!(
+        fits(&[HEARTBEAT, HEARTBEAT, REGISTER_RETRY], CHALLENGE),
+        "a challenge can be answered at a second try"
+    );
+    assert!(
+        fits(&[LEADER_SILENCE, CHALLENGE, HEARTBEAT, HEARTBEAT], ABDICATION),
+        "a successor can take over"
+    );
+    assert!(fits(&[ABDICATION], RESIGNATION), "abdication is not mistaken for a lost register");
+    assert!(
+        fits(&[TICK, HEARTBEAT], OWN_PAUSE) && fits(&[OWN_PAUSE], MACHINE_SILENCE),
+        "a pause accuses nobody"
+    );
+    assert!(fits(&[LEADER_SILENCE, HEARTBEAT], BRIEF_GRACE), "every agent finds a new coordinator in time");
+    assert!(
+        fits(&[MACHINE_SILENCE], SUSPICIOUS_STALL),
+        "a lost machine is found by its silence, without probes"
+    );
+    assert!(fits(&[LONGEST_MACHINE_SILENCE, JOINING], RECHECK), "one recovery ends before the next is due");
+};
