@@ -30,6 +30,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 |---|---|
 | [checkpoints](checkpoints.md) | What is saved, and when? |
 | [rows](rows.md) | How do the rows of hundreds of workers get into order? |
+| [part-boundaries](part-boundaries.md) | Where does a part end, so that it is the same in every history? |
 | [copies](copies.md) | Which machines keep a piece? |
 | [client](client.md) | How does a client get every row once, and soon? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |

@@ -10,7 +10,8 @@ finished file. The aim was 8 million rows a second for a core, over both steps.
   sort those, which keeps equal keys in order of emission without a rule for ties. It needs 64 bits almost always, and falls
   back to 128. A 600-way merge was not built, as sorting was only an eighth of the profile.
 - **Blocks of 512 rows**, each column as offsets of one width. A block that straddles the end of a range is sent to both
-  makers and trimmed, so it must be small against the 800 or so rows that a source gives to a part.
+  makers and trimmed, so it must be small against the 800 or so rows that a source gives to a part. They were later
+  [halved](part-boundaries.md).
 - **Parquet** with delta encoding and zstd at level 1, with no dictionaries, and statistics for `time` alone.
 - **The digest** treats the rows' hashes as digits of one number modulo 2^64. The digest of two runs of rows follows from
   their own, so makers hash their parts apart and the result does not depend on where parts begin.

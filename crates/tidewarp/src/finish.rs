@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use indicatif::{HumanBytes, HumanCount};
 use tidewarp_model::ModelSpec;
-use tidewarp_results::{Folder, State, Summary, Writer};
+use tidewarp_results::{Folder, SetAside, State, Summary, Writer};
 
 use crate::exit::Exit;
-use crate::progress::short;
+use crate::progress::{note, short};
 
 /// Times a run over all the commands that have worked on it.
 pub struct Stopwatch {
@@ -35,11 +35,18 @@ pub fn own_cpu_s() -> f64 {
     tidewarp_process::cpu_ns() as f64 / 1e9
 }
 
-/// Completes the folder. A stopped run becomes an error that gives its reason.
-pub fn finish(folder: &Writer, spec: &ModelSpec, summary: &Summary) -> anyhow::Result<()> {
-    if summary.state == State::Finished {
-        folder.finish_tables(&spec.tables)?;
+/// Completes the folder, which is called finished only if it is proved to hold exactly the run's rows. A stopped run
+/// becomes an error that gives its reason.
+pub fn finish(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyhow::Result<()> {
+    if summary.state == State::Finished
+        && let Err(flaw) = folder.finish_tables(&spec.tables, &summary.digest)
+    {
+        summary = summary.stopped(flaw);
     }
+    for SetAside { from, to } in folder.take_set_aside() {
+        note(format_args!("{} was not this run's, and has been moved to {}.", from.display(), to.display()));
+    }
+    let summary = &summary;
     match (folder.write_summary(summary), &summary.reason) {
         // A full disk may be why it stopped.
         (Err(error), Some(reason)) => return Err(Exit::Stopped.because(format!("{reason}; and {error}"))),

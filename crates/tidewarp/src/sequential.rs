@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{State, Summary, TimelineRow, Writer, hex, named_totals};
-use tidewarp_rows::{RowDigest, encode_part, run_digest};
+use tidewarp_rows::{PartSizes, RowDigest, encode_part, run_digest};
 use tidewarp_sequential::{Outcome, Sequential};
 
 use crate::finish::{Stopwatch, finish, own_cpu_s};
@@ -16,17 +16,21 @@ use crate::models::AnyModel;
 use crate::progress::{Progress, Sample};
 
 const EVENTS_IN_A_STEP: u64 = 10_000;
-const ROWS_IN_A_PART: usize = 500_000;
 const TIMELINE_INTERVAL: Duration = Duration::from_millis(500);
 
-pub fn run(model: &dyn AnyModel, folder: &Writer, stopwatch: &Stopwatch) -> anyhow::Result<()> {
+pub fn run(
+    model: &dyn AnyModel,
+    folder: &Writer,
+    earlier: Option<&Summary>,
+    stopwatch: &Stopwatch,
+) -> anyhow::Result<()> {
     let (spec, interrupt) = (model.spec(), Interrupt::watch()?);
     let mut run = Run {
         spec: &spec,
         folder,
         stopwatch,
         saved: Outcome { gvt: spec.start, ..Outcome::default() },
-        tables: vec![(0, RowDigest::default()); spec.tables.len()],
+        tables: vec![Output::default(); spec.tables.len()],
         timeline: Vec::new(),
         events_in_timeline: 0,
     };
@@ -34,8 +38,17 @@ pub fn run(model: &dyn AnyModel, folder: &Writer, stopwatch: &Stopwatch) -> anyh
         Ok(mut oracle) => run.carry_out(&mut *oracle, &interrupt)?,
         Err(fault) => Some(fault.to_string()),
     };
+    run.write_remaining_rows(reason.is_none())?;
     folder.write_timeline(&run.timeline)?;
-    finish(folder, &spec, &run.summary(reason))
+    finish(folder, &spec, run.summary(reason).or_further(earlier))
+}
+
+#[derive(Clone, Default)]
+struct Output {
+    /// Of the rows that are written.
+    digest: RowDigest,
+    /// Rows that do not yet fill a part.
+    waiting: Vec<u64>,
 }
 
 struct Run<'a> {
@@ -43,8 +56,7 @@ struct Run<'a> {
     folder: &'a Writer,
     stopwatch: &'a Stopwatch,
     saved: Outcome,
-    /// For each table, how many parts are written, and their digest.
-    tables: Vec<(usize, RowDigest)>,
+    tables: Vec<Output>,
     timeline: Vec<TimelineRow>,
     events_in_timeline: u64,
 }
@@ -65,10 +77,7 @@ impl Run<'_> {
             let Outcome { gvt, events, .. } = *oracle.outcome();
             progress.show(Sample { gvt, committed: events, efficiency: 1.0 });
             self.extend_timeline(oracle.outcome(), !goes_on);
-            let mut waiting = oracle.rows().iter().zip(&self.spec.tables);
-            if !goes_on || waiting.any(|(words, table)| words.len() >= ROWS_IN_A_PART * table.width()) {
-                self.save(oracle)?;
-            }
+            self.write_whole_parts(oracle)?;
             if !goes_on {
                 return Ok(None);
             }
@@ -76,22 +85,33 @@ impl Run<'_> {
         Ok(Some(interrupt::REASON.into()))
     }
 
-    fn save(&mut self, oracle: &mut dyn Sequential) -> anyhow::Result<()> {
-        for ((table, words), (parts, digest)) in
-            self.spec.tables.iter().zip(oracle.rows()).zip(&mut self.tables)
-        {
-            let rows = words.len() / table.width();
-            let rows_in_each = rows.div_ceil((rows / ROWS_IN_A_PART).max(1)).max(1);
-            for words in words.chunks(rows_in_each * table.width()) {
+    fn write_whole_parts(&mut self, oracle: &mut dyn Sequential) -> anyhow::Result<()> {
+        for ((table, words), output) in self.spec.tables.iter().zip(oracle.rows()).zip(&mut self.tables) {
+            output.waiting.append(words);
+            let mut rest = &output.waiting[..];
+            let next_size =
+                || PartSizes::of(self.spec).rows_in(self.folder.parts_appended(&table.name)) as usize;
+            while let Some(words) = rest.split_off(..next_size() * table.width()) {
                 let part = encode_part(table, words)?;
-                if self.folder.read_part(&table.name, *parts)?.is_none_or(|written| written != part.parquet) {
-                    self.folder.publish_part(self.folder.draft(&part.parquet)?, &table.name, *parts)?;
-                }
-                (*parts, *digest) = (*parts + 1, digest.then(part.digest));
+                self.folder.write_part(&table.name, &part)?;
+                output.digest = output.digest.then(part.digest);
             }
-            words.clear();
+            output.waiting.drain(..output.waiting.len() - rest.len());
         }
         self.saved.clone_from(oracle.outcome());
+        Ok(())
+    }
+
+    /// They are the last part of a finished table, and the tail of any other.
+    fn write_remaining_rows(&mut self, is_finished: bool) -> anyhow::Result<()> {
+        for (table, output) in self.spec.tables.iter().zip(&mut self.tables) {
+            if !output.waiting.is_empty() {
+                let part = encode_part(table, &std::mem::take(&mut output.waiting))?;
+                let write = if is_finished { Writer::write_part } else { Writer::write_tail };
+                write(self.folder, &table.name, &part)?;
+                output.digest = output.digest.then(part.digest);
+            }
+        }
         Ok(())
     }
 
@@ -116,7 +136,7 @@ impl Run<'_> {
     }
 
     fn summary(&self, reason: Option<String>) -> Summary {
-        let digests = || self.tables.iter().map(|(_, digest)| *digest);
+        let digests = || self.tables.iter().map(|output| output.digest);
         let names = self.spec.tables.iter().map(|table| table.name.clone());
         Summary {
             state: if reason.is_none() { State::Finished } else { State::Stopped },

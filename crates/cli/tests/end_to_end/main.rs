@@ -7,6 +7,7 @@ mod following;
 mod formats;
 mod importing;
 mod pacing;
+mod parts;
 mod processes;
 mod reporting;
 mod resuming;

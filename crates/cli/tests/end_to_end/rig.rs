@@ -39,6 +39,12 @@ impl Rig {
         fs::write(self.path(name), text).unwrap();
     }
 
+    pub fn copy(&self, from: &str, to: &str) {
+        assert!(
+            Command::new("cp").arg("-a").args([self.path(from), self.path(to)]).status().unwrap().success()
+        );
+    }
+
     /// Takes the arguments as one line, split at spaces.
     pub fn start(&self, line: &str) -> Running {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
@@ -70,7 +76,8 @@ impl Rig {
     }
 
     pub fn parts(&self, out: &str, table: &str) -> Vec<PathBuf> {
-        Folder::at(self.path(out)).parts(table).unwrap()
+        let files = Folder::at(self.path(out)).files(table).unwrap();
+        files.into_iter().filter(|file| !file.ends_with(Folder::TAIL)).collect()
     }
 
     /// Everything in a finished run that only its scenario may decide.

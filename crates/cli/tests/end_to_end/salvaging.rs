@@ -39,6 +39,25 @@ fn a_damaged_copy_is_passed_over_and_a_lost_part_is_listed() {
 }
 
 #[test]
+fn the_furthest_results_are_taken_though_a_later_epoch_has_less() {
+    let (rig, _) = interrupted_run(2);
+    rig.copy("out", "behind");
+    let mut further = rig.start("resume out");
+    rig.wait_for_parts(&mut further, "out", rig.parts("out", "events").len() + 6);
+    further.interrupt();
+    // Each attempt takes new epochs, and is stopped before it has come far.
+    for _ in 0..2 {
+        let mut attempt = rig.start("resume behind --checkpoint-interval 1h");
+        rig.wait_for_workers(&mut attempt, "behind", 2);
+        attempt.interrupt();
+    }
+    assert!(rig.summary("behind").published_gvt < rig.summary("out").published_gvt);
+    rig.ok("salvage behind/machines/0 out/machines/0 behind/machines/1 --out salvaged");
+    assert!(rig.summary("salvaged").published_gvt >= rig.summary("out").published_gvt);
+    rig.ok("verify salvaged");
+}
+
+#[test]
 fn disks_with_no_manifest_give_nothing() {
     Rig::new().start("salvage . --out out").exits_with(3).says("no intact manifest");
 }

@@ -7,14 +7,18 @@ use tidewarp_rows::{encode_part, read_words};
 
 use crate::rig::{PHOLD, Rig};
 
-/// A finished run of 79,814 rows in one part, after its rows' words have been changed.
+/// A finished run of 79,814 rows, after their words have been changed and put in one part.
 fn verify_after(change: impl FnOnce(&mut Vec<u64>)) -> (Rig, crate::rig::Running) {
     let rig = Rig::new();
     rig.ok(&format!("run {PHOLD} --sequential --out out"));
-    let (table, part) = (Table::new("events", &[("state", ColumnKind::U64)]), &rig.parts("out", "events")[0]);
-    let mut words = read_words(&table, fs::read(part).unwrap().into()).unwrap();
+    let (table, parts) = (Table::new("events", &[("state", ColumnKind::U64)]), rig.parts("out", "events"));
+    let mut words = Vec::new();
+    for part in &parts {
+        words.extend(read_words(&table, fs::read(part).unwrap().into()).unwrap());
+        fs::remove_file(part).unwrap();
+    }
     change(&mut words);
-    fs::write(part, encode_part(&table, &words).unwrap().parquet).unwrap();
+    fs::write(&parts[0], encode_part(&table, &words).unwrap().parquet).unwrap();
     let verify = rig.start("verify out");
     (rig, verify)
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use tidewarp_checkpoint::Part;
-use tidewarp_results::{Draft, Writer};
+use tidewarp_results::{CheckedPart, Writer};
+use tidewarp_rows::{RowDigest, Tail};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,7 +17,7 @@ use crate::{Error, Watch};
 const DOWNLOADS_AT_ONCE: usize = 48;
 
 /// Succeeds once the folder holds every part of a finished run. Otherwise each table is left with as long a
-/// prefix as could be had. Parts that are there already are checked, and kept if intact.
+/// prefix as could be had, its tail included. Parts that are there already are checked, and kept if intact.
 pub async fn collect(watch: &Watch, folder: &Arc<Writer>) -> Result<(), Error> {
     let tables = (0..watch.manifest().parts.len()).map(|table| collect_table(watch, folder, table));
     // A fault of this machine ends everything at once. A missing part ends only its own table.
@@ -35,13 +36,20 @@ async fn collect_table(watch: &Watch, folder: &Arc<Writer>, table: usize) -> Res
     let start = |(index, part)| {
         let download =
             Download { watch: watch.clone(), folder: folder.clone(), name: name.clone(), table, index };
-        AbortOnDropHandle::new(tokio::spawn(download.draft(part)))
+        AbortOnDropHandle::new(tokio::spawn(download.check_or_fetch(part)))
     };
-    let mut drafts = pin!(watch.parts(table).map(start).buffered(DOWNLOADS_AT_ONCE).enumerate());
-    while let Some((index, draft)) = drafts.next().await {
-        if let Some(draft) = draft.map_err(Error::local)?? {
-            folder.publish_part(draft, &name, index).map_err(Error::local)?;
-        }
+    let mut downloads = pin!(watch.parts(table).map(start).buffered(DOWNLOADS_AT_ONCE));
+    while let Some(download) = downloads.next().await {
+        let (part, digest) = download.map_err(Error::local)??;
+        folder.append_part(&name, part, digest).map_err(Error::local)?;
+    }
+    // The parts end only with the run, so this is a stopped run's last tail.
+    let manifest = watch.manifest();
+    if manifest.tails[table].is_some() {
+        let first_row = manifest.parts[table].iter().map(|part| part.digest.rows).sum();
+        let tail = Tail::decode(&watch.fetch(table, first_row).await?.bytes).map_err(Error::local)?;
+        let tail = tail.to_part(&manifest.spec.tables[table]).map_err(Error::local)?;
+        folder.write_tail(&name, &tail).map_err(Error::local)?;
     }
     Ok(())
 }
@@ -55,18 +63,16 @@ struct Download {
 }
 
 impl Download {
-    /// Gives nothing if the folder has the part.
-    async fn draft(self, part: Part) -> Result<Option<Draft>, Error> {
+    async fn check_or_fetch(self, part: Part) -> Result<(CheckedPart, RowDigest), Error> {
         let Self { watch, folder, name, table, index } = self;
         let reader = folder.clone();
-        if on_disk(move || reader.read_part(&name, index))
-            .await?
-            .is_some_and(|bytes| part.piece.id.matches(&bytes))
-        {
-            return Ok(None);
+        let find = move || reader.find_part(&name, index, |bytes| part.piece.id.matches(&bytes));
+        if let Some(found) = on_disk(find).await? {
+            return Ok((found, part.digest));
         }
-        let bytes = watch.fetch(table, index).await?;
-        on_disk(move || folder.draft(&bytes)).await.map(Some)
+        let first_row = watch.manifest().parts[table][..index].iter().map(|part| part.digest.rows).sum();
+        let bytes = watch.fetch(table, first_row).await?.bytes;
+        Ok((on_disk(move || folder.draft_part(&bytes)).await?, part.digest))
     }
 }
 

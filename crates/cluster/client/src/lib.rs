@@ -13,7 +13,7 @@ pub use agents::{Agents, Trust};
 pub use collect::collect;
 pub use run::Run;
 pub use tidewarp_api::{AgentStatus, RunStatus};
-pub use watch::Watch;
+pub use watch::{SavedRows, Watch};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {

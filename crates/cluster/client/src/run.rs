@@ -129,7 +129,7 @@ impl Run {
 
     fn read_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
         let manifest: Manifest = MANIFEST.decode(bytes).map_err(garbled)?;
-        if manifest.parts.len() != manifest.spec.tables.len() {
+        if [manifest.parts.len(), manifest.tails.len()] != [manifest.spec.tables.len(); 2] {
             return Err(garbled("its tables and parts do not match"));
         }
         self.agents.learn(manifest.pieces().flat_map(|piece| &piece.holders));

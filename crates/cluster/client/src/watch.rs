@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use tidewarp_checkpoint::{Manifest, Outcome, Part};
+use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceKind, positioned};
 use tidewarp_results::part_name;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -15,6 +15,15 @@ use crate::{Error, Run};
 /// How long a part is first sought, and at most, before the manifest is looked at for new holders.
 const FIRST_SEARCH: Duration = Duration::from_secs(2);
 const LONGEST_SEARCH: Duration = Duration::from_secs(16);
+/// A running table's tail that cannot be found has most likely been replaced.
+const TAIL_SEARCH: Duration = Duration::from_millis(100);
+
+/// A part or a tail.
+pub struct SavedRows {
+    pub first_row: u64,
+    pub kind: PieceKind,
+    pub bytes: Bytes,
+}
 
 /// Clones share one request to the cluster, which ends with the last of them.
 #[derive(Clone)]
@@ -48,7 +57,7 @@ impl Watch {
         Ok(Self { run: run.clone(), view, _task: task.into() })
     }
 
-    /// The latest manifest seen.
+    /// The furthest results seen, with the latest outcome. Its GVT never falls.
     pub fn manifest(&self) -> Arc<Manifest> {
         self.view.borrow().manifest.clone()
     }
@@ -71,22 +80,36 @@ impl Watch {
         stream::unfold(0, published).fuse()
     }
 
-    /// A published part's bytes. While the run goes on, its coordinator will either find a copy or stop it,
-    /// so only after that can the search fail.
-    pub async fn fetch(&self, table: usize, index: usize) -> Result<Bytes, Error> {
+    /// Waits until a row is saved, and says whether it was before the [`Watch::end`].
+    pub async fn wait_for_row(&self, table: usize, row: u64) -> bool {
+        let has_row = |manifest: &Manifest| manifest.locate_row(table, row).is_some();
+        has_row(&self.wait_for(has_row).await.manifest)
+    }
+
+    /// The part or tail that holds a saved row. While the run goes on, its coordinator will either find a copy or
+    /// stop it, so only after that can the search fail.
+    pub async fn fetch(&self, table: usize, row: u64) -> Result<SavedRows, Error> {
         let (mut search, mut searched_since_finish) = (FIRST_SEARCH, Duration::ZERO);
         loop {
             let View { manifest, .. } = self.view.borrow().clone();
-            let piece = &manifest.parts[table][index].piece;
-            let failure = match self.run.piece(piece, search).await {
-                Ok(bytes) => return Ok(bytes),
-                Err(failure) => failure,
-            };
+            let (first_row, Part { piece, .. }) = manifest
+                .locate_row(table, row)
+                .ok_or_else(|| Error::NotFound(format!("row {row} is not saved")))?;
+            let kind = piece.id.kind;
+            let may_be_replaced = kind != PieceKind::Part && manifest.outcome == Outcome::Running;
+            let failure =
+                match self.run.piece(piece, if may_be_replaced { TAIL_SEARCH } else { search }).await {
+                    Ok(bytes) => return Ok(SavedRows { first_row, kind, bytes }),
+                    Err(_) if may_be_replaced && self.view.borrow().failure.is_none() => continue,
+                    Err(failure) => failure,
+                };
             let end = self.view.borrow().end();
             if end.transpose()?.is_some() {
                 searched_since_finish += search;
             }
             if searched_since_finish > self.run.agents.patience() {
+                let index =
+                    positioned(&manifest.parts[table]).take_while(|&(first, _)| first < first_row).count();
                 return Err(Error::Stopped(format!(
                     "{}/{} (piece {}, held by {}) is missing: {failure}. Bring back a holder and resume, or \
                      resume with --recompute",
@@ -118,13 +141,9 @@ async fn keep_up(run: Run, sender: watch::Sender<View>) {
     }
 }
 
-/// The agents promise this. It costs little to be sure before rows of two manifests are put together.
+/// The agents promise that manifests agree. It costs little to be sure before their rows are put together.
 fn check_succession(seen: &Manifest, next: Manifest) -> Result<Manifest, Error> {
-    let extends = |(seen, next): (&Vec<Part>, &Vec<Part>)| {
-        seen.len() <= next.len() && seen.iter().zip(next).all(|(seen, next)| seen.digest == next.digest)
-    };
-    if next.gvt >= seen.gvt && next.spec == seen.spec && seen.parts.iter().zip(&next.parts).all(extends) {
-        return Ok(next);
-    }
-    Err(Error::Stopped(format!("the cluster took back results that it had published at time {}", seen.gvt)))
+    let contradiction =
+        || format!("the cluster contradicted results that it had published at time {}", seen.gvt);
+    seen.updated_by(next).ok_or_else(|| Error::Stopped(contradiction()))
 }

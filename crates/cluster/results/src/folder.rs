@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -14,6 +15,7 @@ use tidewarp_format::RESULTS;
 use tidewarp_model::Table;
 
 use crate::Error;
+use crate::tables::Tables;
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(400);
 
@@ -41,6 +43,10 @@ impl Folder {
     /// What was asked for, so that it can be resumed and verified.
     pub const REQUEST: &str = "run.json";
     pub const SUMMARY: &str = "summary.json";
+    /// In a table's folder, a stopped run's rows past its last whole part. Its name sorts after those of the parts.
+    pub const TAIL: &str = "tail.parquet";
+    /// Where files go that were found in a table's folder, and are not the run's.
+    pub const SET_ASIDE: &str = "set-aside";
     /// Begins the name of a file that is still being written.
     pub const DRAFT_PREFIX: &str = ".draft-";
 
@@ -84,8 +90,17 @@ impl Folder {
         self.read(Path::new(table).join(part_name(index)))
     }
 
-    /// A table's Parquet files, in name order.
-    pub fn parts(&self, table: &str) -> Result<Vec<PathBuf>, Error> {
+    /// The table's tail, if it has one, and it follows directly on so many parts.
+    pub fn read_tail_after(&self, table: &str, parts: usize) -> Result<Option<Vec<u8>>, Error> {
+        let tail = self.read(Path::new(table).join(Self::TAIL))?;
+        // Listed after the tail is read, since a resumed run removes the tail before it adds a part.
+        let is_part = |file: &&PathBuf| !file.ends_with(Self::TAIL);
+        let follows = self.files(table)?.iter().filter(is_part).count() == parts;
+        Ok(tail.filter(|_| follows))
+    }
+
+    /// A table's Parquet files, in name order: its parts, and then any tail.
+    pub fn files(&self, table: &str) -> Result<Vec<PathBuf>, Error> {
         let folder = self.0.join(table);
         let mut paths = list(&folder).map_err(Error::at(&folder))?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));
@@ -98,6 +113,7 @@ impl Folder {
 #[derive(Debug)]
 pub struct Writer {
     folder: Folder,
+    pub(crate) tables: Mutex<Tables>,
     _lock: File,
 }
 
@@ -113,7 +129,7 @@ impl Writer {
         fs::create_dir_all(path).map_err(Error::at(path))?;
         let writer = Self::reopen(path)?;
         if RUN_FILES.iter().any(|name| path.join(name).exists())
-            || tables.iter().any(|table| writer.parts(&table.name).is_ok_and(|parts| !parts.is_empty()))
+            || tables.iter().any(|table| writer.files(&table.name).is_ok_and(|files| !files.is_empty()))
         {
             return Err(Error::Occupied(path.into()));
         }
@@ -141,11 +157,11 @@ impl Writer {
                 fs::remove_file(&file).map_err(Error::at(&file))?;
             }
         }
-        Ok(Self { folder, _lock: lock })
+        Ok(Self { folder, tables: Mutex::default(), _lock: lock })
     }
 
     /// Writes and syncs a file that nobody sees yet. Many threads may do so at once.
-    pub fn draft(&self, bytes: &[u8]) -> Result<Draft, Error> {
+    pub(crate) fn draft(&self, bytes: &[u8]) -> Result<Draft, Error> {
         self.draft_with_mode(bytes, 0o666)
     }
 
@@ -163,26 +179,7 @@ impl Writer {
         self.publish(self.draft_with_mode(&self.json(name, value)?, 0o600)?, name)
     }
 
-    /// Makes a draft appear as a part. Publish a table's parts in order, so that readers see no gap.
-    pub fn publish_part(&self, draft: Draft, table: &str, index: usize) -> Result<(), Error> {
-        self.publish(draft, Path::new(table).join(part_name(index)))
-    }
-
-    /// Gives each table that has no part an empty one, so that readers find its columns. Only for a
-    /// finished run, since parts never change.
-    pub fn finish_tables(&self, tables: &[Table]) -> Result<(), Error> {
-        for table in tables {
-            if self.parts(&table.name)?.is_empty() {
-                let part = tidewarp_rows::encode_part(table, &[]).expect("no rows always fit their table");
-                self.publish_part(self.draft(&part.parquet)?, &table.name, 0)?;
-            }
-            // The summary, which comes next, must not outlast the names of the parts in a power cut.
-            sync_names(&self.path().join(&table.name))?;
-        }
-        Ok(())
-    }
-
-    pub fn remove(&self, name: &str) -> Result<(), Error> {
+    pub fn remove(&self, name: impl AsRef<Path>) -> Result<(), Error> {
         let path = self.path().join(name);
         unless_absent(fs::remove_file(&path)).map(drop).map_err(Error::at(&path))
     }
@@ -206,7 +203,7 @@ impl Writer {
         write().map_err(Error::at(self.path()))
     }
 
-    fn publish(&self, draft: Draft, name: impl AsRef<Path>) -> Result<(), Error> {
+    pub(crate) fn publish(&self, draft: Draft, name: impl AsRef<Path>) -> Result<(), Error> {
         let path = self.path().join(name);
         path.parent().map_or(Ok(()), fs::create_dir_all).map_err(Error::at(&path))?;
         draft.0.persist(&path).map_err(Error::at(&path))
@@ -222,9 +219,15 @@ impl Deref for Writer {
 }
 
 /// A finished file under a hidden name. Dropping it deletes the file.
-pub struct Draft(TempPath);
+pub(crate) struct Draft(TempPath);
 
-fn sync_names(folder: &Path) -> Result<(), Error> {
+impl Draft {
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+}
+
+pub(crate) fn sync_names(folder: &Path) -> Result<(), Error> {
     File::open(folder).and_then(|folder| folder.sync_all()).map_err(Error::at(folder))
 }
 
@@ -236,11 +239,11 @@ fn is_granted(lock: Result<(), TryLockError>) -> io::Result<bool> {
     }
 }
 
-fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     unless_absent(fs::read_dir(folder))?.into_iter().flatten().map(|entry| Ok(entry?.path())).collect()
 }
 
-fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),

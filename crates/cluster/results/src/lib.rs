@@ -1,15 +1,19 @@
 //! The folder that a run leaves its results in, and their check against a sequential run.
 
 mod folder;
+mod ledger;
 mod summary;
+mod tables;
 mod timeline;
 mod verify;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use folder::{Draft, Folder, Writer, part_name};
+pub use folder::{Folder, Writer, part_name};
+pub use ledger::Ledger;
 pub use summary::{State, Summary, hex, named_totals};
+pub use tables::{CheckedPart, SetAside};
 pub use tidewarp_telemetry::{TIMELINE_COLUMNS, TimelineRow};
 pub use verify::{Difference, Verifier};
 
@@ -23,6 +27,10 @@ pub enum Error {
     Occupied(PathBuf),
     #[error("`{0}` cannot name a table: use letters, digits, `_` and `-`")]
     TableName(String),
+    #[error("{} was changed or removed after it had been checked; `tidewarp resume` restores it", .0.display())]
+    PartChanged(PathBuf),
+    #[error("the parts in the folder have the digest {found}, but the run's is {expected}")]
+    WrongDigest { found: String, expected: String },
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
     #[error(transparent)]

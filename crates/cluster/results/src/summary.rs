@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidewarp_model::{ModelSpec, Table, Time, TotalFormat};
-use tidewarp_rows::{RowDigest, read_words, run_digest};
+use tidewarp_model::{ModelSpec, Time, TotalFormat};
 
 use crate::{Error, Folder, Writer};
 
@@ -52,6 +51,24 @@ pub struct Summary {
     pub statistics: Value,
 }
 
+impl Summary {
+    #[must_use]
+    pub fn stopped(self, reason: impl ToString) -> Self {
+        Self { state: State::Stopped, reason: Some(reason.to_string()), ..self }
+    }
+
+    /// A run may stop again before it has come as far as its folder had. The folder's results then still stand.
+    #[must_use]
+    pub fn or_further(self, earlier: Option<&Self>) -> Self {
+        let progress = |summary: &Self| (summary.rows.values().sum::<u64>(), summary.published_gvt);
+        let Some(earlier) = earlier.filter(|earlier| progress(earlier) > progress(&self)) else {
+            return self;
+        };
+        let missing = if self.missing.is_empty() { earlier.missing.clone() } else { self.missing };
+        Self { state: self.state, reason: self.reason, missing, wall_s: self.wall_s, ..earlier.clone() }
+    }
+}
+
 /// How digests are written.
 pub fn hex(value: u64) -> String {
     format!("{value:016x}")
@@ -70,17 +87,6 @@ impl Folder {
     /// There is none while a run goes on, or after it was killed.
     pub fn summary(&self) -> Result<Option<Summary>, Error> {
         self.read_json(Self::SUMMARY)
-    }
-
-    /// The `digest` of the rows that are in the folder, unless a part cannot be read.
-    pub fn digest(&self, tables: &[Table]) -> Option<String> {
-        let of_table = |table: &Table| {
-            self.parts(&table.name).ok()?.iter().try_fold(RowDigest::default(), |digest, part| {
-                let words = read_words(table, std::fs::read(part).ok()?.into()).ok()?;
-                Some(digest.then(RowDigest::of_rows(table.width(), &words)))
-            })
-        };
-        Some(hex(run_digest(tables.iter().map(of_table).collect::<Option<Vec<_>>>()?)))
     }
 }
 

@@ -37,7 +37,12 @@ impl<'a> Verifier<'a> {
             Some(summary) if summary.missing.is_empty() => summary.published_gvt.unwrap_or(0),
             _ => 0,
         };
-        let saved = |table: &'a Table| Ok(SavedTable::new(table, folder.parts(&table.name)?));
+        let saved = |table: &'a Table| {
+            let mut files = folder.files(&table.name)?;
+            // With no summary the run may be going on, and a part may take the tail's place at any moment.
+            files.retain(|file| summary.is_some() || !file.ends_with(Folder::TAIL));
+            Ok(SavedTable::new(table, files))
+        };
         let tables = spec.tables.iter().map(saved).collect::<Result<_, Error>>()?;
         Ok(Self { spec, summary, tables, complete_before })
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewarp_model::{Column, ColumnKind, ModelSpec, Scenario, Table, Total, TotalFormat};
-use tidewarp_rows::{Key, RowDigest};
+use tidewarp_rows::RowDigest;
 
 use crate::store::{MANIFEST_SUFFIX, unseal};
 use crate::{
@@ -89,7 +89,7 @@ struct OldPiece {
 struct OldPart {
     piece: OldPiece,
     bytes: u64,
-    keys: [OldKey; 2],
+    _keys: [OldKey; 2],
     rows: u64,
     hash: u64,
 }
@@ -147,6 +147,7 @@ impl From<OldManifest> for Manifest {
             gvt: old.gvt,
             is_catching_up: false,
             state: Vec::new(),
+            tails: vec![None; old.parts.len()],
             parts: old.parts.into_iter().map(|parts| parts.into_iter().map(Part::from).collect()).collect(),
             events_committed: old.events_committed,
             event_digest: old.event_digest,
@@ -168,14 +169,8 @@ impl OldPiece {
 }
 
 impl From<OldPart> for Part {
-    fn from(OldPart { piece, bytes, keys, rows, hash }: OldPart) -> Self {
-        let [start, end] = keys.map(|(time, lp)| Key { time, lp });
-        Self {
-            piece: piece.of_kind(PieceKind::Part),
-            bytes,
-            keys: start..end,
-            digest: RowDigest { rows, hash },
-        }
+    fn from(OldPart { piece, bytes, rows, hash, .. }: OldPart) -> Self {
+        Self { piece: piece.of_kind(PieceKind::Part), bytes, digest: RowDigest { rows, hash } }
     }
 }
 

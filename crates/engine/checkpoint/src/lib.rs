@@ -14,7 +14,7 @@ mod store;
 
 pub use disk::Disk;
 pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
-pub use manifest::{Manifest, ManifestSummary, Part, PieceRef, StatePiece};
+pub use manifest::{Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use piece::{CutId, PieceId, PieceKind};
 pub use statistics::{Counters, Statistics};

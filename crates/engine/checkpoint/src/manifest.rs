@@ -1,11 +1,9 @@
 //! The description of a checkpoint: all the state at one cut, and all the output before it.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use tidewarp_format::tolerant;
 use tidewarp_model::{ModelSpec, TileId, Time};
-use tidewarp_rows::{Key, RowDigest};
+use tidewarp_rows::RowDigest;
 
 use crate::{Address, CheckpointId, EpochId, HistoryId, Outcome, PieceId, RunId, Settings, Statistics};
 
@@ -31,8 +29,10 @@ pub struct Manifest {
     pub is_catching_up: bool,
     /// Every tile's state at the GVT. It is empty at the model's start, and once the run has reached its end.
     pub state: Vec<StatePiece>,
-    /// For each table of the spec, its parts in order.
+    /// For each table of the spec, its parts in order. They are the same in every history of the run.
     pub parts: Vec<Vec<Part>>,
+    /// For each table, the saved rows that do not yet fill a part. At the run's end they become its last part.
+    pub tails: Vec<Option<Part>>,
     pub events_committed: u64,
     pub event_digest: u64,
     /// The model's totals, in the spec's order. Empty until the run has finished.
@@ -71,6 +71,35 @@ impl Manifest {
         }
     }
 
+    pub fn pieces(&self) -> impl Iterator<Item = &PieceRef> {
+        let state = self.state.iter().map(|state| &state.piece);
+        let rows = self.parts.iter().flatten().chain(self.tails.iter().flatten());
+        [&self.scenario].into_iter().chain(state).chain(rows.map(|part| &part.piece))
+    }
+
+    pub fn pieces_mut(&mut self) -> impl Iterator<Item = &mut PieceRef> {
+        let state = self.state.iter_mut().map(|state| &mut state.piece);
+        let rows = self.parts.iter_mut().flatten().chain(self.tails.iter_mut().flatten());
+        [&mut self.scenario].into_iter().chain(state).chain(rows.map(|part| &mut part.piece))
+    }
+
+    /// All of a table's saved rows, in order.
+    pub fn parts_and_tail(&self, table: usize) -> impl Iterator<Item = &Part> {
+        self.parts[table].iter().chain(&self.tails[table])
+    }
+
+    /// The part or tail that holds a row, after the position of its own first row.
+    pub fn locate_row(&self, table: usize, row: u64) -> Option<(u64, &Part)> {
+        positioned(self.parts_and_tail(table)).find(|(first, part)| row < first + part.digest.rows)
+    }
+
+    /// The digest of each table's saved rows.
+    pub fn digests(&self) -> Vec<RowDigest> {
+        let digest =
+            |table| self.parts_and_tail(table).fold(RowDigest::default(), |all, part| all.then(part.digest));
+        (0..self.parts.len()).map(digest).collect()
+    }
+
     /// Whether the two could be checkpoints of one run, as far as their digests show.
     pub fn agrees_with(&self, other: &Self) -> bool {
         let sums = |manifest: &Self| (manifest.events_committed, manifest.event_digest, manifest.digests());
@@ -79,23 +108,31 @@ impl Manifest {
             && (self.gvt != other.gvt || sums(self) == sums(other))
     }
 
-    pub fn pieces(&self) -> impl Iterator<Item = &PieceRef> {
-        let state = self.state.iter().map(|state| &state.piece);
-        [&self.scenario].into_iter().chain(state).chain(self.parts.iter().flatten().map(|part| &part.piece))
+    /// What a client that knew this knows once it is offered another, or `None` if the two contradict each other.
+    ///
+    /// A cluster that has lost its record may offer less than it did. The client then keeps the results that it knows of,
+    /// and takes only the news: how the run stands, and who holds the parts now.
+    pub fn updated_by(&self, offered: Self) -> Option<Self> {
+        let (earlier, later) = if offered.gvt < self.gvt { (&offered, self) } else { (self, &offered) };
+        let has_all_parts = earlier.parts.iter().zip(&later.parts).all(|(few, many)| few.len() <= many.len());
+        if self.spec != offered.spec || !self.agrees_with(&offered) || !has_all_parts {
+            return None;
+        }
+        if offered.gvt >= self.gvt {
+            return Some(offered);
+        }
+        let Self { id, outcome, is_catching_up, parts, .. } = offered;
+        let mut known = Self { id, outcome, is_catching_up, ..self.clone() };
+        for (known, offered) in known.parts.iter_mut().zip(parts) {
+            known.splice(..offered.len(), offered);
+        }
+        (known.outcome != Outcome::Finished).then_some(known)
     }
+}
 
-    pub fn pieces_mut(&mut self) -> impl Iterator<Item = &mut PieceRef> {
-        let state = self.state.iter_mut().map(|state| &mut state.piece);
-        let parts = self.parts.iter_mut().flatten().map(|part| &mut part.piece);
-        [&mut self.scenario].into_iter().chain(state).chain(parts)
-    }
-
-    /// The digest of each table's saved rows.
-    pub fn digests(&self) -> Vec<RowDigest> {
-        let digest =
-            |parts: &Vec<Part>| parts.iter().fold(RowDigest::default(), |all, part| all.then(part.digest));
-        self.parts.iter().map(digest).collect()
-    }
+/// Each part, after the position of its first row.
+pub fn positioned<'a>(parts: impl IntoIterator<Item = &'a Part>) -> impl Iterator<Item = (u64, &'a Part)> {
+    parts.into_iter().scan(0, |rows, part| Some((std::mem::replace(rows, *rows + part.digest.rows), part)))
 }
 
 /// As much of a manifest as a new record needs to enter its run.
@@ -131,11 +168,10 @@ pub struct StatePiece {
     pub tiles_by_worker: Vec<Vec<TileId>>,
 }
 
-/// A Parquet file with all of a table's rows in a range of keys.
+/// Consecutive rows of a table: a Parquet file, or the packed blocks of a tail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub piece: PieceRef,
     pub bytes: u64,
-    pub keys: Range<Key>,
     pub digest: RowDigest,
 }

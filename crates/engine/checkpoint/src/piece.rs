@@ -15,6 +15,8 @@ pub enum PieceKind {
     Part,
     /// The tiles of one machine.
     State(CutId),
+    /// A table's rows past its last whole part.
+    Tail(CutId),
 }
 
 /// The cut that a piece was made for, from which tidying can tell whether a checkpoint replaces it.
@@ -30,7 +32,7 @@ impl PieceKind {
     pub fn cut(self) -> Option<CutId> {
         match self {
             Self::Scenario | Self::Part => None,
-            Self::State(cut) => Some(cut),
+            Self::State(cut) | Self::Tail(cut) => Some(cut),
         }
     }
 
@@ -39,6 +41,7 @@ impl PieceKind {
             Self::Scenario => "scenario",
             Self::Part => "parquet",
             Self::State(_) => "state",
+            Self::Tail(_) => "tail",
         }
     }
 }
@@ -64,12 +67,13 @@ impl PieceId {
         let (stem, extension) = name.split_once('.')?;
         let fields: Vec<&str> = stem.split('-').collect();
         let [run, scenario, hash, cut @ ..] = &fields[..] else { return None };
+        let cut_id =
+            |epoch: &str, time: &str| Some(CutId { epoch: epoch.parse().ok()?, time: time.parse().ok()? });
         let kind = match (extension, cut) {
             ("scenario", []) => PieceKind::Scenario,
             ("parquet", []) => PieceKind::Part,
-            ("state", [epoch, time]) => {
-                PieceKind::State(CutId { epoch: epoch.parse().ok()?, time: time.parse().ok()? })
-            }
+            ("state", [epoch, time]) => PieceKind::State(cut_id(epoch, time)?),
+            ("tail", [epoch, time]) => PieceKind::Tail(cut_id(epoch, time)?),
             _ => return None,
         };
         let history = HistoryId { run: run.parse().ok()?, scenario: u64::from_str_radix(scenario, 16).ok()? };

@@ -11,6 +11,7 @@ pub use format::{Format, Problem, Unreadable};
 pub const MANIFEST: Format = Format::new("manifest", 1..=1);
 pub const SCENARIO: Format = Format::new("scenario", 1..=1);
 pub const STATE: Format = Format::new("state", 1..=1);
+pub const TAIL: Format = Format::new("tail", 1..=1);
 /// A part is plain Parquet, with its version in the key-value metadata.
 pub const PART: Format = Format::new("part", 0..=1);
 /// Each JSON file of a results folder has its version under the key `format`.

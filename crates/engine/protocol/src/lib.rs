@@ -24,7 +24,7 @@ pub use config::AgentConfig;
 pub use election::Swapped;
 pub use message::{
     AgentHeartbeat, Broadcast, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut, Message, PartOrder,
-    RunHoldings, Source, ToAgent, ToCoordinator, Work,
+    Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
 pub use outbox::AgentOutput;
 pub use record::{Census, Entry, NoAnswer, Record, Standing};

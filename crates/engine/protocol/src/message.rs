@@ -1,6 +1,5 @@
 //! What agents say to each other.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
-use tidewarp_rows::{Block, Key, RowDigest};
+use tidewarp_rows::{Block, BlockSpan, RowDigest, Slice};
 
 use crate::round::{Poll, Report};
 
@@ -181,9 +180,20 @@ pub struct Source {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartOrder {
     pub table: u32,
-    pub keys: Range<Key>,
+    /// Saved rows that come first. The maker has them on its disk.
+    pub tail: Option<PieceId>,
+    /// The rows of this cut.
+    pub slice: Slice,
+    pub product: Product,
     /// A position among the members.
     pub maker: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Product {
+    Part,
+    /// The rows are too few for a part.
+    Tail,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -222,6 +232,6 @@ pub struct Inventory {
 pub struct MachineCut {
     pub tiles_by_worker: Vec<Vec<TileId>>,
     pub sums: CutSums,
-    /// For each table, the first key and the size of each block, from which parts are planned.
-    pub samples: Vec<Vec<(Key, u32)>>,
+    /// For each table, the spans of its blocks, from which parts are planned.
+    pub spans: Vec<Vec<BlockSpan>>,
 }

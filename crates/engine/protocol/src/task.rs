@@ -1,7 +1,6 @@
 //! Work that would block an agent: reading, writing, merging rows and building a model.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,9 +10,9 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{ModelSpec, Scenario, Table, TileGeometry, TileId};
-use tidewarp_rows::{Block, Key};
+use tidewarp_model::{ModelSpec, Scenario, TileGeometry, TileId};
 
+use crate::agent::Merge;
 use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -37,7 +36,7 @@ pub(crate) enum Task {
     ReadPiece { piece: PieceId, to: Address },
     ReadTiles { piece: PieceId, tiles: Vec<TileId>, to: Address },
     MakeState { history: HistoryId, cut: CutId, tiles: Vec<(TileId, Bytes)> },
-    MakePart { history: HistoryId, order: u32, table: Table, keys: Range<Key>, sources: Vec<Vec<Block>> },
+    MakePart(Merge),
     Keep { piece: PieceId, bytes: Bytes },
     KeepManifest(Arc<Manifest>),
     Tidy { manifest: Arc<Manifest>, completeness: Completeness },
@@ -133,11 +132,9 @@ fn perform(
             let piece = PieceId::of(history, PieceKind::State(cut), &bytes);
             TaskOutput::Made { piece, bytes, news: ToCoordinator::StateMade(piece) }
         }
-        Task::MakePart { history, order, table, keys, sources } => {
-            let tidewarp_rows::Part { parquet, digest } = tidewarp_rows::assemble(&table, &sources, keys)?;
-            let piece = PieceId::of(history, PieceKind::Part, &parquet);
-            let news = ToCoordinator::PartMade { order, piece, bytes: parquet.len() as u64, digest };
-            TaskOutput::Made { piece, bytes: parquet, news }
+        Task::MakePart(merge) => {
+            let (piece, bytes, news) = merge.perform(store)?;
+            TaskOutput::Made { piece, bytes, news }
         }
         Task::Keep { piece, bytes } if !piece.matches(&bytes) => {
             TaskOutput::Trouble(format!("{piece} came damaged"))

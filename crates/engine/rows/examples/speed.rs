@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ColumnKind::U32, Table};
-use tidewarp_rows::{Key, assemble, encode_blocks};
+use tidewarp_rows::{Key, Slice, Tail, assemble, encode_blocks};
 
 const SOURCES: u64 = 600;
 const ROWS: u64 = 600_000;
@@ -32,7 +32,8 @@ fn time(name: &str, limits: &[u64], key: impl Fn(u64) -> [u64; 2]) {
         let began = Instant::now();
         let blocks: Vec<_> = sources.iter().map(|rows| encode_blocks(table.width(), rows)).collect();
         let encoded = began.elapsed();
-        let part = assemble(&table, &blocks, Key::MIN..Key::MAX).expect("the blocks are sound");
+        let all = Slice { keys: Key::MIN..=Key::MAX, skip: 0, rows: ROWS as u32 };
+        let part = assemble(&table, &Tail::default(), &blocks, &all).expect("the blocks are sound");
         let each = |amount: u128| amount as f64 / ROWS as f64;
         println!(
             "{name}: a row takes {:.0} ns and {:.1} bytes in a block, then {:.0} ns and {:.1} bytes in a part",

@@ -1,23 +1,29 @@
 //! Sorted rows in small packed blocks, whose first and last keys say where to send them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::order::stable_order;
+use crate::order::stable_selection;
 use crate::packing::{pack, unpack};
 use crate::{Key, RowsError};
 
-pub const MOST_ROWS_IN_A_BLOCK: usize = 512;
+pub const MOST_ROWS_IN_A_BLOCK: usize = 256;
 
 /// Rows in order. Rows with equal keys may run on into the next block.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Block {
+    pub span: BlockSpan,
+    pub bytes: Bytes,
+}
+
+/// All that need be known of a block to plan parts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockSpan {
     pub first: Key,
     pub last: Key,
     pub rows: u32,
-    pub bytes: Bytes,
 }
 
 /// Sorts whole rows of `width` words stably by key, and packs them.
@@ -28,33 +34,41 @@ pub fn encode_blocks(width: usize, rows: &[u64]) -> Vec<Block> {
     );
     let row = |position: u32| &rows[position as usize * width..][..width];
     let key = |row: &[u64]| Key::of_words(row[0], row[1]);
-    let mut columns = vec![[0; MOST_ROWS_IN_A_BLOCK]; width];
-    let mut bytes = Vec::new();
+    let mut columns = vec![Vec::new(); width];
     let encode = |positions: &[u32]| {
+        columns.iter_mut().for_each(|column| column.resize(positions.len(), 0));
         for (index, &position) in positions.iter().enumerate() {
             columns.iter_mut().zip(row(position)).for_each(|(column, &value)| column[index] = value);
         }
-        bytes.clear();
-        columns.iter_mut().for_each(|column| pack(&mut column[..positions.len()], &mut bytes));
-        Block {
-            first: key(row(positions[0])),
-            last: key(row(positions[positions.len() - 1])),
-            rows: positions.len() as u32,
-            bytes: Bytes::copy_from_slice(&bytes),
-        }
+        Block::pack(&mut columns, 0..positions.len())
     };
-    stable_order(rows.chunks_exact(width).map(key)).chunks(MOST_ROWS_IN_A_BLOCK).map(encode).collect()
+    let order = stable_selection(rows.chunks_exact(width).map(key), 0..rows.len() / width);
+    order.chunks(MOST_ROWS_IN_A_BLOCK).map(encode).collect()
+}
+
+/// Packs columns that are already in order, and uses them as scratch space.
+pub(crate) fn pack_columns(columns: &mut [Vec<u64>]) -> impl Iterator<Item = Block> {
+    let rows = columns[0].len();
+    let starts = (0..rows).step_by(MOST_ROWS_IN_A_BLOCK);
+    starts.map(move |start| Block::pack(columns, start..rows.min(start + MOST_ROWS_IN_A_BLOCK)))
 }
 
 impl Block {
-    /// Whether any of its rows could lie in this range.
-    pub fn overlaps(&self, keys: &Range<Key>) -> bool {
-        self.first < keys.end && self.last >= keys.start
+    fn pack(columns: &mut [Vec<u64>], rows: Range<usize>) -> Self {
+        let key = |row: usize| Key::of_words(columns[0][row], columns[1][row]);
+        let span = BlockSpan { first: key(rows.start), last: key(rows.end - 1), rows: rows.len() as u32 };
+        let mut bytes = Vec::with_capacity(8 * rows.len());
+        columns.iter_mut().for_each(|column| pack(&mut column[rows.clone()], &mut bytes));
+        Self { span, bytes: bytes.into_boxed_slice().into() }
     }
 
-    /// Appends its rows that lie in the range to the columns.
-    pub(crate) fn decode(&self, keys: &Range<Key>, columns: &mut [Vec<u64>]) -> Result<(), RowsError> {
-        let (mut bytes, rows, before) = (&self.bytes[..], self.rows as usize, columns[0].len());
+    /// Appends its rows that lie in the range to the columns, and says how many lay before it.
+    pub(crate) fn decode(
+        &self,
+        keys: &RangeInclusive<Key>,
+        columns: &mut [Vec<u64>],
+    ) -> Result<usize, RowsError> {
+        let (mut bytes, rows, before) = (&self.bytes[..], self.span.rows as usize, columns[0].len());
         if !(1..=MOST_ROWS_IN_A_BLOCK).contains(&rows) {
             return Err(RowsError::DamagedBlock);
         }
@@ -63,15 +77,15 @@ impl Block {
             unpack(&mut bytes, &mut column[before..]).ok_or(RowsError::DamagedBlock)?;
         }
         let key = |row: usize| Key::of_words(columns[0][before + row], columns[1][before + row]);
-        if !bytes.is_empty() || key(0) != self.first || key(rows - 1) != self.last {
+        if !bytes.is_empty() || key(0) != self.span.first || key(rows - 1) != self.span.last {
             return Err(RowsError::DamagedBlock);
         }
-        let start = (0..rows).take_while(|&row| key(row) < keys.start).count();
-        let end = rows - (start..rows).rev().take_while(|&row| key(row) >= keys.end).count();
+        let start = (0..rows).take_while(|&row| key(row) < *keys.start()).count();
+        let end = rows - (start..rows).rev().take_while(|&row| key(row) > *keys.end()).count();
         for column in columns {
             column.truncate(before + end);
             column.drain(before..before + start);
         }
-        Ok(())
+        Ok(start)
     }
 }

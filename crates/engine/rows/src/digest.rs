@@ -31,7 +31,15 @@ impl RowDigest {
         }
     }
 
-    pub(crate) fn of_hashes(hashes: impl ExactSizeIterator<Item = u64>) -> Self {
+    pub(crate) fn of_columns(columns: &[Vec<u64>]) -> Self {
+        let mut hashes = vec![0; columns[0].len()];
+        for column in columns {
+            hashes.iter_mut().zip(column).for_each(|(hash, &value)| *hash = absorb(*hash, value));
+        }
+        Self::of_hashes(hashes.into_iter())
+    }
+
+    fn of_hashes(hashes: impl ExactSizeIterator<Item = u64>) -> Self {
         let rows = hashes.len() as u64;
         Self { rows, hash: hashes.fold(0, |sum, hash| sum.wrapping_mul(BASE).wrapping_add(mix(hash))) }
     }
@@ -39,7 +47,7 @@ impl RowDigest {
 
 /// Adds a row's next word to its hash, which starts at 0. One-to-one in each argument.
 #[inline]
-pub(crate) fn absorb(hash: u64, word: u64) -> u64 {
+fn absorb(hash: u64, word: u64) -> u64 {
     let product = (hash ^ word).wrapping_mul(0x9fb2_1c65_1e98_df25);
     product ^ product >> 29
 }

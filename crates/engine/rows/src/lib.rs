@@ -1,24 +1,31 @@
 //! Output rows on their way from a worker to a Parquet file. Nothing here does any I/O.
 //!
 //! A row is a run of 64-bit words: `time`, `lp`, then its table's columns. A worker sorts and packs its
-//! rows with [`encode_blocks`]. Any machine can then [`assemble`] one range of keys, from all workers'
-//! blocks, into a finished [`Part`], so the merge into order is spread over the cluster.
+//! rows with [`encode_blocks`]. Any machine can then [`assemble`] one [`Slice`] of all workers' blocks into a
+//! finished [`Part`], so the merge into order is spread over the cluster. [`PartSizes`] says how many rows each
+//! part has, and the rows that do not yet fill one wait in a [`Tail`].
 
 mod block;
 mod digest;
 mod order;
 mod packing;
 mod part;
+mod part_sizes;
 mod read;
+mod slice;
+mod tail;
 mod version;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Time};
 
-pub use block::{Block, MOST_ROWS_IN_A_BLOCK, encode_blocks};
+pub use block::{Block, BlockSpan, MOST_ROWS_IN_A_BLOCK, encode_blocks};
 pub use digest::{RowDigest, run_digest};
 pub use part::{Part, assemble, encode_part, schema};
-pub use read::{batch_words, count_rows, read_batches, read_words};
+pub use part_sizes::PartSizes;
+pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, read_batches, read_words};
+pub use slice::{BlockIndex, Slice};
+pub use tail::Tail;
 pub use version::version_metadata;
 
 /// What a table is ordered by. Rows with equal keys stay in their order of emission.
@@ -42,6 +49,8 @@ impl Key {
 pub enum RowsError {
     #[error("a block of rows is damaged")]
     DamagedBlock,
+    #[error("the blocks lack some of the rows that they should hold")]
+    MissingRows,
     #[error("the columns are not those of table `{0}`")]
     WrongColumns(String),
     #[error("not readable as Parquet: {0}")]

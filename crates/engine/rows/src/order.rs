@@ -1,11 +1,12 @@
 //! A stable sort by key that moves only one integer for each row.
 
-use std::ops::{BitOr, Shl};
+use std::ops::{BitOr, Range, Shl};
 
 use crate::Key;
 
-/// The positions of these keys in sorted order, with equal keys kept in their given order.
-pub fn stable_order(keys: impl ExactSizeIterator<Item = Key> + Clone) -> Vec<u32> {
+/// Where the keys are that would fill the `wanted` places if all were sorted, with equal keys kept in their
+/// given order.
+pub fn stable_selection(keys: impl ExactSizeIterator<Item = Key> + Clone, wanted: Range<usize>) -> Vec<u32> {
     let count = u32::try_from(keys.len()).expect("under 2^32 rows are sorted at once");
     let (earliest, latest, any_lp) =
         keys.clone().fold((u64::MAX, 0, 0), |(earliest, latest, any_lp), key| {
@@ -15,13 +16,24 @@ pub fn stable_order(keys: impl ExactSizeIterator<Item = Key> + Clone) -> Vec<u32
     let position_mask = ((1_u64 << position_bits) - 1) as u32;
     let keys = keys.map(|key| Key { time: key.time - earliest, ..key });
     if bits(latest.saturating_sub(earliest)) + lp_bits + position_bits <= 64 {
-        sorted::<u64>(keys, lp_bits, position_bits).iter().map(|&word| word as u32 & position_mask).collect()
+        sorted::<u64>(keys, lp_bits, position_bits, wanted)
+            .iter()
+            .map(|&word| word as u32 & position_mask)
+            .collect()
     } else {
-        sorted::<u128>(keys, lp_bits, position_bits).iter().map(|&word| word as u32 & position_mask).collect()
+        sorted::<u128>(keys, lp_bits, position_bits, wanted)
+            .iter()
+            .map(|&word| word as u32 & position_mask)
+            .collect()
     }
 }
 
-fn sorted<Word>(keys: impl Iterator<Item = Key>, lp_bits: u32, position_bits: u32) -> Vec<Word>
+fn sorted<Word>(
+    keys: impl Iterator<Item = Key>,
+    lp_bits: u32,
+    position_bits: u32,
+    wanted: Range<usize>,
+) -> Vec<Word>
 where
     Word: From<u64> + From<u32> + Shl<u32, Output = Word> + BitOr<Output = Word> + Ord,
 {
@@ -29,6 +41,14 @@ where
         (Word::from(key.time) << lp_bits | key.lp.into()) << position_bits | position.into()
     };
     let mut words: Vec<Word> = keys.zip(0..).map(pack).collect();
+    if wanted.end < words.len() {
+        words.select_nth_unstable(wanted.end);
+        words.truncate(wanted.end);
+    }
+    if wanted.start > 0 {
+        words.select_nth_unstable(wanted.start - 1);
+        words.drain(..wanted.start);
+    }
     words.sort_unstable();
     words
 }

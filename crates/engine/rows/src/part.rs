@@ -1,6 +1,5 @@
 //! Merges blocks into one finished Parquet file.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, UInt32Array, UInt64Array};
@@ -13,9 +12,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{ColumnKind, Table};
 
-use crate::digest::absorb;
-use crate::order::stable_order;
-use crate::{Block, Key, RowDigest, RowsError};
+use crate::{Block, RowDigest, RowsError, Slice, Tail};
 
 /// Consecutive rows of a table. The same rows always give the same bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,24 +21,23 @@ pub struct Part {
     pub digest: RowDigest,
 }
 
-/// Merges the rows that lie in `keys`. Each source is blocks in order, and rows with equal keys keep the
-/// order of their sources.
-pub fn assemble(table: &Table, sources: &[Vec<Block>], keys: Range<Key>) -> Result<Part, RowsError> {
-    let mut columns = vec![Vec::new(); table.width()];
-    for block in sources.iter().flatten().filter(|block| block.overlaps(&keys)) {
-        block.decode(&keys, &mut columns)?;
-    }
-    let order = stable_order(columns[0].iter().zip(&columns[1]).map(|(&time, &lp)| Key::of_words(time, lp)));
-    write(table, order.len(), |column, values| {
-        let column = std::mem::take(&mut columns[column]);
-        values.extend(order.iter().map(|&position| column[position as usize]));
-    })
+/// Makes a part of a tail, which may be empty, and the slice that follows it. Each source is one worker's blocks.
+pub fn assemble(
+    table: &Table,
+    tail: &Tail,
+    sources: &[Vec<Block>],
+    slice: &Slice,
+) -> Result<Part, RowsError> {
+    let mut columns = tail.columns(table, 0)?;
+    slice.append_to(sources, &mut columns)?;
+    write(table, &columns)
 }
 
 /// Makes a part of whole rows that are already in order. With none, it is a file with only a schema.
 pub fn encode_part(table: &Table, rows: &[u64]) -> Result<Part, RowsError> {
     let rows = rows.chunks_exact(table.width());
-    write(table, rows.len(), |column, values| values.extend(rows.clone().map(|row| row[column])))
+    let column = |column| rows.clone().map(|row| row[column]).collect();
+    write(table, &(0..table.width()).map(column).collect::<Vec<_>>())
 }
 
 /// A table's columns as Arrow has them. `time` is signed, since that is what analysts subtract.
@@ -64,21 +60,19 @@ fn all_columns(table: &Table) -> impl Iterator<Item = (&str, ColumnKind)> {
     [("time", ColumnKind::I64), ("lp", ColumnKind::U32)].into_iter().chain(own)
 }
 
-fn write(table: &Table, rows: usize, mut fill: impl FnMut(usize, &mut Vec<u64>)) -> Result<Part, RowsError> {
-    let (mut hashes, mut values, mut arrays) = (vec![0; rows], Vec::with_capacity(rows), Vec::new());
-    for (column, (_, kind)) in all_columns(table).enumerate() {
-        values.clear();
-        fill(column, &mut values);
-        hashes.iter_mut().zip(&values).for_each(|(hash, &value)| *hash = absorb(*hash, value));
-        arrays.push(array(kind, &values));
-    }
-    let batch = RecordBatch::try_new(schema(table), arrays).map_err(RowsError::parquet)?;
+pub(crate) fn batch(table: &Table, columns: &[Vec<u64>]) -> Result<RecordBatch, RowsError> {
+    let arrays = all_columns(table).zip(columns).map(|((_, kind), values)| array(kind, values));
+    RecordBatch::try_new(schema(table), arrays.collect()).map_err(RowsError::parquet)
+}
+
+fn write(table: &Table, columns: &[Vec<u64>]) -> Result<Part, RowsError> {
+    let batch = batch(table, columns)?;
     let options = ArrowWriterOptions::new().with_properties(properties(table)).with_skip_arrow_metadata(true);
     let mut writer =
         ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options).map_err(RowsError::parquet)?;
     writer.write(&batch).map_err(RowsError::parquet)?;
     let parquet = writer.into_inner().map_err(RowsError::parquet)?.into();
-    Ok(Part { parquet, digest: RowDigest::of_hashes(hashes.into_iter()) })
+    Ok(Part { parquet, digest: RowDigest::of_columns(columns) })
 }
 
 fn array(kind: ColumnKind, values: &[u64]) -> ArrayRef {

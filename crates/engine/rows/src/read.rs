@@ -12,7 +12,7 @@ use tidewarp_model::Table;
 
 use crate::{RowsError, schema, version};
 
-const ROWS_IN_A_BATCH: usize = 65_536;
+pub const ROWS_IN_A_BATCH: usize = 65_536;
 
 /// A part's rows, one batch at a time, so that memory is bounded whatever the file claims.
 pub fn read_batches(

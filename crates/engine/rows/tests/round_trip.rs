@@ -1,7 +1,9 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tidewarp_model::{ColumnKind, Table};
-use tidewarp_rows::{Key, RowDigest, assemble, encode_blocks, encode_part, read_words};
+use tidewarp_rows::{
+    Block, BlockIndex, Key, RowDigest, Slice, Tail, assemble, encode_blocks, encode_part, read_words,
+};
 
 const WIDTH: usize = 7;
 type Row = [u64; WIDTH];
@@ -21,24 +23,53 @@ fn rows(most: usize) -> impl Strategy<Value = Vec<Row>> {
     })
 }
 
+fn spread_over_workers(rows: &[Row]) -> (Vec<Vec<Block>>, BlockIndex) {
+    let source = |worker| {
+        let own: Vec<Row> = rows.iter().copied().filter(|row| row[1] % 3 == worker).collect();
+        encode_blocks(WIDTH, own.as_flattened())
+    };
+    let sources: Vec<_> = (0..3).map(source).collect();
+    let index = BlockIndex::new(sources.iter().flatten().map(|block| &block.span));
+    (sources, index)
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn parts_hold_the_stably_sorted_rows_wherever_they_are_cut(mut rows in rows(4000), at: prop::sample::Index) {
-        let source = |source| {
-            let own: Vec<Row> = rows.iter().copied().filter(|row| row[1] % 3 == source).collect();
-            encode_blocks(WIDTH, own.as_flattened())
-        };
-        let sources: Vec<_> = (0..3).map(source).collect();
+    fn parts_hold_the_stably_sorted_rows_wherever_they_are_cut(mut rows in rows(4000), cuts: [prop::sample::Index; 2]) {
+        let (sources, index) = spread_over_workers(&rows);
         rows.sort_by_key(|row| (row[0], row[1]));
-        let cut = rows.get(at.index(rows.len() + 1)).map_or(Key::MAX, |row| Key { time: row[0], lp: row[1] as u32 });
-        let [early, late] = [Key::MIN..cut, cut..Key::MAX].map(|keys| assemble(&table(), &sources, keys).unwrap());
+        let mut cuts = cuts.map(|cut| cut.index(rows.len() + 1));
+        cuts.sort_unstable();
+        let mut digest = RowDigest::default();
+        for positions in [0..cuts[0], cuts[0]..cuts[1], cuts[1]..rows.len()] {
+            let slice = index.slice(positions.start as u64..positions.end as u64);
+            let part = assemble(&table(), &Tail::default(), &sources, &slice).unwrap();
+            let expected = rows[positions].as_flattened();
+            prop_assert_eq!(read_words(&table(), part.parquet.clone()).unwrap(), expected);
+            prop_assert_eq!(&part, &encode_part(&table(), expected).unwrap());
+            digest = digest.then(part.digest);
+        }
+        prop_assert_eq!(digest, RowDigest::of_rows(WIDTH, rows.as_flattened()));
+    }
 
-        let words = [&early, &late].map(|part| read_words(&table(), part.parquet.clone()).unwrap());
-        prop_assert_eq!(words.concat(), rows.as_flattened());
-        prop_assert_eq!(early.digest.then(late.digest), RowDigest::of_rows(WIDTH, rows.as_flattened()));
-        prop_assert_eq!(early, encode_part(&table(), &words[0]).unwrap());
+    #[test]
+    fn a_part_is_the_same_however_its_rows_waited_in_a_tail(mut rows in rows(4000), step in 1..1500_usize, skip: prop::sample::Index) {
+        rows.sort_by_key(|row| (row[0], row[1]));
+        let mut tail = Tail::default();
+        for (count, added) in rows.chunks(step.max(rows.len() / 8)).enumerate() {
+            let (sources, index) = spread_over_workers(added);
+            let slice = index.slice(0..index.rows());
+            let so_far = &rows[..tail.digest().rows as usize + added.len()];
+            let expected = encode_part(&table(), so_far.as_flattened()).unwrap();
+            prop_assert_eq!(&assemble(&table(), &tail, &sources, &slice).unwrap(), &expected, "after {}", count);
+            tail.extend(&table(), &sources, &slice).unwrap();
+            prop_assert_eq!((tail.digest(), tail.to_part(&table()).unwrap()), (expected.digest, expected));
+        }
+        let skip = skip.index(rows.len() + 1);
+        let batch = tail.to_batch(&table(), skip as u64).unwrap();
+        prop_assert_eq!(tidewarp_rows::batch_words(&table(), &batch).unwrap(), rows[skip..].as_flattened());
     }
 
     #[test]
@@ -62,9 +93,10 @@ proptest! {
         let mut blocks = encode_blocks(WIDTH, rows.as_flattened());
         for block in &mut blocks {
             block.bytes = damaged(&block.bytes, &damage);
-            block.rows = count.map_or(block.rows, |count| count >> (count % 32));
+            block.span.rows = count.map_or(block.span.rows, |count| count >> (count % 32));
         }
-        let _ = assemble(&table(), &[blocks], Key { time: 7, lp: 0 }..Key::MAX);
+        let slice = Slice { keys: Key { time: 7, lp: 0 }..=Key::MAX, skip: 2, rows: 3 };
+        let _ = assemble(&table(), &Tail::default(), &[blocks], &slice);
     }
 
     #[test]

@@ -1,15 +1,14 @@
 use std::io::{self, Stdout, Write};
-use std::pin::pin;
 use std::time::Duration;
 
 use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
-use futures_util::StreamExt;
-use tidewarp_client::{Run, Watch};
+use tidewarp_checkpoint::PieceKind;
+use tidewarp_client::{Run, SavedRows, Watch};
 use tidewarp_model::{ModelSpec, Table};
 use tidewarp_results::Folder;
-use tidewarp_rows::{count_rows, read_batches, schema};
+use tidewarp_rows::{Tail, count_rows, read_batches, schema};
 
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
@@ -63,11 +62,17 @@ async fn follow_run(run: &Run, options: &Options) -> anyhow::Result<()> {
     let watch = Watch::start(run).await.map_err(from_client)?;
     let manifest = watch.manifest();
     let table = options.table_in(&manifest.spec)?;
-    let mut printer = Printer::new(&manifest.spec.tables[table], options)?;
-    let mut parts = pin!(watch.parts(table));
-    while let Some((index, part)) = parts.next().await {
-        if !printer.skips(part.digest.rows) {
-            printer.print(watch.fetch(table, index).await.map_err(from_client)?)?;
+    let columns = &manifest.spec.tables[table];
+    let mut printer = Printer::new(columns, options)?;
+    printer.position = options.from;
+    while watch.wait_for_row(table, printer.position).await {
+        let SavedRows { first_row, kind, bytes } =
+            watch.fetch(table, printer.position).await.map_err(from_client)?;
+        // A part begins with the rows of the tail that it replaces, which may have been printed.
+        (printer.from, printer.position) = (printer.position, first_row);
+        match kind {
+            PieceKind::Part => printer.print(bytes)?,
+            _ => printer.print_batch(&Tail::decode(&bytes)?.to_batch(columns, 0)?)?,
         }
     }
     watch.end().await.map_err(from_client)?;
@@ -82,11 +87,13 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
         // Looked at before the parts are, so that the last of them are not missed.
         let is_in_use = folder.is_in_use()?;
         let summary = folder.summary()?;
-        while let Some(part) = folder.read_part(&table.name, index)?.map(Bytes::from) {
-            if !printer.skips(count_rows(part.clone())?) {
-                printer.print(part)?;
-            }
+        let has_stopped = summary.as_ref().map_or(!is_in_use, |summary| summary.reason.is_some());
+        while let Some(part) = folder.read_part(&table.name, index)? {
+            printer.take(part.into())?;
             index += 1;
+        }
+        if has_stopped && let Some(tail) = folder.read_tail_after(&table.name, index)? {
+            printer.take(tail.into())?;
         }
         match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
             None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
@@ -134,21 +141,24 @@ impl Printer {
         Ok(printer)
     }
 
-    /// Passes over a part of so many rows, if none of them is wanted.
-    fn skips(&mut self, rows: u64) -> bool {
-        let is_unwanted = self.position + rows <= self.from;
-        self.position += if is_unwanted { rows } else { 0 };
-        is_unwanted
+    /// Prints the next Parquet file, or passes over it if none of its rows is wanted.
+    fn take(&mut self, file: Bytes) -> anyhow::Result<()> {
+        let end = self.position + count_rows(file.clone())?;
+        if end > self.from {
+            self.print(file)?;
+        }
+        self.position = end;
+        Ok(())
     }
 
-    fn print(&mut self, part: Bytes) -> anyhow::Result<()> {
-        for batch in read_batches(part)? {
-            let batch = batch?;
-            let unwanted = batch.num_rows().min(self.from.saturating_sub(self.position) as usize);
-            self.position += batch.num_rows() as u64;
-            self.write(&batch.slice(unwanted, batch.num_rows() - unwanted))?;
-        }
-        Ok(())
+    fn print(&mut self, file: Bytes) -> anyhow::Result<()> {
+        read_batches(file)?.try_for_each(|batch| self.print_batch(&batch?))
+    }
+
+    fn print_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
+        let unwanted = batch.num_rows().min(self.from.saturating_sub(self.position) as usize);
+        self.position += batch.num_rows() as u64;
+        self.write(&batch.slice(unwanted, batch.num_rows() - unwanted))
     }
 
     fn write(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use tidewarp_web::report::Run;
 use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
-use crate::finish::{Stopwatch, closing_report};
+use crate::finish::{Stopwatch, finish};
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
 use crate::{Models, sequential};
@@ -33,13 +33,12 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
-    let (spec, earlier) = (model.spec(), folder.summary()?);
-    if let Some(earlier) = &earlier
-        && earlier.state == State::Finished
-        && folder.digest(&spec.tables).as_ref() == Some(&earlier.digest)
-    {
-        println!("{}", closing_report(&folder, &spec, earlier));
-        return Ok(());
+    let (spec, mut earlier) = (model.spec(), folder.summary()?);
+    if let Some(finished) = earlier.take_if(|earlier| earlier.state == State::Finished) {
+        if folder.append_finished_parts(&spec.tables, &finished)? {
+            return finish(&folder, &spec, finished);
+        }
+        earlier = Some(finished.stopped("the folder no longer holds the run's rows"));
     }
     if folder.version_of(Folder::REQUEST)? == Some(0) {
         return Err(Exit::BadInput.because(format!(
@@ -56,7 +55,7 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
     options.report.wait_for(&run, models, || {
         if matches!(request.engine, Engine::Sequential) {
-            return sequential::run(&*model, &folder, &stopwatch);
+            return sequential::run(&*model, &folder, earlier.as_ref(), &stopwatch);
         }
         drop(model);
         let start = Start::Resume {

@@ -83,7 +83,7 @@ impl Launcher {
             Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
         self.report.follow(&run, models, || {
             if self.sequential {
-                return sequential::run(&*model, &folder, stopwatch);
+                return sequential::run(&*model, &folder, None, stopwatch);
             }
             drop(model);
             distributed::run(&request, &spec, folder, Start::Submit, &self.access, stopwatch)

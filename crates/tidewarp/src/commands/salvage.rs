@@ -1,12 +1,16 @@
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Contents, Manifest, Outcome, PieceRef, PieceStore, RunId, format_0};
+use tidewarp_checkpoint::{
+    Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, format_0, positioned,
+};
 use tidewarp_format::SCENARIO;
-use tidewarp_model::Scenario;
+use tidewarp_model::{Scenario, Table};
 use tidewarp_node::RealDisk;
-use tidewarp_results::{Writer, part_name};
+use tidewarp_results::{Folder, State, Writer, part_name};
+use tidewarp_rows::Tail;
 
 use crate::Models;
 use crate::distributed::summarise;
@@ -33,7 +37,8 @@ pub struct Options {
 
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let disks = Disks::open(&options.data)?;
-    let manifest = disks.newest_manifest(options.run)?;
+    let manifests = disks.manifests(options.run)?;
+    let manifest = &manifests[0];
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario)?;
     let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
@@ -43,7 +48,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
             note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
         }
     }
-    let missing = copy_parts(&manifest, &disks, &folder)?;
+    let missing = copy_rows(&manifests, &disks, &folder)?;
     let reason = if !missing.is_empty() {
         let elsewhere = options.out.join(AFTER_GAPS);
         Some(format!(
@@ -51,13 +56,15 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
             elsewhere.display(),
             missing.join("\n  ")
         ))
-    } else if manifest.outcome == Outcome::Finished {
-        folder.finish_tables(&spec.tables)?;
+    } else if manifest.is_final() {
         None
     } else {
         Some(format!("the run had been saved only up to {}", spec.format_time(manifest.gvt)))
     };
-    let summary = summarise(&manifest, &folder, reason)?;
+    let summary = summarise(manifest, &folder, reason)?;
+    if summary.state == State::Finished {
+        folder.finish_tables(&spec.tables, &summary.digest)?;
+    }
     folder.write_timeline(&[])?;
     folder.write_summary(&summary)?;
     println!("{}", closing_report(&folder, spec, &summary));
@@ -70,24 +77,38 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     }
 }
 
-/// Returns a line for each part that is missing.
-fn copy_parts(manifest: &Manifest, disks: &Disks, folder: &Writer) -> anyhow::Result<Vec<String>> {
+/// Copies what the first manifest lists, and returns a line for each part or tail that is missing.
+fn copy_rows(manifests: &[Manifest], disks: &Disks, folder: &Writer) -> anyhow::Result<Vec<String>> {
     let mut missing = Vec::new();
-    for (table, parts) in manifest.spec.tables.iter().zip(&manifest.parts) {
-        let (mut place, mut first_row) = (PathBuf::from(&table.name), 0);
-        for (index, part) in parts.iter().enumerate() {
-            let rows = first_row..first_row + part.digest.rows;
-            if let Some(bytes) = disks.piece(&part.piece) {
-                folder.write(place.join(part_name(index)), &bytes)?;
-            } else {
-                let (name, holders) = (part_name(index), part.piece.holders.join(", "));
-                missing.push(format!(
-                    "{}/{name}: rows {rows:?}, piece {}, held by {holders}",
-                    table.name, part.piece.id
-                ));
-                place = Path::new(AFTER_GAPS).join(&table.name);
+    for (number, table) in manifests[0].spec.tables.iter().enumerate() {
+        let mut has_gap = false;
+        for (index, (first_row, part)) in positioned(manifests[0].parts_and_tail(number)).enumerate() {
+            let is_tail = part.piece.id.kind != PieceKind::Part;
+            let name =
+                Path::new(&table.name).join(if is_tail { Folder::TAIL.into() } else { part_name(index) });
+            match disks.parquet(table, part)? {
+                Some(file) if has_gap => folder.write(Path::new(AFTER_GAPS).join(name), &file.parquet)?,
+                Some(file) if is_tail => folder.write_tail(&table.name, &file)?,
+                Some(file) => folder.write_part(&table.name, &file)?,
+                None => {
+                    let (rows, holders) =
+                        (first_row..first_row + part.digest.rows, part.piece.holders.join(", "));
+                    missing.push(format!(
+                        "{}: rows {rows:?}, piece {}, held by {holders}",
+                        name.display(),
+                        part.piece.id
+                    ));
+                    has_gap = true;
+                }
             }
-            first_row = rows.end;
+        }
+        // An earlier checkpoint's tail may still hold the first rows of the gap.
+        let before_gap = manifests
+            .iter()
+            .filter(|it| has_gap && it.parts[number].len() == folder.parts_appended(&table.name));
+        let mut tails = before_gap.filter_map(|earlier| earlier.tails[number].as_ref());
+        if let Some(tail) = tails.find_map(|tail| disks.parquet(table, tail).transpose()) {
+            folder.write_tail(&table.name, &tail?)?;
         }
     }
     Ok(missing)
@@ -112,8 +133,9 @@ impl Disks {
         Ok(Self(disks))
     }
 
-    /// Even one that was never published is true, since everything below a GVT is.
-    fn newest_manifest(&self, run: Option<RunId>) -> anyhow::Result<Manifest> {
+    /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,
+    /// and a later epoch may have had to start further back.
+    fn manifests(&self, run: Option<RunId>) -> anyhow::Result<Vec<Manifest>> {
         let old: Vec<_> = self.0.iter().flat_map(|(disk, _)| format_0::manifests(disk)).collect();
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
         let listed: BTreeSet<_> = listed.chain(old.iter().map(|old| (old.id, old.run()))).collect();
@@ -133,17 +155,29 @@ impl Disks {
                 manifest.or_else(|| old.iter().find(|old| (old.run(), old.id) == (run, id)).cloned());
             if manifest.is_none() {
                 note(format_args!(
-                    "Every copy of the manifest {}-{} is damaged; trying an older one.",
+                    "Every copy of the manifest {}-{} is damaged, so it is passed over.",
                     id.epoch, id.sequence
                 ));
             }
             manifest
         };
-        let newest = listed.iter().rev().filter(|(_, other)| Some(*other) == run).find_map(read);
-        newest.ok_or_else(|| {
-            Exit::Stopped
-                .because("these folders hold no intact manifest of the run, so nothing can be salvaged")
-        })
+        let mut manifests: Vec<_> =
+            listed.iter().filter(|(_, other)| Some(*other) == run).filter_map(read).collect();
+        manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
+        let Some(scenario) = manifests.first().map(|furthest| furthest.scenario.id.hash) else {
+            return Err(Exit::Stopped
+                .because("these folders hold no intact manifest of the run, so nothing can be salvaged"));
+        };
+        manifests.retain(|manifest| manifest.scenario.id.hash == scenario);
+        Ok(manifests)
+    }
+
+    fn parquet(&self, table: &Table, part: &Part) -> anyhow::Result<Option<tidewarp_rows::Part>> {
+        let Some(bytes) = self.piece(&part.piece) else { return Ok(None) };
+        Ok(Some(match part.piece.id.kind {
+            PieceKind::Part => tidewarp_rows::Part { parquet: bytes, digest: part.digest },
+            _ => Tail::decode(&bytes)?.to_part(table)?,
+        }))
     }
 
     /// An earlier manifest of the same run must not pass for all that was saved.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::Settings;
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
-use tidewarp_results::{Folder, State, Summary, Writer};
+use tidewarp_results::{Folder, Summary, Writer};
 use tokio::time::{sleep, timeout};
 
 use super::monitor::Monitor;
@@ -54,7 +54,7 @@ impl RunFollower<'_> {
                 Ok(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await,
                 _ => {
                     let earlier = self.earlier().cloned().unwrap_or_default();
-                    Ok(Summary { state: State::Stopped, reason: Some(self.explain(failure)), ..earlier })
+                    Ok(earlier.stopped(self.explain(failure)))
                 }
             },
         }
@@ -105,7 +105,7 @@ impl RunFollower<'_> {
         let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
         let summary = summarise(&watch.manifest(), self.folder, reason)?;
         let saved_s = saved_s.unwrap_or_else(|| self.stopwatch.seconds());
-        Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary })
+        Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary }.or_further(self.earlier()))
     }
 
     async fn copy_results(&self, watch: &Watch) -> Result<(), Error> {
@@ -134,7 +134,7 @@ impl RunFollower<'_> {
     }
 
     fn had_saved_anything(&self) -> bool {
-        let has_parts = |table: &Table| self.folder.parts(&table.name).is_ok_and(|parts| !parts.is_empty());
+        let has_parts = |table: &Table| self.folder.files(&table.name).is_ok_and(|files| !files.is_empty());
         self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.spec.start))
             || self.spec.tables.iter().any(has_parts)
     }

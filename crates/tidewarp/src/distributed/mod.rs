@@ -76,7 +76,7 @@ pub fn run(
         }
         Engine::Sequential | Engine::Salvaged => anyhow::bail!("this run has no agents"),
     };
-    finish(folder, spec, &Summary { wall_s: stopwatch.seconds(), ..summary })
+    finish(folder, spec, Summary { wall_s: stopwatch.seconds(), ..summary })
 }
 
 /// Runs a future, and leaves behind whatever it had started.

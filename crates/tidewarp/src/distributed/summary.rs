@@ -9,9 +9,15 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
     let (tables, digests) = (&manifest.spec.tables, manifest.digests());
     let (statistics, counters) = (&manifest.statistics, &manifest.statistics.counters);
     let mut missing = Vec::new();
-    for (table, parts) in tables.iter().zip(&manifest.parts) {
+    for ((table, parts), tail) in tables.iter().zip(&manifest.parts).zip(&manifest.tails) {
         let names = (0..parts.len()).map(|index| format!("{}/{}", table.name, part_name(index)));
         missing.extend(names.filter(|name| !folder.path().join(name).exists()));
+        if tail
+            .as_ref()
+            .is_some_and(|tail| !folder.has_rows_after(&table.name, parts.len(), tail.digest.rows))
+        {
+            missing.push(format!("{}/{}", table.name, Folder::TAIL));
+        }
     }
     Ok(Summary {
         state: if reason.is_none() { State::Finished } else { State::Stopped },

@@ -39,6 +39,7 @@ pub static TARGETS: &[Target] = &[
     target("manifest", saved::manifests, saved::manifest, 16, 50_000),
     target("file_name", saved::file_names, saved::file_name, 1, 30_000),
     target("row_blocks", rows::blocks, rows::assemble, 64, 5_000),
+    target("tail", rows::tails, rows::read_tail, 64, 5_000),
     target("parquet_part", rows::parts, rows::read, 64, 10_000),
     target("scenario", scenarios::samples, scenarios::run, 256, 3_000),
     target("network_files", networks::samples, networks::import, 256, 500),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ColumnKind, Table};
 use tidewarp_protocol::encode;
-use tidewarp_rows::{Block, Key, encode_blocks, encode_part, read_words};
+use tidewarp_rows::{Block, BlockIndex, Tail, encode_blocks, encode_part, read_words};
 
 fn table() -> Table {
     use ColumnKind::*;
@@ -28,10 +28,28 @@ pub fn assemble(input: &[u8]) -> bool {
     if sources.iter().flatten().count() > 32 {
         return false;
     }
-    let Ok(part) = tidewarp_rows::assemble(&table(), &sources, Key::MIN..Key::MAX) else { return false };
+    let index = BlockIndex::new(sources.iter().flatten().map(|block| &block.span));
+    let slice = index.slice(index.rows() / 4..index.rows());
+    let Ok(part) = tidewarp_rows::assemble(&table(), &Tail::default(), &sources, &slice) else {
+        return false;
+    };
     let words = read_words(&table(), part.parquet).expect("our own part reads");
     assert_eq!(words.len() as u64, part.digest.rows * table().width() as u64);
     true
+}
+
+pub fn tails() -> Vec<Vec<u8>> {
+    let tail = |count| {
+        let (mut tail, blocks) = (Tail::default(), encode_blocks(table().width(), &rows(count)));
+        let slice = BlockIndex::new(blocks.iter().map(|block| &block.span)).slice(0..count);
+        tail.extend(&table(), &[blocks], &slice).expect("the blocks are sound");
+        tail.encode().into()
+    };
+    [1, 9, 600].map(tail).into()
+}
+
+pub fn read_tail(input: &[u8]) -> bool {
+    Tail::decode(input).and_then(|tail| tail.to_batch(&table(), 3)).is_ok()
 }
 
 pub fn parts() -> Vec<Vec<u8>> {

@@ -1,12 +1,13 @@
-//! Readers. Each asks a random agent what is published, and follows every table from where it left off.
+//! Readers. Each asks a random agent what is published, and copies what is new into its folder.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Manifest, PieceRef, PieceStore};
-use tidewarp_model::Time;
+use tidewarp_model::{ModelSpec, Time};
 use tidewarp_protocol::{AgentInput, NoAnswer, Record};
 
+use super::folder::Folder;
 use super::machine::{Life, MachineId, machine_at};
 use super::{Event, RUN, World};
 use crate::Mark;
@@ -15,8 +16,7 @@ use crate::Mark;
 const REPAIR_TIME: Duration = Duration::from_secs(15);
 
 pub struct Client {
-    /// For each table, the rows that it has read.
-    positions: Vec<u64>,
+    folder: Folder,
     /// It has every row before this.
     pub gvt: Time,
     reported_at: BTreeMap<MachineId, Duration>,
@@ -31,8 +31,8 @@ pub struct Question {
 }
 
 impl Client {
-    pub fn new(tables: usize) -> Self {
-        Self { positions: vec![0; tables], gvt: 0, reported_at: BTreeMap::new() }
+    pub fn new(spec: &ModelSpec) -> Self {
+        Self { folder: Folder::new(spec), gvt: 0, reported_at: BTreeMap::new() }
     }
 }
 
@@ -67,34 +67,22 @@ impl World<'_> {
                     told.is_none() || told >= least_gvt,
                     "a client was told {told:?} after {least_gvt:?} was published"
                 );
-                if entry.gvt > self.clients[client].gvt {
-                    self.follow(client, &self.checker.manifests[&entry.manifest].clone());
-                }
+                let manifest = self.checker.manifests[&entry.manifest].clone();
+                self.follow(client, &Manifest { outcome: entry.outcome, ..Manifest::clone(&manifest) });
             }
         }
     }
 
-    fn follow(&mut self, client: usize, manifest: &Manifest) {
-        for (table, parts) in manifest.parts.iter().enumerate() {
-            let (columns, mut end) = (&manifest.spec.tables[table], 0);
-            for part in parts {
-                let start = end;
-                end += part.digest.rows;
-                if end <= self.clients[client].positions[table] {
-                    continue;
-                }
-                let Some(bytes) = self.fetch(client, &part.piece) else { return };
-                // One client decodes. For the other it is enough that the bytes have the same hash.
-                if client == 0 {
-                    let rows = tidewarp_rows::read_words(columns, bytes).expect("a part is Parquet");
-                    let words = start as usize * columns.width()..end as usize * columns.width();
-                    let expected = self.plan.subject.truth.rows_before(table, manifest.gvt).get(words);
-                    assert!(Some(&rows[..]) == expected, "a client read wrong rows from {}", part.piece.id);
-                }
-                self.clients[client].positions[table] = end;
-            }
+    fn follow(&mut self, client: usize, offered: &Manifest) {
+        if !self.clients[client].folder.learn(offered) && self.clients[client].gvt >= offered.gvt {
+            return;
         }
-        self.clients[client].gvt = manifest.gvt;
+        while let Some((table, part)) = self.clients[client].folder.wanted() {
+            let Some(bytes) = self.fetch(client, &part.piece) else { return };
+            self.clients[client].folder.take(table, &part, bytes, &self.plan.subject.truth);
+        }
+        self.clients[client].folder.check_if_finished(&self.plan.subject.truth);
+        self.clients[client].gvt = offered.gvt.max(self.clients[client].gvt);
     }
 
     fn fetch(&mut self, client: usize, piece: &PieceRef) -> Option<bytes::Bytes> {
@@ -112,7 +100,13 @@ impl World<'_> {
         let life = self.machines[holder].life()?;
         let bytes = PieceStore(&self.machines[holder].disk).piece(piece.id).ok();
         let reported_at = &mut self.clients[client].reported_at;
-        if bytes.is_none() && reported_at.get(&holder).is_none_or(|&then| self.now >= then + REPAIR_TIME) {
+        // A tail may have been replaced since the client heard of it.
+        let is_listed =
+            || self.checker.published.iter().flat_map(|it| it.pieces()).any(|it| it.id == piece.id);
+        if bytes.is_none()
+            && is_listed()
+            && reported_at.get(&holder).is_none_or(|&then| self.now >= then + REPAIR_TIME)
+        {
             reported_at.insert(holder, self.now);
             self.mark(Mark::DamageFoundByReader);
             self.tell(Duration::ZERO, life, AgentInput::DamageFound { piece: piece.id });

@@ -4,6 +4,7 @@ mod agents;
 mod checker;
 mod clients;
 mod faults;
+mod folder;
 mod machine;
 mod network;
 mod operator;
@@ -116,7 +117,7 @@ impl<'a> World<'a> {
             network: Network::new(&mut rng),
             rng,
             register: Register::default(),
-            clients: [(); 2].map(|()| Client::new(plan.subject.truth.spec.tables.len())),
+            clients: [(); 2].map(|()| Client::new(&plan.subject.truth.spec)),
             operator: Operator::new(&plan),
             injector: FaultInjector::default(),
             checker: Checker::default(),

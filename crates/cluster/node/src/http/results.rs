@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tidewarp_api::{INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
-use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part};
+use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, positioned};
 use tidewarp_format::MANIFEST;
 use tidewarp_protocol::{Entry, RunList};
 use tokio::time::{Instant, timeout_at};
@@ -49,10 +49,10 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response
         published => published?,
     };
     let spec = &manifest.spec;
-    let tables = spec.tables.iter().zip(&manifest.parts).map(|(table, parts)| {
-        let rows: u64 = parts.iter().map(|part| part.digest.rows).sum();
-        TableStatus { name: table.name.clone(), rows, parts: parts.len() }
-    });
+    let tables =
+        spec.tables.iter().zip(&manifest.parts).zip(manifest.digests()).map(|((table, parts), digest)| {
+            TableStatus { name: table.name.clone(), rows: digest.rows, parts: parts.len() }
+        });
     let details = RunDetails {
         status: describe(&entry),
         start: spec.start,
@@ -67,11 +67,6 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response
 pub(super) fn table_number(manifest: &Manifest, name: &str) -> Result<usize, Failure> {
     let number = manifest.spec.tables.iter().position(|table| table.name == name);
     number.ok_or_else(|| Failure::not_found(format!("the run has no table `{name}`")))
-}
-
-/// Each part, after the position of its first row.
-pub(super) fn positioned(parts: &[Part]) -> impl Iterator<Item = (u64, &Part)> {
-    parts.iter().scan(0, |rows, part| Some((std::mem::replace(rows, *rows + part.digest.rows), part)))
 }
 
 pub(super) async fn parts(
@@ -111,6 +106,7 @@ pub(super) async fn manifest(
     let mut news = api.published.news();
     loop {
         let Published { entry, manifest } = api.published(run).await?;
+        // After etcd has lost its contents, a newer manifest may have a lower id.
         if Some(entry.manifest) != after || entry.outcome != Outcome::Running {
             return Ok(MANIFEST
                 .encode(&Manifest {

@@ -1,6 +1,6 @@
 //! A table's saved rows as a stream.
 //!
-//! A stream reads only published parts, at its client's pace, so the run never knows of it. Each part is encoded
+//! A stream reads only published parts and tails, at its client's pace, so the run never knows of it. Each part is encoded
 //! once for all the readers who are near it.
 
 use std::collections::VecDeque;
@@ -17,12 +17,14 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::Deserialize;
-use tidewarp_checkpoint::{Outcome, PieceId};
+use tidewarp_checkpoint::{Outcome, PieceId, PieceKind};
+use tidewarp_model::Table;
+use tidewarp_rows::{ROWS_IN_A_BATCH, Tail};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::published::Published;
-use super::results::{positioned, table_number};
+use super::results::table_number;
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared, ipc};
 
@@ -141,13 +143,24 @@ impl Reader {
         }
     }
 
-    /// Makes ready the rest of the part at this position, or the table's end, if either is published.
+    /// Makes ready the rest of the part or tail at this position, or the table's end, if either is published.
     async fn take_saved(&mut self) -> Result<(), Failure> {
+        loop {
+            let Err(failure) = self.take_from_manifest().await else { return Ok(()) };
+            // A tail is deleted as soon as a later checkpoint has its rows.
+            let latest = self.api.published(self.published.entry.run()).await?;
+            if std::mem::replace(&mut self.published, latest).entry == self.published.entry {
+                return Err(failure);
+            }
+        }
+    }
+
+    async fn take_from_manifest(&mut self) -> Result<(), Failure> {
         let Published { entry, manifest } = &self.published;
-        let mut parts = positioned(&manifest.parts[self.table]);
-        match (parts.find(|(first, part)| first + part.digest.rows > self.position), &entry.outcome) {
+        match (manifest.locate_row(self.table, self.position), &entry.outcome) {
             (Some((first, part)), outcome) => {
-                let messages = self.api.encoded(part.piece.id, self.position - first).await;
+                let table = &manifest.spec.tables[self.table];
+                let messages = self.api.encoded(table, part.piece.id, self.position - first).await;
                 let messages = messages.map_err(|failure| match outcome {
                     Outcome::Stopped { reason } => Failure::stopped(format!("{reason}; {}", failure.error)),
                     _ => failure,
@@ -167,17 +180,26 @@ impl Reader {
 }
 
 impl Api {
-    async fn encoded(&self, part: PieceId, skip: u64) -> Result<Arc<[Bytes]>, Failure> {
+    async fn encoded(&self, table: &Table, part: PieceId, skip: u64) -> Result<Arc<[Bytes]>, Failure> {
         let encode = async {
-            let parquet = self.piece(part).await?;
-            let messages = self.context.background.spawn_blocking(move || transcode(parquet, skip as usize));
+            let (bytes, table) = (self.piece(part).await?, table.clone());
+            let messages = self.context.background.spawn_blocking(move || match part.kind {
+                PieceKind::Part => transcode_part(bytes, skip as usize),
+                _ => transcode_tail(&table, &bytes, skip),
+            });
             messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)
         };
         self.encoded_parts.try_get_with((part, skip), encode).await.map_err(Arc::unwrap_or_clone)
     }
 }
 
-fn transcode(parquet: Bytes, mut skip: usize) -> anyhow::Result<Arc<[Bytes]>> {
+fn transcode_tail(table: &Table, bytes: &[u8], skip: u64) -> anyhow::Result<Arc<[Bytes]>> {
+    let rows = Tail::decode(bytes)?.to_batch(table, skip)?;
+    let batch = |start| Ok(ipc::batch(&rows.slice(start, ROWS_IN_A_BATCH.min(rows.num_rows() - start)))?);
+    (0..rows.num_rows()).step_by(ROWS_IN_A_BATCH).map(batch).collect()
+}
+
+fn transcode_part(parquet: Bytes, mut skip: usize) -> anyhow::Result<Arc<[Bytes]>> {
     let mut messages = Vec::new();
     for batch in tidewarp_rows::read_batches(parquet)? {
         let batch = batch?;

@@ -7,6 +7,8 @@ mod member;
 mod parts;
 mod prober;
 
+pub(crate) use parts::Merge;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,24 +1,25 @@
 //! A machine's share of one checkpoint: its workers' state, and the exchange of rows that turns them into parts.
 //!
-//! The coordinator divides each table's new rows into ranges of keys, and names a maker for each. Every machine
-//! sends each maker the blocks that overlap its ranges, and the maker merges them into Parquet.
+//! The coordinator divides each table's new rows into slices, and names a maker for each. Every machine sends each
+//! maker the blocks that may hold its rows, and the maker merges them into a Parquet part, or onto the table's tail.
 
 use std::collections::BTreeMap;
 
-use tidewarp_checkpoint::{CutId, EpochId, HistoryId};
+use bytes::Bytes;
+use tidewarp_checkpoint::{CutId, EpochId, HistoryId, PieceId, PieceKind, PieceStore};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Table, Time};
-use tidewarp_rows::Block;
+use tidewarp_rows::{Block, Tail, assemble};
 
 use crate::outbox::Outbox;
 use crate::task::Task;
 use crate::tree::Tree;
-use crate::{MachineCut, PartOrder, ToAgent, WorkerCut};
+use crate::{MachineCut, PartOrder, Product, ToAgent, ToCoordinator, WorkerCut};
 
 pub struct Parts {
     history: HistoryId,
     epoch: EpochId,
-    time: Time,
+    cut: CutId,
     /// The machine's own rows: by worker, then by table.
     rows: Vec<Vec<Vec<Block>>>,
     /// Rows from all machines for the parts to be made here, by order. They may come before the orders do.
@@ -34,7 +35,7 @@ impl Parts {
         Self {
             history,
             epoch,
-            time,
+            cut: CutId { epoch: epoch.number, time },
             rows: Vec::new(),
             sources: BTreeMap::new(),
             senders: 0,
@@ -46,20 +47,19 @@ impl Parts {
     /// Has the workers' state made into a piece, keeps their rows, and describes the cut for the coordinator.
     pub fn take_cuts(&mut self, cuts: Vec<WorkerCut>, outbox: &mut Outbox) -> MachineCut {
         let mut summary =
-            MachineCut { tiles_by_worker: Vec::new(), sums: CutSums::default(), samples: Vec::new() };
+            MachineCut { tiles_by_worker: Vec::new(), sums: CutSums::default(), spans: Vec::new() };
         let mut tiles = Vec::new();
         for cut in cuts {
             summary.tiles_by_worker.push(cut.tiles.iter().map(|(tile, _)| *tile).collect());
             summary.sums += cut.sums;
-            summary.samples.resize(cut.rows.len(), Vec::new());
-            for (samples, blocks) in summary.samples.iter_mut().zip(&cut.rows) {
-                samples.extend(blocks.iter().map(|block| (block.first, block.rows)));
+            summary.spans.resize(cut.rows.len(), Vec::new());
+            for (spans, blocks) in summary.spans.iter_mut().zip(&cut.rows) {
+                spans.extend(blocks.iter().map(|block| block.span));
             }
             tiles.extend(cut.tiles);
             self.rows.push(cut.rows);
         }
-        let cut = CutId { epoch: self.epoch.number, time: self.time };
-        outbox.push(Task::MakeState { history: self.history, cut, tiles }.for_epoch(self.epoch));
+        outbox.push(Task::MakeState { history: self.history, cut: self.cut, tiles }.for_epoch(self.epoch));
         summary
     }
 
@@ -75,9 +75,9 @@ impl Parts {
         let mut slices_by_maker = BTreeMap::<u32, Vec<_>>::new();
         for (number, order) in (0..).zip(orders) {
             let overlapping = |by_table: &Vec<Vec<Block>>| {
-                let blocks = &by_table[order.table as usize];
-                let first = blocks.partition_point(|block| block.last < order.keys.start);
-                blocks[first..].iter().take_while(|block| block.first < order.keys.end).cloned().collect()
+                by_table
+                    .get(order.table as usize)
+                    .map_or(Vec::new(), |blocks| order.slice.blocks_of(blocks).to_vec())
             };
             slices_by_maker
                 .entry(order.maker)
@@ -105,10 +105,48 @@ impl Parts {
         if self.machines != Some(self.senders) {
             return;
         }
-        for (order, table, PartOrder { keys, .. }) in self.orders.drain(..) {
-            let sources = self.sources.remove(&order).unwrap_or_default();
-            let task = Task::MakePart { history: self.history, order, table, keys, sources };
+        for (number, table, order) in self.orders.drain(..) {
+            let sources = self.sources.remove(&number).unwrap_or_default();
+            let task =
+                Task::MakePart(Merge { history: self.history, cut: self.cut, number, table, order, sources });
             outbox.push(task.for_epoch(self.epoch));
         }
+    }
+}
+
+/// An order, with all the blocks that it needs.
+pub(crate) struct Merge {
+    history: HistoryId,
+    cut: CutId,
+    number: u32,
+    table: Table,
+    order: PartOrder,
+    sources: Vec<Vec<Block>>,
+}
+
+impl Merge {
+    /// Gives the new piece, and the news of it for the coordinator.
+    pub fn perform(
+        self,
+        store: PieceStore,
+    ) -> Result<(PieceId, Bytes, ToCoordinator), Box<dyn std::error::Error>> {
+        let Self { history, cut, number, table, order, sources } = self;
+        let mut tail = match order.tail {
+            Some(piece) => Tail::decode(&store.piece(piece)?)?,
+            None => Tail::default(),
+        };
+        let (kind, bytes, digest) = match order.product {
+            Product::Part => {
+                let part = assemble(&table, &tail, &sources, &order.slice)?;
+                (PieceKind::Part, part.parquet, part.digest)
+            }
+            Product::Tail => {
+                tail.extend(&table, &sources, &order.slice)?;
+                (PieceKind::Tail(cut), tail.encode(), tail.digest())
+            }
+        };
+        let piece = PieceId::of(history, kind, &bytes);
+        let news = ToCoordinator::PartMade { order: number, piece, bytes: bytes.len() as u64, digest };
+        Ok((piece, bytes, news))
     }
 }

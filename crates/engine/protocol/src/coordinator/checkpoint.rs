@@ -1,20 +1,17 @@
 //! From a cut to the next manifest: audit the sums, have the rows made into parts, and list the pieces.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceId, StatePiece, StopReason};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::Time;
-use tidewarp_rows::{Key, RowDigest};
+use tidewarp_rows::{BlockIndex, RowDigest};
 
 use super::context::EpochEnd;
+use super::part_orders;
 use crate::outbox::Outbox;
 use crate::tree::Tree;
-use crate::{Broadcast, MachineCut, PartOrder, ToCoordinator};
-
-/// Roughly. Larger parts take longer to make and more memory; smaller ones cost more messages and files.
-const PART_ROWS: u64 = 1 << 19;
+use crate::{Broadcast, MachineCut, PartOrder, Product, ToCoordinator};
 
 pub struct Checkpoint {
     sequence: u32,
@@ -61,13 +58,9 @@ impl Checkpoint {
         let machines = tree.members.len();
         if self.plan.is_none() && self.cuts.len() == machines {
             let sums = self.audit(last)?;
-            let ranges = self.new_ranges(last);
-            // Makers take turns from one checkpoint to the next, and a prime stride spreads them over copysets.
-            let makers =
-                (last.parts.iter().map(Vec::len).sum()..).map(|turn: usize| (turn * 7919 % machines) as u32);
-            let orders =
-                ranges.into_iter().zip(makers).map(|((table, keys), maker)| PartOrder { table, keys, maker });
-            let orders: Vec<_> = orders.collect();
+            let new_rows: Vec<_> = (0..last.spec.tables.len()).map(|table| self.index(table)).collect();
+            let orders = part_orders::plan(last, &new_rows, self.time > last.spec.end, tree)
+                .map_err(EpochEnd::Failure)?;
             let assemble =
                 Broadcast::Assemble { tables: last.spec.tables[..].into(), orders: orders[..].into() };
             outbox.broadcast(tree.children(None), last.id.epoch, &assemble);
@@ -97,38 +90,20 @@ impl Checkpoint {
         Ok(sums)
     }
 
-    /// Divides each table's new rows at the first keys of blocks, so that no part is empty.
-    fn new_ranges(&self, last: &Manifest) -> Vec<(u32, Range<Key>)> {
-        let mut ranges = Vec::new();
-        for table in 0..last.spec.tables.len() {
-            let mut samples: Vec<_> =
-                self.cuts.values().flat_map(|cut| cut.samples.get(table)).flatten().collect();
-            samples.sort_unstable();
-            let total: u64 = samples.iter().map(|&&(_, rows)| u64::from(rows)).sum();
-            let Some(&&(mut start, _)) = samples.first() else { continue };
-            let (target, mut rows) = (total.div_ceil(total.div_ceil(PART_ROWS)), 0);
-            for &(key, block_rows) in samples {
-                if rows >= target && key > start {
-                    ranges.push((table as u32, start..key));
-                    (start, rows) = (key, 0);
-                }
-                rows += u64::from(block_rows);
-            }
-            ranges.push((table as u32, start..Key { time: self.time, lp: 0 }));
-        }
-        ranges
+    fn index(&self, table: usize) -> BlockIndex {
+        BlockIndex::new(self.cuts.values().filter_map(|cut| cut.spans.get(table)).flatten())
     }
 
     fn manifest(&mut self, last: &Manifest, tree: &Tree, sums: CutSums, orders: Vec<PartOrder>) -> Manifest {
         let mut manifest = last.clone();
         manifest.id.sequence = self.sequence;
         for (order, &(piece, bytes, digest)) in orders.into_iter().zip(self.made.values()) {
-            manifest.parts[order.table as usize].push(Part {
-                piece: piece.into(),
-                bytes,
-                keys: order.keys,
-                digest,
-            });
+            let (table, part) = (order.table as usize, Part { piece: piece.into(), bytes, digest });
+            manifest.tails[table] = None;
+            match order.product {
+                Product::Part => manifest.parts[table].push(part),
+                Product::Tail => manifest.tails[table] = Some(part),
+            }
         }
         let is_last = self.time > manifest.spec.end;
         let states =

@@ -17,6 +17,7 @@ mod gvt;
 mod job;
 mod members;
 mod pace;
+mod part_orders;
 mod publication;
 mod recovery;
 mod repair_job;

@@ -154,9 +154,9 @@ impl Publication {
         let mut listed = BTreeMap::new();
         for piece in manifest.pieces_mut() {
             // A lost piece keeps the names of its last holders, for whoever goes looking for it.
-            if let Some(holders) = copies.holders.remove(&piece.id) {
+            if let Some(holders) = copies.holders.get(&piece.id) {
                 piece.holders = holders.iter().cloned().collect();
-                listed.insert(piece.id, holders);
+                listed.insert(piece.id, holders.clone());
             }
         }
         copies.holders = listed;

@@ -28,7 +28,7 @@ fn main() -> Result<()> {
     let target = tempfile::tempdir()?;
     let (mut early, mut late) = (Vec::new(), Vec::new());
     for table in &spec.tables {
-        let (parts, folder) = (source.parts(&table.name)?, target.path().join(&table.name));
+        let (parts, folder) = (source.files(&table.name)?, target.path().join(&table.name));
         std::fs::create_dir(&folder)?;
         let early_count = (parts.len() as f64 * (1.0 - late_share)) as usize;
         for (index, part) in parts.into_iter().enumerate() {

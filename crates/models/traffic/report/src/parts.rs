@@ -1,4 +1,4 @@
-//! Hands out a table's parts, each once, and decodes only the columns that are wanted.
+//! Hands out a table's parts and then any tail, each once, and decodes only the columns that are wanted.
 
 use std::path::{Path, PathBuf};
 
@@ -17,16 +17,17 @@ const ROWS_IN_A_BATCH: usize = 16_384;
 pub struct Parts {
     folder: PathBuf,
     columns: &'static [&'static str],
-    taken: Mutex<usize>,
+    /// How many parts, or `None` once the tail has been taken.
+    taken: Mutex<Option<usize>>,
 }
 
 impl Parts {
     pub fn new(folder: &Folder, table: &str, columns: &'static [&'static str]) -> Self {
-        Self { folder: folder.path().join(table), columns, taken: Mutex::new(0) }
+        Self { folder: folder.path().join(table), columns, taken: Mutex::new(Some(0)) }
     }
 
     pub fn has_next(&self) -> bool {
-        self.folder.join(part_name(*self.taken.lock())).exists()
+        self.next(*self.taken.lock()).is_some()
     }
 
     /// Passes the next part's rows to `add`. Returns whether there was a next part.
@@ -38,9 +39,16 @@ impl Parts {
 
     fn take(&self) -> Option<PathBuf> {
         let mut taken = self.taken.lock();
-        let path = Some(self.folder.join(part_name(*taken))).filter(|path| path.exists())?;
-        *taken += 1;
+        let path = self.next(*taken)?;
+        *taken = taken.filter(|_| !path.ends_with(Folder::TAIL)).map(|parts| parts + 1);
         Some(path)
+    }
+
+    fn next(&self, taken: Option<usize>) -> Option<PathBuf> {
+        let (part, tail) = (self.folder.join(part_name(taken?)), self.folder.join(Folder::TAIL));
+        // A tail is written after the parts before it, so it is looked for first.
+        let tail = Some(tail).filter(|tail| tail.exists());
+        Some(part).filter(|part| part.exists()).or(tail)
     }
 
     fn read(&self, path: &Path, mut add: impl FnMut(&RecordBatch) -> Result<()>) -> Result<()> {

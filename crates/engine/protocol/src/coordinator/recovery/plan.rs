@@ -121,6 +121,7 @@ fn first_manifest(
         is_catching_up: false,
         state: Vec::new(),
         parts: vec![Vec::new(); spec.tables.len()],
+        tails: vec![None; spec.tables.len()],
         events_committed: 0,
         event_digest: 0,
         totals: Vec::new(),

@@ -1,0 +1,99 @@
+//! Finds the rows at given positions in the merged order of many workers' blocks, without opening any block.
+//!
+//! The blocks' first and last keys bound how many rows can lie before any key. That gives a range of keys which
+//! surely holds the wanted rows, and whoever opens the blocks in that range can count off exactly those.
+
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+use crate::order::stable_selection;
+use crate::{Block, BlockSpan, Key, RowsError};
+
+/// Consecutive rows, as found among the blocks that overlap `keys`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slice {
+    pub keys: RangeInclusive<Key>,
+    /// How many rows of those blocks come before it.
+    pub skip: u32,
+    pub rows: u32,
+}
+
+/// What is known of one table's rows from the spans of all their blocks.
+pub struct BlockIndex {
+    firsts: RunningTotals,
+    lasts: RunningTotals,
+}
+
+impl BlockIndex {
+    pub fn new<'a>(spans: impl Iterator<Item = &'a BlockSpan> + Clone) -> Self {
+        Self {
+            firsts: RunningTotals::new(spans.clone().map(|span| (span.first, span.rows))),
+            lasts: RunningTotals::new(spans.map(|span| (span.last, span.rows))),
+        }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.lasts.before(self.lasts.0.len())
+    }
+
+    pub fn slice(&self, positions: Range<u64>) -> Slice {
+        if positions.is_empty() {
+            return Slice::EMPTY;
+        }
+        // No row is earlier than its block's first key, or later than its last.
+        let (low, high) = (self.firsts.key_at(positions.start), self.lasts.key_at(positions.end - 1));
+        let passed_over = self.lasts.before(self.lasts.0.partition_point(|&(last, _)| last < low));
+        let (skip, rows) = (positions.start.saturating_sub(passed_over), positions.end - positions.start);
+        Slice { keys: low..=high, skip: skip as u32, rows: rows as u32 }
+    }
+}
+
+/// A key of each block, in order, with the rows of that block and all before it.
+struct RunningTotals(Vec<(Key, u64)>);
+
+impl RunningTotals {
+    fn new(blocks: impl Iterator<Item = (Key, u32)>) -> Self {
+        let mut totals: Vec<_> = blocks.map(|(key, rows)| (key, u64::from(rows))).collect();
+        totals.sort_by_key(|&(key, _)| key);
+        (1..totals.len()).for_each(|block| totals[block].1 += totals[block - 1].1);
+        Self(totals)
+    }
+
+    fn before(&self, block: usize) -> u64 {
+        self.0[..block].last().map_or(0, |&(_, total)| total)
+    }
+
+    fn key_at(&self, position: u64) -> Key {
+        self.0.get(self.0.partition_point(|&(_, total)| total <= position)).map_or(Key::MAX, |&(key, _)| key)
+    }
+}
+
+impl Slice {
+    pub const EMPTY: Self = Self { keys: Key::MAX..=Key::MAX, skip: 0, rows: 0 };
+
+    /// Those of one worker's blocks that the slice is to be taken from.
+    pub fn blocks_of<'a>(&self, source: &'a [Block]) -> &'a [Block] {
+        let rest = &source[source.partition_point(|block| block.span.last < *self.keys.start())..];
+        &rest[..rest.partition_point(|block| block.span.first <= *self.keys.end())]
+    }
+
+    /// Appends its rows to the columns, in order. Rows with equal keys keep the order of their source.
+    pub(crate) fn append_to(&self, sources: &[Vec<Block>], merged: &mut [Vec<u64>]) -> Result<(), RowsError> {
+        let (mut columns, mut too_early) = (vec![Vec::new(); merged.len()], 0);
+        for block in sources.iter().flat_map(|source| self.blocks_of(source)) {
+            too_early += block.decode(&self.keys, &mut columns)?;
+        }
+        let start = (self.skip as usize).checked_sub(too_early).ok_or(RowsError::MissingRows)?;
+        let wanted = start..start + self.rows as usize;
+        if wanted.end > columns[0].len() {
+            return Err(RowsError::MissingRows);
+        }
+        let keys = columns[0].iter().zip(&columns[1]).map(|(&time, &lp)| Key::of_words(time, lp));
+        let order = stable_selection(keys, wanted);
+        for (merged, column) in merged.iter_mut().zip(columns) {
+            merged.extend(order.iter().map(|&position| column[position as usize]));
+        }
+        Ok(())
+    }
+}
