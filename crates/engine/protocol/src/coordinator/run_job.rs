@@ -139,7 +139,7 @@ impl RunJob {
                         scenario,
                         info,
                         settings,
-                        follows_failure: std::mem::take(&mut self.follows_failure),
+                        follows_failure: self.follows_failure,
                         slow_failures: self.setbacks.slow_failures,
                     })
                 } else {
@@ -147,6 +147,7 @@ impl RunJob {
                 };
                 let base = Base { is_commanded: self.intent != Intent::Continue, ..base };
                 let plan = plan_epoch(findings, base, launch, context)?;
+                self.follows_failure = false;
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
             Stage::Active(epoch) => {
