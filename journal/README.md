@@ -36,6 +36,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
+| [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [security](security.md) | What must one folder of credentials do? |
 | [simulator](simulator.md) | How are a hundred thousand failures tried in minutes, and replayed? |
 | [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |
