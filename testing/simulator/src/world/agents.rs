@@ -122,7 +122,7 @@ impl World<'_> {
                 Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.checker.gvt()),
                 Broadcast::Manifest(manifest) => {
                     if manifest.run() == RUN {
-                        self.checker.manifests.insert(manifest.id, manifest.clone());
+                        self.checker.note_manifest(manifest);
                     } else {
                         self.mark_times(
                             Mark::OtherRunFinished,

@@ -21,6 +21,8 @@ use crate::Mark;
 pub struct Checker {
     /// Every manifest that was seen on a wire.
     pub manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
+    /// The first piece that any of them listed, by table and number.
+    parts: BTreeMap<(usize, usize), PieceId>,
     /// The last whose rows the register offered to clients. This outlives the register.
     pub published: Option<Arc<Manifest>>,
     /// The highest GVT that any register has named.
@@ -38,6 +40,17 @@ pub struct Checker {
 }
 
 impl Checker {
+    /// No two manifests may differ on a part, whatever their histories, and whether or not they are ever published.
+    pub fn note_manifest(&mut self, manifest: &Arc<Manifest>) {
+        for (table, parts) in manifest.parts.iter().enumerate() {
+            for (number, part) in parts.iter().enumerate() {
+                let first = self.parts.entry((table, number)).or_insert(part.piece.id);
+                assert_eq!(*first, part.piece.id, "part {number} of table {table} has changed");
+            }
+        }
+        self.manifests.insert(manifest.id, manifest.clone());
+    }
+
     pub fn epoch(&self) -> EpochId {
         self.epochs.last().copied().unwrap_or_default()
     }

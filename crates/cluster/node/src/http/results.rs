@@ -23,7 +23,7 @@ fn describe(entry: &Entry) -> RunStatus {
     RunStatus {
         run: entry.run().to_string(),
         state: state.into(),
-        reason: reason,
+        reason,
         published_gvt: entry.published_gvt(),
         catching_up: entry.published_gvt().is_none(),
     }
