@@ -72,3 +72,9 @@ digests must add up to the run's, and one listing of each table must show those 
 Reading everything again would have cost a pass over the whole output at the moment when the user is waiting.
 
 The five tests in `crates/cli/tests/end_to_end/parts.rs` were written first, and all failed.
+
+## What we had not foreseen
+
+Two parts can now be the same piece. A model that emits many identical rows fills two small parts with the same bytes, and so the
+same name. Publication moved each piece's holders out of a map, and left the second part with none. The simulator met this in 5 of its first
+186 seeds.
