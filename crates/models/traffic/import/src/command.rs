@@ -1,11 +1,13 @@
-//! `tidewarp import`: read, route, compile, and write a scenario.
+//! `tidewarp import`: read, route, compile, try, and write a scenario.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
+use bytes::Bytes;
 use tidewarp_model::{Time, format_clock};
 
+use crate::checks::load::Load;
 use crate::compiled::{Compiled, compile};
 use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
@@ -13,13 +15,14 @@ use crate::labels::{Labels, csv_table};
 use crate::network::FILE_KEY;
 use crate::options::Options;
 use crate::problem::{Notes, Place, Result};
-use crate::roads::{Link, Roads};
-use crate::routing::{assign, volumes};
+use crate::routing::assign;
+use crate::trial::Trial;
 use crate::units::{HOUR, LATEST};
 
 const SCENARIO_FILE: &str = "scenario.toml";
 const COMPILED_FILE: &str = "network.bin";
 const SKIPPED_FILE: &str = "skipped_trips.csv";
+const SPARE_TIME_PERCENT: Time = 25;
 
 /// What an import made, and what it had to assume or leave out.
 #[derive(Debug)]
@@ -41,35 +44,44 @@ pub fn import(options: &Options) -> Result<Summary> {
             Place::whole(&taken).error("this file exists already", "remove it, or give another --out")
         );
     }
-    let mut notes = Notes::default();
+    let mut notes = Notes::new(options.settled_checks());
     let Dataset { mut roads, mut demand, factors } = formats::read(options, &mut notes)?;
     assign(&roads, &mut demand, options.rounds, factors.flow);
     roads.restore_unwanted();
-    let too_large = |limit| Place::whole(&options.path).error(limit, "simplify the network, or use --sample");
-    let compiled = compile(&roads, &demand).map_err(too_large)?;
+    let (input, load) = (Place::whole(&options.path), Load::of(&roads, &demand, factors.flow));
+    load.check(&roads, &demand, &input, &mut notes)?;
+    let too_large = |limit| input.clone().error(limit, "simplify the network, or use --sample");
+    let compiled = Bytes::from(compile(&roads, &demand).map_err(too_large)?);
 
-    let load = Load::of(&roads, &demand, factors);
-    if load.overloaded > 0 {
-        let Load { overloaded, worst, worst_link, .. } = &load;
-        notes.remark(format!(
-            "in the peak hour {overloaded} links get more than their capacity, up to {worst:.1} times on \
-             `{worst_link}`: expect queues, and gridlock if they are many (--period, --demand-scale, --sample)"
-        ));
-    }
     let mut skipped = BTreeMap::new();
     demand.skipped.iter().for_each(|row| *skipped.entry(row.reason).or_default() += row.trips);
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
+    let start =
+        demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
+    let settings = |end| scenario_settings([start, end], factors, &roads.links[load.worst_link()].id);
+    // The trial needs the memory more.
+    (demand.trips, demand.routes) = Default::default();
+    let trial = Trial::run(&settings(start + LATEST), compiled.clone())
+        .map_err(|error| input.error(format!("a trial run failed: {error}"), "check the links' figures"))?;
+    for warning in &trial.warnings {
+        notes.remark(format!("a trial run warns: {warning} (--period, --demand-scale)"));
+    }
+    // Other seeds take a little more time or less.
+    let length = (trial.last_arrival - start) * SPARE_TIME_PERCENT / 100 + (trial.last_arrival - start);
+    let end = start + (length + 1).next_multiple_of(HOUR).min(LATEST);
+
     let summary = Summary { scenario, intersections, links, trips, skipped, notes: notes.lines() };
-    let text = scenario_text(&summary, &load, factors);
+    let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
+    let text = summary.to_string().lines().map(comment).collect::<String>() + &settings(end);
     write_folder(&options.out, compiled, &demand, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
 }
 
-fn write_folder(folder: &Path, compiled: Vec<u8>, demand: &Demand, scenario: &str) -> io::Result<()> {
+fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     fs::write(folder.join(COMPILED_FILE), &compiled)?;
-    let file = Compiled::open(compiled.into()).map_err(io::Error::other)?;
+    let file = Compiled::open(compiled).map_err(io::Error::other)?;
     let labels = Labels::read(file).map_err(io::Error::other)?;
     let skipped = csv_table("reason,origin,destination,trips,person_id,leg", demand.skipped.iter());
     for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]) {
@@ -79,16 +91,10 @@ fn write_folder(folder: &Path, compiled: Vec<u8>, demand: &Demand, scenario: &st
     fs::write(folder.join(SCENARIO_FILE), scenario)
 }
 
-fn scenario_text(summary: &Summary, load: &Load, factors: Factors) -> String {
-    let ([start, end], example) = (load.span.map(format_clock), load.worst_link);
-    let Factors { flow, storage } = factors;
-    let comments: String = summary
-        .to_string()
-        .lines()
-        .map(|line| format!("# {}\n", line.replace(char::is_control, " ")))
-        .collect();
+fn scenario_settings(span: [Time; 2], Factors { flow, storage }: Factors, example: &str) -> String {
+    let [start, end] = span.map(format_clock);
     format!(
-        r#"{comments}
+        r#"
 model = "traffic"
 seed = 1
 start = "{start}"
@@ -109,38 +115,6 @@ storage_factor = {storage:?}
 # capacity = 0
 "#
     )
-}
-
-/// What the routed trips ask of the roads.
-struct Load<'a> {
-    /// The links whose volume in the peak hour is over their capacity, and the largest ratio of the two.
-    overloaded: usize,
-    worst: f64,
-    worst_link: &'a str,
-    /// Whole hours, from before the first departure until the traffic should be over: the last arrival at
-    /// free flow, and then the time that the worst link needs to pass its peak hour's volume.
-    span: [Time; 2],
-}
-
-impl<'a> Load<'a> {
-    fn of(roads: &'a Roads, demand: &Demand, factors: Factors) -> Self {
-        let hourly_share = demand.peak_hour_share() / factors.flow;
-        let ratio =
-            |(link, volume): (&'a Link, u64)| (volume as f64 * hourly_share / link.capacity, &*link.id);
-        let ratios: Vec<_> = roads.links.iter().zip(volumes(roads, demand)).map(ratio).collect();
-        let overloaded = ratios.iter().filter(|(ratio, _)| *ratio > 1.0).count();
-        let (worst, worst_link) = ratios.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
-
-        let durations: Vec<Time> = demand.routes.iter().map(|links| roads.free_flow_ms(links)).collect();
-        let arrivals = demand.trips.iter().filter_map(|trip| {
-            Some(Time::from(trip.period.start + trip.period.length) + durations[trip.route?])
-        });
-        let start =
-            demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
-        let backlog = (worst * HOUR as f64).min(LATEST as f64) as Time;
-        let end = (arrivals.max().unwrap_or(start) + backlog + 1).next_multiple_of(HOUR);
-        Self { overloaded, worst, worst_link, span: [start, end] }
-    }
 }
 
 impl fmt::Display for Summary {

@@ -1,11 +1,14 @@
 //! Trips, and when they leave.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_model::Time;
 use tidewarp_model::hash::mix;
+use tidewarp_model::{Time, format_clock};
+
+use crate::units::{HOUR, LATEST};
 
 /// The time within which a trip leaves. The scenario's seed draws the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +19,15 @@ pub struct Period {
 }
 
 impl Period {
-    /// Neither time may be after [`LATEST`](crate::units::LATEST).
+    /// For a table that says nothing of its time.
+    pub const MORNING: Self = Self { start: 7 * HOUR as u32, length: HOUR as u32 };
+
+    /// `None` unless the times rise, and neither is too late.
+    pub fn checked(span: Range<Time>) -> Option<Self> {
+        (!span.is_empty() && span.end <= LATEST).then(|| Self::new(span))
+    }
+
+    /// Neither time may be after [`LATEST`].
     pub fn new(Range { start, end }: Range<Time>) -> Self {
         Self { start: start as u32, length: (end - start) as u32 }
     }
@@ -25,6 +36,13 @@ impl Period {
     pub fn moment(self, slice: u32, slices: u32, draw: u64) -> Time {
         let length = Time::from(self.length);
         Time::from(self.start) + (Time::from(slice) * length + draw % length.max(1)) / Time::from(slices)
+    }
+}
+
+impl fmt::Display for Period {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let [from, to] = [self.start, self.start + self.length].map(|time| format_clock(time.into()));
+        write!(out, "{from}-{to}")
     }
 }
 

@@ -4,6 +4,7 @@
 //! one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
 //! user's ids and coordinates for the numbers in its output. `docs/guide/importing.md` is the user's guide.
 
+mod checks;
 mod command;
 mod compiled;
 mod demand;
@@ -16,6 +17,7 @@ mod options;
 mod problem;
 mod roads;
 mod routing;
+mod trial;
 mod units;
 
 pub use command::{Summary, import};

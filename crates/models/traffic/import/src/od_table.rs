@@ -37,7 +37,7 @@ pub struct OdTable {
 impl OdTable {
     /// The zones must be in an order that does not depend on the table's.
     pub fn new(zones: Vec<Zone>, options: &Options) -> Self {
-        let scale = options.demand_scale * options.sample.unwrap_or(1.0);
+        let scale = options.demand_scale.unwrap_or(1.0) * options.sample.unwrap_or(1.0);
         Self { named: vec![false; zones.len()], zones, cells: Vec::new(), scale, total: 0.0 }
     }
 

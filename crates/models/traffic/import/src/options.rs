@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use clap::{Parser, ValueEnum};
 use tidewarp_model::parse_clock;
 
+use crate::checks::Check;
 use crate::demand::Period;
-use crate::units::{LATEST, LengthUnit, SpeedUnit};
+use crate::units::{LengthUnit, SpeedUnit, TimeUnit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Format {
@@ -25,6 +26,19 @@ pub enum ZoneColumn {
     ZoneId,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum CapacityPer {
+    Lane,
+    Link,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Centroids {
+    /// Every node where a zone's trips start
+    Zones,
+    None,
+}
+
 #[derive(Clone, Debug, Parser)]
 pub struct Options {
     pub format: Format,
@@ -39,12 +53,12 @@ pub struct Options {
     /// The file of plans, or the origin-destination table
     #[arg(long, value_name = "FILE", visible_alias = "plans")]
     pub demand: Option<PathBuf>,
-    /// When the trips of an origin-destination table leave
-    #[arg(long, value_name = "FROM-TO", default_value = "07:00-08:00", value_parser = period)]
-    pub period: Period,
+    /// When the trips of an origin-destination table leave, if not as its settings say or else 07:00-08:00
+    #[arg(long, value_name = "FROM-TO", value_parser = period)]
+    pub period: Option<Period>,
     /// Multiplies an origin-destination table
-    #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = positive)]
-    pub demand_scale: f64,
+    #[arg(long, value_name = "FACTOR", value_parser = positive)]
+    pub demand_scale: Option<f64>,
     /// The share of all travellers that is simulated; capacities shrink to match. Plans are taken to be
     /// this sample already, and a table is thinned to it
     #[arg(long, value_name = "SHARE", value_parser = share)]
@@ -55,15 +69,27 @@ pub struct Options {
     /// Leaves a link out, so that trips are routed around it. Repeatable
     #[arg(long, value_name = "ID")]
     pub without_link: Vec<String>,
-    /// The unit of link lengths in GMNS and TNTP files, instead of what they say or imply
+    /// The unit of link lengths, instead of what the files say or imply
     #[arg(long, value_name = "UNIT")]
     pub length_unit: Option<LengthUnit>,
-    /// The unit of speeds in GMNS files
+    /// The unit of speeds in GMNS and MATSim files
     #[arg(long, value_name = "UNIT")]
     pub speed_unit: Option<SpeedUnit>,
-    /// Seconds in one unit of a TNTP file's free-flow times
-    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = positive)]
-    pub time_unit: f64,
+    /// The unit of a TNTP file's free-flow times: seconds, minutes, hours, or a number of seconds
+    #[arg(long, value_name = "UNIT", value_parser = time_unit)]
+    pub time_unit: Option<TimeUnit>,
+    /// What the capacities of a GMNS file are for
+    #[arg(long, value_name = "WHAT")]
+    pub capacity_per: Option<CapacityPer>,
+    /// Multiplies capacities that are not in vehicles an hour
+    #[arg(long, value_name = "FACTOR", value_parser = positive)]
+    pub capacity_scale: Option<f64>,
+    /// The nodes that routes may not pass through, instead of those that the files mark or imply
+    #[arg(long, value_name = "WHICH")]
+    pub centroids: Option<Centroids>,
+    /// Goes on, with a note, although the files fail these checks
+    #[arg(long, value_name = "CHECKS", value_delimiter = ',')]
+    pub accept: Vec<Check>,
     /// The column of node.csv that a GMNS demand table's zones refer to
     #[arg(long, value_name = "COLUMN")]
     pub zones: Option<ZoneColumn>,
@@ -72,12 +98,30 @@ pub struct Options {
     pub crs: Option<String>,
 }
 
+impl Options {
+    /// The checks that may fail without stopping the import: those that the user accepts, and those whose
+    /// question another option answers.
+    pub(crate) fn settled_checks(&self) -> Vec<Check> {
+        let answered = [
+            (Check::Lengths, self.length_unit.is_some()),
+            (Check::Speeds, self.speed_unit.is_some() || self.time_unit.is_some()),
+            (Check::Capacities, self.capacity_scale.is_some()),
+            (Check::Demand, self.period.is_some() || self.demand_scale.is_some()),
+            (Check::Routes, !self.without_link.is_empty()),
+        ];
+        let answered = answered.into_iter().filter_map(|(check, answered)| answered.then_some(check));
+        self.accept.iter().copied().chain(answered).collect()
+    }
+}
+
 fn period(text: &str) -> Result<Period, &'static str> {
-    let period = text.split_once('-').and_then(|(from, to)| Some(parse_clock(from)?..parse_clock(to)?));
-    period
-        .filter(|period| !period.is_empty() && period.end <= LATEST)
-        .map(Period::new)
-        .ok_or("write two rising times, such as 06:30-09:00")
+    let span = text.split_once('-').and_then(|(from, to)| Some(parse_clock(from)?..parse_clock(to)?));
+    span.and_then(Period::checked).ok_or("write two rising times, such as 06:30-09:00")
+}
+
+fn time_unit(text: &str) -> Result<TimeUnit, &'static str> {
+    let in_seconds = || Some(TimeUnit { seconds: positive(text).ok()? });
+    TimeUnit::named(text).or_else(in_seconds).ok_or("write seconds, minutes, hours, or a number above 0")
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {

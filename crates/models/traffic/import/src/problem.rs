@@ -3,6 +3,8 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use crate::checks::Check;
+
 /// No real coordinate, length or capacity comes near this, and single precision holds it with room to spare.
 const LARGEST_NUMBER: f64 = 1e15;
 
@@ -77,8 +79,9 @@ pub trait Located {
 }
 
 /// The assumptions and repairs of an import, so that none is silent.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Notes {
+    settled: Vec<Check>,
     remarks: Vec<String>,
     tallies: Vec<Tally>,
 }
@@ -91,6 +94,23 @@ struct Tally {
 }
 
 impl Notes {
+    pub fn new(settled: Vec<Check>) -> Self {
+        Self { settled, remarks: Vec::new(), tallies: Vec::new() }
+    }
+
+    /// A check has failed. That stops the import, unless the user has settled its question.
+    pub fn doubt(&mut self, check: Check, mut error: InputError) -> Result<()> {
+        if self.settled.contains(&check) {
+            self.remark(format!("accepted, although {}", error.problem));
+            return Ok(());
+        }
+        error.fix += &format!(
+            "; if the files are right as they are, give --accept {}",
+            format!("{check:?}").to_lowercase()
+        );
+        Err(error)
+    }
+
     pub fn remark(&mut self, remark: impl ToString) {
         self.remarks.push(remark.to_string());
     }

@@ -34,10 +34,33 @@ pub struct Link {
     /// Vehicles an hour, over all lanes.
     pub capacity: f64,
     pub lanes: f64,
+    pub curve: Curve,
     /// From the upstream end. Empty for a straight line.
     pub shape: Vec<Point>,
-    /// What each of the file's columns of types calls it, in lower case.
-    pub types: Vec<String>,
+}
+
+/// How a static model slows a link: its time is multiplied by `1 + b * (volume / capacity)^power`.
+#[derive(Clone, Copy, Debug)]
+pub struct Curve {
+    pub b: f64,
+    pub power: f64,
+}
+
+impl Curve {
+    /// That of the Bureau of Public Roads.
+    pub const USUAL: Self = Self { b: 0.15, power: 4.0 };
+
+    pub fn rises(self) -> bool {
+        self.b > 0.0 && self.power > 0.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Coordinates {
+    #[default]
+    Unknown,
+    /// The lengths have shown that they are not degrees, however much they look it.
+    Flat,
 }
 
 /// The links that cars can use, and every node.
@@ -49,6 +72,7 @@ pub struct Roads {
     pub left_out: Vec<Link>,
     /// The coordinate system, such as `EPSG:3735`.
     pub crs: Option<String>,
+    pub coordinates: Coordinates,
     unwanted: Vec<String>,
     node_numbers: HashMap<String, usize>,
     /// An id's links. An undirected link is two of them.
@@ -88,6 +112,10 @@ impl Roads {
         for (number, link) in self.links.iter().enumerate() {
             self.link_numbers.entry(link.id.clone()).or_default().push(number);
         }
+    }
+
+    pub fn without_connectors(&self) -> impl Iterator<Item = &Link> {
+        roads_among(&self.links, |link| [link.from, link.to], &self.nodes).into_iter()
     }
 
     /// The time to drive a route on empty roads.
@@ -161,6 +189,9 @@ impl Roads {
         if let Some(crs) = &self.crs {
             return ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs.as_str());
         }
+        if self.coordinates == Coordinates::Flat {
+            return false;
+        }
         let positions = || self.nodes.iter().filter_map(|node| node.position);
         let Some(first) = positions().next() else { return false };
         let plausible = |[x, y]: Point| {
@@ -168,6 +199,26 @@ impl Roads {
         };
         positions().all(plausible) && positions().any(|[x, _]| (x * 10.0).fract() != 0.0)
     }
+}
+
+/// The links that touch no centroid, or all if there are none such. Connectors' figures are made up.
+pub fn roads_among<'a, Row>(
+    links: impl IntoIterator<Item = &'a Row>,
+    ends: impl Fn(&Row) -> [usize; 2],
+    nodes: &[Node],
+) -> Vec<&'a Row> {
+    let (connectors, roads): (Vec<_>, Vec<_>) =
+        links.into_iter().partition(|link| ends(link).iter().any(|&end| nodes[end].centroid));
+    if roads.is_empty() { connectors } else { roads }
+}
+
+/// In metres if the points are in degrees, and otherwise in their own unit.
+pub fn distance_along(line: &[Point], in_degrees: bool) -> f64 {
+    let step = |ends: &[Point]| {
+        let [east, north] = if in_degrees { metres_per_degree(ends[0][1]) } else { [1.0, 1.0] };
+        libm::hypot((ends[1][0] - ends[0][0]) * east, (ends[1][1] - ends[0][1]) * north)
+    };
+    line.windows(2).map(step).sum()
 }
 
 /// A key that sorts ids which are whole numbers by their values.

@@ -7,7 +7,7 @@ use fast_paths::{FastGraph, InputGraph, PathCalculator};
 use tidewarp_model::hash::mix;
 
 use crate::demand::{Demand, Journey, Reason, Target};
-use crate::roads::{Link, Roads};
+use crate::roads::{Curve, Link, Roads};
 
 const JOURNEYS_WORTH_A_THREAD: usize = 2000;
 
@@ -156,11 +156,10 @@ pub fn volumes(roads: &Roads, demand: &Demand) -> Vec<u64> {
     volumes
 }
 
-/// The Bureau of Public Roads curve, with its usual constants.
 fn congested_seconds(link: &Link, hourly_volume: f64) -> f64 {
-    let load = hourly_volume / link.capacity;
+    let Curve { b, power } = link.curve;
     // The floor makes overloaded connectors, which often take no time at all, repel traffic too.
-    link.free_flow_s + link.free_flow_s.max(1.0) * 0.15 * (load * load) * (load * load)
+    link.free_flow_s + link.free_flow_s.max(1.0) * b * libm::pow(hourly_volume / link.capacity, power)
 }
 
 fn skip_unrouted(roads: &Roads, demand: &mut Demand) {

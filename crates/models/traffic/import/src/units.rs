@@ -32,6 +32,10 @@ impl LengthUnit {
     pub fn name(self) -> String {
         format!("{self:?}").to_lowercase()
     }
+
+    pub fn is_imperial(self) -> bool {
+        matches!(self, Self::Feet | Self::Miles)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -52,6 +56,36 @@ impl SpeedUnit {
             Self::Mps => 1.0,
         }
     }
+
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct TimeUnit {
+    pub seconds: f64,
+}
+
+impl TimeUnit {
+    pub const SECONDS: Self = Self { seconds: 1.0 };
+    pub const MINUTES: Self = Self { seconds: 60.0 };
+    pub const HOURS: Self = Self { seconds: 3600.0 };
+    pub const USUAL: [Self; 3] = [Self::MINUTES, Self::HOURS, Self::SECONDS];
+
+    pub fn named(name: &str) -> Option<Self> {
+        match name {
+            "s" | "sec" | "second" | "seconds" => Some(Self::SECONDS),
+            "min" | "minute" | "minutes" => Some(Self::MINUTES),
+            "h" | "hr" | "hour" | "hours" => Some(Self::HOURS),
+            _ => None,
+        }
+    }
+
+    pub fn name(self) -> String {
+        let name = ["seconds", "minutes", "hours"].into_iter().find(|name| Self::named(name) == Some(self));
+        name.map_or_else(|| format!("units of {} s", self.seconds), String::from)
+    }
 }
 
 /// Reads `HH:MM`, `HH:MM:SS` or a number of seconds. Fractions of a second are dropped.
@@ -60,10 +94,4 @@ pub fn parse_time(text: &str) -> Option<Time> {
     parse_clock(whole)
         .or_else(|| whole.parse::<Time>().ok()?.checked_mul(1000))
         .filter(|&time| time <= LATEST)
-}
-
-pub fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
-    let mut values: Vec<f64> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
 }

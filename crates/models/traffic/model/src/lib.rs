@@ -8,12 +8,14 @@ mod network;
 mod queues;
 mod settings;
 mod synthetic_city;
+mod warnings;
 
 pub use incident::{Circle, Incident};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{Traffic, delay_tables};
 pub use settings::Settings;
 pub use synthetic_city::City;
+pub use warnings::warnings;
 
 /// Traffic in a city that is computed from the scenario's seed.
 pub type SyntheticTraffic = Traffic<City>;

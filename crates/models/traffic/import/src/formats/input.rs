@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use flate2::bufread::MultiGzDecoder;
 
-use crate::problem::{InputError, Located, Place, Result};
+use crate::problem::{InputError, Located, Notes, Place, Result};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -38,7 +38,14 @@ impl Folder {
         candidates: Vec<PathBuf>,
         wanted: &str,
         option: &str,
+        notes: &mut Notes,
     ) -> Result<PathBuf> {
+        if let (None, [first, _, ..]) = (choice, &candidates[..]) {
+            notes.remark(format!(
+                "of several files that may be {wanted}, only {} was read ({option})",
+                first.display()
+            ));
+        }
         match choice {
             Some(path) if self.path.join(path).is_file() => Ok(self.path.join(path)),
             Some(path) => Ok(path.into()),

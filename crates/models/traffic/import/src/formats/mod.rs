@@ -7,6 +7,7 @@ mod tntp;
 
 use std::ops::RangeInclusive;
 
+use crate::checks::{capacity, speed};
 use crate::demand::Demand;
 use crate::options::{Format, Options};
 use crate::problem::{Notes, Place, Result};
@@ -54,6 +55,15 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
     if let Some(id) = options.without_link.iter().find(|id| roads.links_named(id).is_none()) {
         return Err(place.error(format!("there is no link `{id}`"), "correct --without-link"));
     }
+    let scale = options.capacity_scale.unwrap_or(1.0);
+    match options.format {
+        // MATSim's capacities are made for queues already.
+        Format::Matsim => roads.links.iter_mut().for_each(|link| link.capacity *= scale),
+        Format::Gmns | Format::Tntp => capacity::repair(&mut roads, scale, notes),
+    }
+    let option = if options.format == Format::Tntp { "--time-unit" } else { "--speed-unit" };
+    speed::check(&roads, option, place.clone(), notes)?;
+    capacity::check(&roads, place, notes)?;
     if roads.crs.is_none() && roads.in_degrees() {
         notes.remark("the coordinates look like longitudes and latitudes, so the CRS is EPSG:4326 (--crs)");
         roads.crs = standard_crs("4326");

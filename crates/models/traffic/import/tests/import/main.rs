@@ -1,6 +1,7 @@
 //! Small networks of each format, imported and run on the sequential engine.
 
 mod broken_input;
+mod checks;
 mod compiled_file;
 mod gmns;
 mod matsim;

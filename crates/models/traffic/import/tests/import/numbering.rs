@@ -29,7 +29,7 @@ pub fn grid(side: u64, has_coordinates: impl Fn(u64) -> bool) -> Files {
 
 /// The share of links that join two different tiles of 64 intersections.
 fn share_cut(files: Files) -> f64 {
-    let links = files.import(&["--rounds", "1"]).labels().links;
+    let links = files.import(&["--rounds", "1", "--accept", "demand"]).labels().links;
     links.iter().filter(|link| link.from / 64 != link.to / 64).count() as f64 / links.len() as f64
 }
 

@@ -36,8 +36,8 @@ fn routes_may_pass_through_zones_from_the_first_through_node_on() {
 #[test]
 fn an_unstated_unit_of_length_follows_from_the_speeds() {
     let files = corridor().edit("Corridor_net.tntp", " (miles)", "");
-    assert_eq!(files.import(&[]).run("")[0].distance_m, 5000);
-    assert_eq!(files.import(&["--time-unit", "90"]).run("")[0].distance_m, 8047);
+    assert_eq!(files.import(&[]).run("")[0].distance_m, 8047);
+    assert_eq!(files.import(&["--time-unit", "40"]).run("")[0].distance_m, 5000);
 }
 
 #[test]

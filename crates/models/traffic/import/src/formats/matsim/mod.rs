@@ -31,23 +31,18 @@ pub fn read(
     };
     let mut choose = |choice: &Option<PathBuf>, roots, key: &str, wanted: &str, option: &str| {
         let mut candidates = with_root(folder, roots);
-        let several = choice.is_none() && candidates.len() > 1;
-        if several {
+        if choice.is_none() && candidates.len() > 1 {
             // The configuration's file comes first, and after it the one that holds the most.
             let configured = config.get(key).map(|name| plain_name(name.as_ref()));
             candidates
                 .sort_by_cached_key(|path| Reverse((Some(plain_name(path)) == configured, text_bytes(path))));
         }
-        let path = folder.choose(choice.as_deref(), candidates, wanted, option)?;
-        if several {
-            notes.remark(format!("of several files with {wanted}, {} was read ({option})", path.display()));
-        }
-        Ok(path)
+        folder.choose(choice.as_deref(), candidates, wanted, option, notes)
     };
     let network = choose(&options.network, &["network"], "inputNetworkFile", "a <network>", "--network")?;
     let plans = choose(&options.demand, &["population", "plans"], "inputPlansFile", "<plans>", "--plans")?;
 
-    network::read(&network, roads, notes)?;
+    network::read(&network, options, roads, notes)?;
     roads.sort();
     roads.crs = roads.crs.take().or_else(|| standard_crs(config.get("coordinateSystem")?));
     if options.sample.is_none()

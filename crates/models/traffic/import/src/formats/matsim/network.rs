@@ -3,11 +3,15 @@
 use std::path::Path;
 
 use super::xml::{Tag, Xml};
-use crate::problem::{Located, Notes, Result};
-use crate::roads::{Link, Node, Roads, standard_crs};
-use crate::units::HOUR;
+use crate::checks::map::MapScale;
+use crate::options::Options;
+use crate::problem::{Located, Notes, Place, Result};
+use crate::roads::{Curve, Link, Node, Roads, standard_crs};
+use crate::units::{HOUR, LengthUnit, SpeedUnit};
 
-pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+    let units =
+        (options.length_unit.unwrap_or(LengthUnit::Metres), options.speed_unit.unwrap_or(SpeedUnit::Mps));
     let mut xml = Xml::open(path)?;
     let mut capacity_period = HOUR;
     while let Some(tag) = xml.next_tag()? {
@@ -29,7 +33,7 @@ pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
                 }
             }
             Tag::Open(name) if name == "link" => {
-                let link = link(&xml, roads, capacity_period as f64 / HOUR as f64)?;
+                let link = link(&xml, roads, units, capacity_period as f64 / HOUR as f64)?;
                 let same_ends =
                     |&other: &usize| (roads.links[other].from, roads.links[other].to) == (link.from, link.to);
                 if !roads.links_named(&link.id).unwrap_or_default().iter().all(same_ends) {
@@ -48,11 +52,18 @@ pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
             _ => {}
         }
     }
-    Ok(())
+    let lengths = roads.links.iter().map(|link| ([link.from, link.to], link.length_m / units.0.metres()));
+    let lengths: Vec<_> = lengths.collect();
+    MapScale::measure(roads, &lengths).map_or(Ok(()), |map| map.confirm(units.0, Place::whole(path), notes))
 }
 
-fn link(xml: &Xml, roads: &Roads, period_hours: f64) -> Result<Link> {
-    let length_m = xml.required_amount("length")?;
+fn link(
+    xml: &Xml,
+    roads: &Roads,
+    (length, speed): (LengthUnit, SpeedUnit),
+    period_hours: f64,
+) -> Result<Link> {
+    let length_m = xml.required_amount("length")? * length.metres();
     // Tools write "Infinity" for links that should never hold anything up.
     let unlimited =
         |name, limit| if xml.get(name) == Some("Infinity") { Ok(limit) } else { xml.required_amount(name) };
@@ -61,10 +72,10 @@ fn link(xml: &Xml, roads: &Roads, period_hours: f64) -> Result<Link> {
         from: roads.link_end(xml.required("from")?, xml)?,
         to: roads.link_end(xml.required("to")?, xml)?,
         length_m,
-        free_flow_s: length_m / unlimited("freespeed", f64::MAX)?,
+        free_flow_s: length_m / unlimited("freespeed", f64::MAX)? / speed.metres_a_second(),
         capacity: unlimited("capacity", 1e9)? / period_hours,
         lanes: xml.amount("permlanes", xml.get("permlanes").unwrap_or("1"))?,
         shape: Vec::new(),
-        types: Vec::new(),
+        curve: Curve::USUAL,
     })
 }

@@ -1,0 +1,114 @@
+//! Lengths against coordinates.
+
+use std::ops::Range;
+
+use clap::ValueEnum;
+
+use super::readings::Readings;
+use super::{Check, Sample};
+use crate::problem::{Notes, Place, Result};
+use crate::roads::{Coordinates, Roads, distance_along};
+use crate::units::LengthUnit;
+
+/// A typical link's length over the straight line between its ends. This is narrow enough to tell miles from
+/// kilometres.
+const WINDING: Range<f64> = 0.85..1.35;
+/// If that ratio varies more among the middle half of the links, the map is a diagram and says nothing.
+const WIDEST_SPREAD: f64 = 1.5;
+/// Fewer links than this can agree by chance.
+const ENOUGH_LINKS: usize = 8;
+/// Its metres are stretched by the latitude.
+const WEB_MERCATOR: &str = "EPSG:3857";
+
+/// What the coordinates say of the unit of length.
+pub struct MapScale {
+    /// The units in which the lengths match the map.
+    fitting: Vec<LengthUnit>,
+    /// The median length for each metre of a map in degrees, or for each unit of a flat one.
+    ratio: f64,
+    weight: Weight,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Weight {
+    /// Only a few links could be measured.
+    Hint,
+    /// The map is flat, and may be a drawing to some scale of its own.
+    Likely,
+    /// The coordinates are those of real places.
+    Proof,
+}
+
+impl MapScale {
+    /// Compares links, as their ends and their lengths in the file's unit, with the map. This also finds out
+    /// whether small coordinates are really degrees.
+    pub fn measure(roads: &mut Roads, links: &[([usize; 2], f64)]) -> Option<Self> {
+        let scale = Self::as_drawn(roads, links)?;
+        if scale.fitting.is_empty() && roads.crs.is_none() && roads.in_degrees() {
+            roads.coordinates = Coordinates::Flat;
+            match Self::as_drawn(roads, links) {
+                Some(flat) => return Some(flat),
+                None => roads.coordinates = Coordinates::Unknown,
+            }
+        }
+        Some(scale)
+    }
+
+    fn as_drawn(roads: &Roads, links: &[([usize; 2], f64)]) -> Option<Self> {
+        use LengthUnit::{Feet, Metres};
+        let (degrees, units) = (roads.in_degrees(), LengthUnit::value_variants());
+        let ratio = |&(ends, length): &([usize; 2], f64)| {
+            let [tail, head] = ends.map(|node| roads.nodes[node].position);
+            Some(length / distance_along(&[tail?, head?], degrees))
+        };
+        let ratios = Sample::of(links.iter().filter_map(ratio))?;
+        let far_out =
+            roads.nodes.iter().filter_map(|node| node.position).any(|[x, y]| x.abs() + y.abs() > 1e5);
+        let map_units = match (degrees, roads.crs.is_some() || far_out) {
+            (true, _) => &[Metres][..],
+            (false, true) => &[Metres, Feet],
+            (false, false) => units,
+        };
+        let fits = |unit: &LengthUnit| {
+            map_units.iter().any(|map| WINDING.contains(&(ratios.median() * unit.metres() / map.metres())))
+        };
+        let fitting: Vec<LengthUnit> = units.iter().copied().filter(fits).collect();
+        let weight = match () {
+            _ if ratios.len() < ENOUGH_LINKS => Weight::Hint,
+            _ if degrees || roads.crs.is_some() => Weight::Proof,
+            _ => Weight::Likely,
+        };
+        let telling = ratios.spread(0.25) < WIDEST_SPREAD
+            && (degrees || !fitting.is_empty())
+            && roads.crs.as_deref() != Some(WEB_MERCATOR);
+        telling.then_some(Self { fitting, ratio: ratios.median(), weight })
+    }
+
+    /// Rules out the units that do not fit, if the map's evidence has one of these weights.
+    pub fn narrow(&self, weights: &[Weight], readings: &mut Readings<impl Copy + PartialEq>) {
+        if weights.contains(&self.weight) {
+            readings.keep("the coordinates", |unit, _| self.fitting.contains(&unit));
+        }
+    }
+
+    /// Doubts a unit that does not fit.
+    pub fn confirm(&self, unit: LengthUnit, place: Place, notes: &mut Notes) -> Result<()> {
+        if self.fitting.contains(&unit) || self.weight == Weight::Hint {
+            return Ok(());
+        }
+        let (problem, fix) = match self.fitting.first().map(|other| other.name()) {
+            Some(other) => (
+                format!("lengths are taken to be {}, but match the coordinates as {other}", unit.name()),
+                format!("give --length-unit {other}, or --length-unit {}", unit.name()),
+            ),
+            None => (
+                format!(
+                    "by the coordinates one unit of length is {:.3} m, which is no known unit",
+                    1.0 / self.ratio
+                ),
+                "correct the lengths or the coordinates, or give --length-unit".into(),
+            ),
+        };
+        notes.doubt(Check::Lengths, place.error(problem, fix))
+    }
+}

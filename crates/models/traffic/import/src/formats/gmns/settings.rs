@@ -1,0 +1,207 @@
+//! What the files beside the network say of it: the specification's `config.csv`, and the settings of
+//! DTALite, Path4GMNS and TAPLite.
+//!
+//! Those tools have kept much the same keys in many layouts, so every file is read as a list of records, and
+//! each record is recognised by its keys.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use clap::ValueEnum;
+use tidewarp_model::{Time, parse_clock};
+use yaml_rust2::{Yaml, YamlLoader};
+
+use super::table::Table;
+use super::table_named;
+use crate::demand::Period;
+use crate::formats::input::{Folder, Input, plain_name};
+use crate::problem::{Located, Notes, Result};
+use crate::roads::standard_crs;
+use crate::units::{HOUR, LengthUnit, SpeedUnit};
+
+pub const FILES: [&str; 7] = [
+    "settings.yml",
+    "settings.yaml",
+    "settings.csv",
+    "demand_period.csv",
+    "demand_file_list.csv",
+    "mode_type.csv",
+    "link_type.csv",
+];
+const OTHER_MODES: [&str; 10] = ["walk", "w", "ped", "bike", "b", "bus", "transit", "rail", "metro", "train"];
+
+#[derive(Default)]
+pub struct Settings {
+    pub short_length: Option<LengthUnit>,
+    pub long_length: Option<LengthUnit>,
+    pub speed: Option<SpeedUnit>,
+    pub crs: Option<String>,
+    /// The values of `link_type` that stand for connectors.
+    pub connector_types: BTreeSet<String>,
+    /// Routes may not pass through a node with a lower id.
+    pub first_through_node: Option<i64>,
+    /// The first period that is named.
+    pub period: Option<Period>,
+    /// The tables of trips by road.
+    pub demand_files: Vec<DemandFile>,
+}
+
+#[derive(Clone)]
+pub struct DemandFile {
+    pub path: PathBuf,
+    pub period: Option<Period>,
+    pub scale: f64,
+}
+
+impl Settings {
+    pub fn read(folder: &Folder, notes: &mut Notes) -> Result<Self> {
+        let mut records = Vec::new();
+        for path in folder.named(|name| FILES.contains(&name)) {
+            let read = if plain_name(&path).ends_with(".csv") { read_csv } else { read_yaml };
+            // These are other programs' files, and the network may do without them.
+            if let Err(error) = read(&path, &mut records) {
+                notes.remark(format!("{} is ignored: {error}", path.display()));
+            }
+        }
+        let first = |key| records.iter().find_map(|record| record.get(&[key]));
+        let connectors = records.iter().filter(|record| record.is_connector_type());
+        let mut settings = Self {
+            long_length: first("length_unit").and_then(|name| LengthUnit::from_str(name, true).ok()),
+            speed: first("speed_unit").and_then(|name| SpeedUnit::from_str(name, true).ok()),
+            connector_types: connectors
+                .filter_map(|record| Some(record.get(&["link_type"])?.into()))
+                .collect(),
+            first_through_node: first("first_through_node_id")
+                .and_then(|id| id.parse().ok())
+                .filter(|&id| id > 0),
+            period: records.iter().find_map(Record::period),
+            demand_files: records
+                .iter()
+                .filter_map(|file| file.demand_file(&records, folder, notes))
+                .collect(),
+            ..Self::default()
+        };
+        if let Some(path) = table_named(folder, "config") {
+            settings.read_config(&path)?;
+        }
+        Ok(settings)
+    }
+
+    fn read_config(&mut self, path: &Path) -> Result<()> {
+        fn unit<Unit: ValueEnum>(table: &Table, name: &str, fix: &str) -> Result<Option<Unit>> {
+            let unknown = |text| table.error(format!("{name} is `{text}`"), fix);
+            let parse = |text| Unit::from_str(text, true).map_err(|_| unknown(text));
+            table.text(table.column(&[name])).map(parse).transpose()
+        }
+        let mut table = Table::open(path)?;
+        table.advance()?;
+        let lengths = "write meter, kilometer, foot or mile";
+        self.short_length = unit(&table, "short_length", lengths)?;
+        self.long_length = unit(&table, "long_length", lengths)?.or(self.long_length);
+        self.speed = unit(&table, "speed", "write kph, mph or m/s")?.or(self.speed);
+        self.crs = table.id(table.column(&["crs"])).and_then(standard_crs);
+        Ok(())
+    }
+}
+
+/// Keys and values, in lower case.
+struct Record(HashMap<String, String>);
+
+impl Record {
+    fn new(pairs: impl Iterator<Item = (impl AsRef<str>, impl AsRef<str>)>) -> Self {
+        let lower = |text: &str| text.trim().to_lowercase();
+        let mut record =
+            Self(pairs.map(|(key, value)| (lower(key.as_ref()), lower(value.as_ref()))).collect());
+        if let (Some(key), Some(value)) = (record.0.remove("key"), record.0.remove("value")) {
+            record.0.insert(key, value);
+        }
+        record
+    }
+
+    fn get(&self, keys: &[&str]) -> Option<&str> {
+        keys.iter().find_map(|&key| self.0.get(key).filter(|value| !value.is_empty())).map(String::as_str)
+    }
+
+    fn is_connector_type(&self) -> bool {
+        self.get(&["type_code"]) == Some("c") || self.get(&["link_type_name"]).is_some_and(names_connector)
+    }
+
+    fn period_name(&self) -> Option<&str> {
+        self.get(&["period", "demand_period"])
+    }
+
+    fn period(&self) -> Option<Period> {
+        let hours = |key| Some((self.get(&[key])?.parse::<f64>().ok()? * HOUR as f64) as Time);
+        let clock = |text: &str| parse_clock(&format!("{}:{}", text.get(..2)?, text.get(2..)?));
+        let span = match self.period_name().and(self.get(&["time_period"])) {
+            Some(text) => {
+                text.split_once(['_', '-']).and_then(|(from, to)| Some(clock(from)?..clock(to)?))?
+            }
+            None => hours("demand_period_starting_hours")?..hours("demand_period_ending_hours")?,
+        };
+        Period::checked(span)
+    }
+
+    fn demand_file(&self, records: &[Self], folder: &Folder, notes: &mut Notes) -> Option<DemandFile> {
+        let (name, mode) =
+            (self.get(&["file_name", "demand_file"])?, self.get(&["mode_type", "agent_type"])?);
+        let in_base_case =
+            self.get(&["scenario_index_vector"]).is_none_or(|list| list.split(';').any(|n| n == "0"));
+        if OTHER_MODES.contains(&mode) || self.get(&["activate"]) == Some("0") || !in_base_case {
+            return None;
+        }
+        let path = folder.named(|other| other == name).pop();
+        let path = path.filter(|_| self.get(&["format_type"]).is_none_or(|format| format == "column"));
+        if path.is_none() {
+            notes.remark(format!(
+                "the settings name {name}, which is missing or not a table of columns (--demand)"
+            ));
+        }
+        let mut periods = records.iter().filter(|other| other.period_name() == self.period_name());
+        let scale = self.get(&["scale_factor"]).and_then(|factor| factor.parse().ok());
+        let scale = scale.filter(|scale: &f64| scale.is_finite() && *scale >= 0.0).unwrap_or(1.0);
+        Some(DemandFile { path: path?, period: periods.find_map(Self::period), scale })
+    }
+}
+
+/// Whether a type of link, in lower case, is that of a zone's connectors.
+pub fn names_connector(name: &str) -> bool {
+    name.contains("connector") || name.contains("centroid")
+}
+
+type Failure = Box<dyn std::error::Error>;
+
+/// The first row is a heading, and so is any that starts a `[section]`.
+fn read_csv(path: &Path, records: &mut Vec<Record>) -> std::result::Result<(), Failure> {
+    let mut reader =
+        csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(Input::open(path)?);
+    let mut heading = csv::StringRecord::new();
+    for row in reader.records() {
+        let row = row?;
+        if heading.is_empty() || row.get(0).is_some_and(|field| field.starts_with('[')) {
+            heading = row;
+        } else {
+            records.push(Record::new(heading.iter().zip(&row)));
+        }
+    }
+    Ok(())
+}
+
+fn read_yaml(path: &Path, records: &mut Vec<Record>) -> std::result::Result<(), Failure> {
+    fn gather(yaml: &Yaml, records: &mut Vec<Record>) {
+        let text = |yaml: &Yaml| match yaml {
+            Yaml::String(text) | Yaml::Real(text) => Some(text.clone()),
+            other => Some(other.as_i64()?.to_string()),
+        };
+        if let Some(mapping) = yaml.as_hash() {
+            records.push(Record::new(mapping.iter().filter_map(|(key, value)| text(key).zip(text(value)))));
+            mapping.values().for_each(|value| gather(value, records));
+        }
+        yaml.as_vec().into_iter().flatten().for_each(|item| gather(item, records));
+    }
+    let mut text = String::new();
+    Input::open(path)?.read_to_string(&mut text)?;
+    YamlLoader::load_from_str(&text)?.iter().for_each(|document| gather(document, records));
+    Ok(())
+}

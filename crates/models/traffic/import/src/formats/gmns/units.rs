@@ -1,0 +1,183 @@
+//! What the numbers of `link.csv` mean. The evidence is taken from the strongest to the weakest.
+
+use super::links::LinkRow;
+use super::settings::Settings;
+use crate::checks::capacity::MOST_FOR_A_LANE;
+use crate::checks::map::{MapScale, Weight};
+use crate::checks::readings::Readings;
+use crate::checks::speed::USUAL_KPH;
+use crate::checks::{Check, Sample};
+use crate::options::{CapacityPer, Options};
+use crate::problem::{Notes, Place, Result};
+use crate::roads::{Roads, roads_among};
+use crate::units::{LengthUnit, SpeedUnit};
+
+/// How far two columns that hold the same thing may differ, by rounding.
+const ROUNDING: f64 = 0.04;
+
+pub struct Units {
+    pub length: LengthUnit,
+    pub speed: SpeedUnit,
+    /// Of the coordinates, or `None` if they are degrees.
+    pub map: Option<LengthUnit>,
+    pub capacity_per: CapacityPer,
+}
+
+impl Units {
+    pub fn settle(
+        links: &[LinkRow],
+        place: &Place,
+        settings: &Settings,
+        options: &Options,
+        roads: &mut Roads,
+        notes: &mut Notes,
+    ) -> Result<Self> {
+        let rows = roads_among(links.iter().filter(|row| row.for_cars), |row| row.ends, &roads.nodes);
+        let measured: Vec<_> = rows.iter().filter_map(|row| Some((row.ends, row.length?))).collect();
+        let map = MapScale::measure(roads, &measured);
+        let speeds = [SpeedUnit::Kph, SpeedUnit::Mph, SpeedUnit::Mps];
+        let mut readings = Readings::new(options.length_unit, options.speed_unit, &speeds);
+        Evidence { rows: &rows, settings, map: map.as_ref(), place }.narrow(&mut readings, notes)?;
+
+        readings.explain(
+            (settings.long_length, settings.speed),
+            ("speeds", "--speed-unit"),
+            SpeedUnit::name,
+            notes,
+        );
+        let (length, speed) = readings.first();
+        map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
+        let usual_on_maps = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
+        let map = (!roads.in_degrees()).then_some(settings.short_length.unwrap_or(usual_on_maps));
+        let capacity_per =
+            options.capacity_per.map_or_else(|| capacity_per(&rows, options, place, notes), Ok)?;
+        Ok(Self { length, speed, map, capacity_per })
+    }
+}
+
+struct Evidence<'a> {
+    rows: &'a [&'a LinkRow],
+    settings: &'a Settings,
+    map: Option<&'a MapScale>,
+    place: &'a Place,
+}
+
+impl Evidence<'_> {
+    fn sample(&self, value: impl Fn(&LinkRow) -> Option<f64>) -> Option<Sample> {
+        Sample::of(self.rows.iter().filter_map(|row| value(row)))
+    }
+
+    fn narrow(&self, readings: &mut Readings<SpeedUnit>, notes: &mut Notes) -> Result<()> {
+        let Settings { short_length, long_length, speed: stated_speed, .. } = *self.settings;
+        let [length_given, _] = readings.settled();
+        self.map.iter().for_each(|map| map.narrow(&[Weight::Proof], readings));
+        self.sample(|row| row.length).iter().for_each(|lengths| readings.keep_usual_lengths(lengths));
+        self.compare_columns(readings);
+
+        readings.keep("the settings", |length, _| Some(length) == long_length);
+        readings.keep("the size of the numbers", |length, _| {
+            long_length.is_some() && Some(length) == short_length
+        });
+        // Settings that are wrong about the system of lengths cannot be trusted with that of speeds.
+        let discredited = !length_given
+            && readings.settled()[0]
+            && long_length.is_some_and(|stated| stated.is_imperial() != readings.first().0.is_imperial());
+        readings.keep("the settings", |_, speed| !discredited && Some(speed) == stated_speed);
+        self.map.iter().for_each(|map| map.narrow(&[Weight::Likely, Weight::Hint], readings));
+
+        if let Some(speeds) = self.sample(|row| row.speed) {
+            let kph = |unit: SpeedUnit| speeds.median() * unit.metres_a_second() * 3.6;
+            readings.keep("the size of the numbers", |_, unit| {
+                unit != SpeedUnit::Mps && USUAL_KPH.contains(&kph(unit))
+            });
+            if are_limits_in_mph(&speeds) {
+                readings.keep("the speed limits", |_, speed| speed == SpeedUnit::Mph);
+            }
+            self.doubt_what_is_left(readings, discredited, notes)?;
+        }
+        readings.keep("the other unit", |length, speed| length.is_imperial() == (speed == SpeedUnit::Mph));
+        readings.keep_best("custom", |_, _| 0.0);
+        Ok(())
+    }
+
+    /// Many files give the length again in miles, the speed in mph, or the time in minutes.
+    fn compare_columns(&self, readings: &mut Readings<SpeedUnit>) {
+        let ratio = |ratio: fn(&LinkRow) -> Option<f64>| {
+            self.sample(ratio).filter(|ratios| ratios.spread(0.25) < 1.1).map(|ratios| ratios.median())
+        };
+        let is_one = |ratio: f64| (ratio - 1.0).abs() < ROUNDING;
+        if let Some(ratio) = ratio(|row| Some(row.length? / row.miles?)) {
+            readings.keep("the column in miles", |unit, _| {
+                is_one(ratio * unit.metres() / LengthUnit::Miles.metres())
+            });
+        }
+        if let Some(ratio) = ratio(|row| Some(row.speed? / row.mph?)) {
+            let mph = SpeedUnit::Mph.metres_a_second();
+            readings.keep("the column in mph", |_, unit| is_one(ratio * unit.metres_a_second() / mph));
+        }
+        if let Some(ratio) = ratio(|row| Some(row.length? / row.speed? / row.minutes?)) {
+            let fits = |length: LengthUnit, speed: SpeedUnit| {
+                is_one(ratio * length.metres() / speed.metres_a_second() / 60.0)
+            };
+            readings.keep("the free-flow times", fits);
+        }
+    }
+
+    /// Between kilometres with km/h and miles with mph, a wrong guess leaves every time right. Other guesses do not.
+    fn doubt_what_is_left(
+        &self,
+        readings: &Readings<SpeedUnit>,
+        discredited: bool,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let (length, speed) = readings.first();
+        match readings.settled() {
+            [true, false] if discredited => {
+                let problem = format!(
+                    "lengths are in {}, against the settings, so the unit of speed is in doubt",
+                    length.name()
+                );
+                notes.doubt(Check::Speeds, self.place.clone().error(problem, "give --speed-unit mph, or kph"))
+            }
+            [false, true] if length == LengthUnit::Metres && speed == SpeedUnit::Mph => {
+                let problem = "speeds are in mph, and lengths may be in metres or in feet";
+                notes.doubt(
+                    Check::Lengths,
+                    self.place.clone().error(problem, "give --length-unit metres, or feet"),
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Limits in mph mostly end in 5 and stay low, and those in km/h end in 0.
+fn are_limits_in_mph(speeds: &Sample) -> bool {
+    speeds.share(|speed| speed % 10.0 == 5.0 && speed > 20.0) >= 0.4 && speeds.quantile(0.99) <= 85.0
+}
+
+/// The specification's capacity is for one lane, but many files give the whole link's.
+fn capacity_per(
+    rows: &[&LinkRow],
+    options: &Options,
+    place: &Place,
+    notes: &mut Notes,
+) -> Result<CapacityPer> {
+    let wide: Vec<(f64, f64)> =
+        rows.iter().filter_map(|row| row.capacity.zip(row.lanes.filter(|&lanes| lanes > 1.0))).collect();
+    let most = MOST_FOR_A_LANE / options.capacity_scale.unwrap_or(1.0);
+    let too_large = wide.iter().filter(|&&(capacity, _)| capacity > most).count();
+    let even_when_shared = wide.iter().filter(|&&(capacity, lanes)| capacity > most * lanes).count();
+    if 2 * even_when_shared > wide.len() {
+        let problem = "most capacities are more than all of a link's lanes can carry in an hour";
+        let fix = "give --capacity-scale to make them hourly, such as 0.1 if they are for a day";
+        notes.doubt(Check::Capacities, place.clone().error(problem, fix))?;
+    }
+    if 5 * (too_large - even_when_shared) > wide.len() {
+        notes.remark(
+            "capacities are too large for one lane, so they are read as the whole link's (--capacity-per)",
+        );
+        return Ok(CapacityPer::Link);
+    }
+    Ok(CapacityPer::Lane)
+}
