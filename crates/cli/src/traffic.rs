@@ -1,8 +1,8 @@
 //! What road traffic adds to a results folder.
 
 use tidewarp::report::{ModelReport, Options, Run};
-use tidewarp::{Hooks, Scenario};
-use tidewarp_import::Labels;
+use tidewarp::{Hooks, Model, Scenario, Summary};
+use tidewarp_import::{ImportedTraffic, Labels};
 
 pub struct TrafficHooks;
 
@@ -13,5 +13,13 @@ impl Hooks for TrafficHooks {
 
     fn report(&self, run: &Run, options: &Options) -> anyhow::Result<Option<Box<dyn ModelReport>>> {
         tidewarp_report::plan(run, options)
+    }
+
+    fn warnings(&self, scenario: &Scenario, summary: &Summary) -> Vec<String> {
+        let imported =
+            ImportedTraffic::accepts(scenario).then(|| ImportedTraffic::from_scenario(scenario).ok());
+        let imported = imported.flatten().map(|model| model.network.trips().into());
+        let total = |name: &str| summary.model.get(name).and_then(|total| total.as_u64()).unwrap_or(0);
+        tidewarp_traffic::warnings(imported.or(summary.rows.get("trips").copied()), total)
     }
 }

@@ -1,7 +1,7 @@
 //! What a model may add to the command line and to a results folder. None of it can change a run's tables.
 
 use tidewarp_model::Scenario;
-use tidewarp_results::Summary;
+use tidewarp_results::{State, Summary};
 use tidewarp_web::report::{ModelReport, Options, Run};
 
 use crate::Models;
@@ -19,8 +19,9 @@ pub trait Hooks: Sync {
         Ok(None)
     }
 
-    /// Reasons to doubt a finished run, as full sentences. They are printed after it, and head its report.
-    fn warnings(&self, _run: &Run, _summary: &Summary) -> Vec<String> {
+    /// Reasons to doubt a finished run, as full sentences. They are printed after it, kept in its summary, and
+    /// head its report.
+    fn warnings(&self, _scenario: &Scenario, _summary: &Summary) -> Vec<String> {
         Vec::new()
     }
 }
@@ -45,3 +46,19 @@ impl Commands for NoCommands {
 pub(crate) struct NoHooks;
 
 impl Hooks for NoHooks {}
+
+/// Asks a scenario's model what it has to say of a run.
+#[derive(Clone, Copy)]
+pub(crate) struct Reviewer<'a> {
+    pub models: &'a Models,
+    pub scenario: &'a Scenario,
+}
+
+impl Reviewer<'_> {
+    pub fn add_warnings(self, mut summary: Summary) -> Summary {
+        if summary.state == State::Finished {
+            summary.warnings = self.models.hooks(self.scenario).warnings(self.scenario, &summary);
+        }
+        summary
+    }
+}

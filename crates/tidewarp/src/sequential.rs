@@ -11,6 +11,7 @@ use tidewarp_rows::{PartSizes, RowDigest, encode_part, run_digest};
 use tidewarp_sequential::{Outcome, Sequential};
 
 use crate::finish::{Stopwatch, finish, own_cpu_s};
+use crate::hooks::Reviewer;
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
 use crate::progress::{Progress, Sample};
@@ -20,6 +21,7 @@ const TIMELINE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn run(
     model: &dyn AnyModel,
+    reviewer: Reviewer,
     folder: &Writer,
     earlier: Option<&Summary>,
     stopwatch: &Stopwatch,
@@ -40,7 +42,7 @@ pub fn run(
     };
     run.write_remaining_rows(reason.is_none())?;
     folder.write_timeline(&run.timeline)?;
-    finish(folder, &spec, run.summary(reason).or_further(earlier))
+    finish(folder, &spec, reviewer.add_warnings(run.summary(reason).or_further(earlier)))
 }
 
 #[derive(Clone, Default)]

@@ -68,3 +68,34 @@ fn a_damaged_part_is_named_and_the_old_report_stays() {
     rig.start("report out").exits_with(1).says("link_stats/part-000000.parquet");
     assert!(data(&rig, "out") == before);
 }
+
+#[test]
+fn gridlock_and_unfinished_trips_are_warned_of_everywhere() {
+    let rig = Rig::new();
+    // A one-way ring whose trips each go most of the way round, so that its queues close on themselves.
+    let each = |row: fn(u32) -> String| (0..6).map(row).collect::<String>();
+    let links = each(|n| format!("{n},{},0.1,600\n", (n + 1) % 6));
+    rig.write("node.csv", &format!("node_id\n{}", each(|n| format!("{n}\n"))));
+    rig.write("link.csv", &format!("from_node_id,to_node_id,length,capacity\n{links}"));
+    rig.write(
+        "od.csv",
+        &format!("origin,destination,trips\n{}", each(|n| format!("{n},{},250\n", (n + 5) % 6))),
+    );
+    rig.ok("import gmns . --out ring");
+    rig.ok("import gmns . --demand-scale 0.1 --out quiet");
+
+    for (out, options, expected) in [
+        ("locked", "ring/scenario.toml --workers 2", &["gridlock"][..]),
+        ("cut", "ring/scenario.toml --sequential --set end=09:00", &["unfinished", "gridlock"]),
+        ("free", "quiet/scenario.toml --sequential", &[]),
+    ] {
+        let ended = rig.start(&format!("run {options} --out {out}")).exits_with(0);
+        let warnings = rig.summary(out).warnings;
+        assert_eq!(warnings.len(), expected.len(), "{warnings:?}");
+        for (warning, word) in warnings.iter().zip(expected) {
+            assert!(warning.contains(word), "{warning}");
+            ended.says(&format!("warning: {warning}"));
+        }
+        assert_eq!(data(&rig, out)["warnings"], Value::from(warnings));
+    }
+}

@@ -22,6 +22,8 @@ pub struct Summary {
     pub state: State,
     /// Why it stopped.
     pub reason: Option<String>,
+    /// The model's reasons to doubt a finished run.
+    pub warnings: Vec<String>,
     /// Everything before this time is saved. It is `end + 1` for a finished run.
     /// `None` if the run stopped while it was catching up, after etcd had lost its contents.
     pub published_gvt: Option<Time>,

@@ -2,7 +2,7 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use tidewarp_results::{Folder, State};
+use tidewarp_results::{Folder, Summary};
 use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 
 use crate::Models;
@@ -27,7 +27,7 @@ pub fn report(options: &Options, models: &Models) -> anyhow::Result<()> {
     let baseline = options.against.as_deref().map(|dir| load(dir, models)).transpose()?;
     let options = report::Options { baseline, geometry: options.geometry };
     let written = plan(&run, &options, models)
-        .and_then(|own| report::write(&run, &options, own, &warnings(&run, models)))
+        .and_then(|own| report::write(&run, &options, own, &warnings(&run)))
         .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
     Ok(written.iter().try_for_each(|path| writeln!(stdout(), "{}", path.display()))?)
 }
@@ -49,9 +49,8 @@ fn plan(
     models.hooks(&run.scenario).report(run, options)
 }
 
-fn warnings(run: &Run, models: &Models) -> Vec<String> {
-    let finished = run.folder.summary().ok().flatten().filter(|summary| summary.state == State::Finished);
-    finished.map_or(Vec::new(), |summary| models.hooks(&run.scenario).warnings(run, &summary))
+fn warnings(run: &Run) -> Vec<String> {
+    run.folder.summary().ok().flatten().map_or(Vec::new(), |summary| summary.warnings)
 }
 
 /// The report and the warnings that follow `run` and `resume`.
@@ -75,7 +74,7 @@ impl AfterRun {
             Follower::start(move || hooks.report(&run, &report::Options::default()))
         });
         let outcome = simulate();
-        self.conclude(run, models, || follower.map_or(Ok(None), Follower::finish));
+        self.conclude(run, || follower.map_or(Ok(None), Follower::finish));
         outcome
     }
 
@@ -87,21 +86,14 @@ impl AfterRun {
         simulate: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let outcome = simulate();
-        self.conclude(run, models, || plan(run, &report::Options::default(), models));
+        self.conclude(run, || plan(run, &report::Options::default(), models));
         outcome
     }
 
     /// The results are safe by now, so nothing here can fail the run.
-    fn conclude(
-        &self,
-        run: &Run,
-        models: &Models,
-        own: impl FnOnce() -> anyhow::Result<Option<Box<dyn ModelReport>>>,
-    ) {
-        if !matches!(run.folder.summary(), Ok(Some(_))) {
-            return;
-        }
-        let (began, warnings) = (Instant::now(), warnings(run, models));
+    fn conclude(&self, run: &Run, own: impl FnOnce() -> anyhow::Result<Option<Box<dyn ModelReport>>>) {
+        let Ok(Some(Summary { warnings, .. })) = run.folder.summary() else { return };
+        let began = Instant::now();
         if !self.no_report {
             match own().and_then(|own| report::write(run, &report::Options::default(), own, &warnings)) {
                 Ok(written) => {

@@ -7,6 +7,7 @@ use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, finish};
+use crate::hooks::Reviewer;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
 use crate::{Models, sequential};
@@ -53,9 +54,10 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
     folder.remove(Folder::SUMMARY)?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
     let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
+    let reviewer = Reviewer { models, scenario: &run.scenario };
     options.report.wait_for(&run, models, || {
         if matches!(request.engine, Engine::Sequential) {
-            return sequential::run(&*model, &folder, earlier.as_ref(), &stopwatch);
+            return sequential::run(&*model, reviewer, &folder, earlier.as_ref(), &stopwatch);
         }
         drop(model);
         let start = Start::Resume {
@@ -63,7 +65,7 @@ pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
             dead: options.dead,
             earlier: earlier.map(Box::new),
         };
-        distributed::run(&request, &spec, folder, start, &options.access, &stopwatch)
+        distributed::run(&request, &spec, reviewer, folder, start, &options.access, &stopwatch)
     })
 }
 

@@ -10,6 +10,7 @@ use super::report::AfterRun;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::finish::Stopwatch;
+use crate::hooks::Reviewer;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
 use crate::{Models, sequential};
@@ -81,12 +82,13 @@ impl Launcher {
         request.save(&folder, models)?;
         let run =
             Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
+        let reviewer = Reviewer { models, scenario: &run.scenario };
         self.report.follow(&run, models, || {
             if self.sequential {
-                return sequential::run(&*model, &folder, None, stopwatch);
+                return sequential::run(&*model, reviewer, &folder, None, stopwatch);
             }
             drop(model);
-            distributed::run(&request, &spec, folder, Start::Submit, &self.access, stopwatch)
+            distributed::run(&request, &spec, reviewer, folder, Start::Submit, &self.access, stopwatch)
         })
     }
 

@@ -16,6 +16,7 @@ use crate::Models;
 use crate::distributed::summarise;
 use crate::exit::Exit;
 use crate::finish::closing_report;
+use crate::hooks::Reviewer;
 use crate::progress::note;
 use crate::request::{Engine, Request};
 
@@ -42,7 +43,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario)?;
     let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
-    match scenario {
+    match scenario.clone() {
         Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder, models)?,
         None => {
             note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
@@ -61,7 +62,10 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     } else {
         Some(format!("the run had been saved only up to {}", spec.format_time(manifest.gvt)))
     };
-    let summary = summarise(manifest, &folder, reason)?;
+    let mut summary = summarise(manifest, &folder, reason)?;
+    if let Some(scenario) = &scenario {
+        summary = Reviewer { models, scenario }.add_warnings(summary);
+    }
     if summary.state == State::Finished {
         folder.finish_tables(&spec.tables, &summary.digest)?;
     }

@@ -21,6 +21,7 @@ use tidewarp_results::{Summary, Writer};
 use self::follower::RunFollower;
 use self::local::LocalCluster;
 use crate::finish::{Stopwatch, finish};
+use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
 use crate::options::Access;
 use crate::request::{Engine, Job, Request};
@@ -29,6 +30,7 @@ use crate::request::{Engine, Job, Request};
 pub fn run(
     request: &Request,
     spec: &ModelSpec,
+    reviewer: Reviewer,
     folder: Writer,
     start: Start,
     access: &Access,
@@ -76,7 +78,7 @@ pub fn run(
         }
         Engine::Sequential | Engine::Salvaged => anyhow::bail!("this run has no agents"),
     };
-    finish(folder, spec, Summary { wall_s: stopwatch.seconds(), ..summary })
+    finish(folder, spec, reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary }))
 }
 
 /// Runs a future, and leaves behind whatever it had started.

@@ -20,6 +20,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         }
     }
     Ok(Summary {
+        warnings: Vec::new(),
         state: if reason.is_none() { State::Finished } else { State::Stopped },
         reason,
         published_gvt: manifest.published_gvt(),

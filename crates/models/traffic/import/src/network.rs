@@ -129,6 +129,11 @@ impl Network for Imported {
 }
 
 impl Imported {
+    /// All that were imported, whether or not they leave before the run's end.
+    pub fn trips(&self) -> u32 {
+        self.file.trips()
+    }
+
     fn link(&self, id: u32) -> Link {
         let LinkRecord { from, to, exit, approach, length_m, free_flow_ms, capacity, lanes } =
             self.file.link(id);

@@ -115,7 +115,7 @@ impl Notes {
         self.remarks.push(remark.to_string());
     }
 
-    /// Counts one more case of a quirk, and remembers where the first was.
+    /// Counts one more case of a quirk, and remembers where one was.
     pub fn tally(&mut self, what: &'static str, at: &impl Located) {
         match self.tallies.iter_mut().find(|tally| tally.what == what) {
             Some(tally) => tally.count += 1,
@@ -124,7 +124,7 @@ impl Notes {
     }
 
     pub fn lines(&self) -> Vec<String> {
-        let tally = |Tally { what, count, first }: &Tally| format!("{what}: {count} (the first at {first})");
+        let tally = |Tally { what, count, first }: &Tally| format!("{what}: {count} (such as {first})");
         self.remarks.iter().cloned().chain(self.tallies.iter().map(tally)).collect()
     }
 }

@@ -32,6 +32,9 @@ impl Trial {
         let totals = || spec.totals.iter().zip(&engine.outcome().totals);
         let total =
             |name: &str| totals().find(|(total, _)| total.name == name).map_or(0, |(_, &value)| value);
-        Ok(Self { last_arrival, warnings: tidewarp_traffic::warnings(total) })
+        Ok(Self {
+            last_arrival,
+            warnings: tidewarp_traffic::warnings(Some(model.network.trips().into()), total),
+        })
     }
 }

@@ -111,6 +111,10 @@ impl Compiled {
         self.intersection(self.intersections()).first_link
     }
 
+    pub fn trips(&self) -> u32 {
+        self.intersection(self.intersections()).first_trip
+    }
+
     pub fn location(&self, lp: LpId) -> [f64; 2] {
         self.intersection(lp).location.map(f64::from)
     }

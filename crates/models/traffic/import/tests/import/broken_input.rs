@@ -35,7 +35,7 @@ fn gmns() {
         ("ring2,C,D,true,1.5", "ring2,C,D,true,1,5", 5, "11 fields"),
         ("B,D,true,1,36", "B,D,true,1,0.001", 3, "takes 3600000 s"),
         ("200 800", "200", 4, "geometry"),
-        ("west", "", 2, "link_id is empty"),
+        ("west,A", "west,", 2, "from_node_id is empty"),
     ];
     assert_refused(town, "link.csv", &links);
     let demand =

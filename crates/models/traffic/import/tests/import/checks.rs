@@ -258,7 +258,7 @@ fn a_network_that_leaves_many_trips_without_a_route_is_refused() {
 }
 
 /// A one-way ring whose trips each go most of the way round, so that its queues close on themselves.
-pub fn gridlocked_ring() -> Files {
+fn gridlocked_ring() -> Files {
     let each = |row: fn(u32) -> String| (0..6).map(row).collect::<String>();
     let links = each(|n| format!("{n},{n},{},0.1,600\n", (n + 1) % 6));
     Files::new("gmns")
@@ -277,4 +277,17 @@ fn the_chosen_end_cuts_no_trip_off() {
         assert!(import.run_with(seed, "").iter().all(|trip| trip.finished));
     }
     assert!(import.has_note("gridlock"));
+}
+
+#[test]
+fn metres_with_speeds_that_may_be_mph_are_refused() {
+    let town = |speed| {
+        let files = crate::numbering::grid(6, |_| true);
+        let links =
+            String::from_utf8_lossy(files.contents("link.csv")).replace("length", "length,free_speed");
+        files.with("link.csv", links.replace(",0.1\n", &format!(",100,{speed}\n")))
+    };
+    assert!(fix_of(&town(28)).contains("--speed-unit"));
+    assert!(town(28).try_import(&["--speed-unit", "mph"]).err().unwrap().fix.contains("--length-unit"));
+    assert!(town(30).import(&[]).has_note("read as kph"));
 }

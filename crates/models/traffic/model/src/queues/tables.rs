@@ -31,7 +31,7 @@ pub fn tables(settings: &Settings) -> Vec<Table> {
 }
 
 pub fn totals(settings: &Settings) -> Vec<Total> {
-    let names = ["traversals", "trips_finished", "forced_releases", "trips_unfinished"].into_iter();
+    let names = ["traversals", "trips_finished", "forced_releases"].into_iter();
     let names = names.chain(settings.delay_tables.and(Some("travel_ms")));
     names.map(|name| Total::new(name, TotalFormat::Count)).collect()
 }
@@ -117,25 +117,21 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// Every vehicle under way is either in one of this intersection's queues or driving towards one.
     pub fn close(&mut self, unhandled: &[(Time, Event<N::Route>)]) {
         self.end_bin();
-        let mut unfinished = 0;
         for queue in 0..self.approaches.len() + self.exits.len() {
             let queued: Vec<Waiting<_>> = self.lp.queue(queue).copied().collect();
             for Waiting { since, mut vehicle, .. } in queued {
                 vehicle.delay_ms = vehicle.delay_ms.saturating_add(since.age_at(self.now()));
                 self.emit_trip(vehicle, false);
-                unfinished += 1;
             }
         }
         for (_, event) in unhandled {
             if let Message::Arrive { vehicle, .. } = event.unpack() {
                 self.emit_trip(vehicle, false);
-                unfinished += 1;
             }
         }
         let forced =
             (0..self.approaches.len() as u16).map(|approach| u64::from(self.head(approach).forced)).sum();
-        let amounts =
-            [self.lp.state.traversals.into(), self.lp.state.trips_finished.into(), forced, unfinished];
+        let amounts = [self.lp.state.traversals.into(), self.lp.state.trips_finished.into(), forced];
         for (total, amount) in amounts.into_iter().enumerate() {
             self.lp.add_to_total(total, amount);
         }

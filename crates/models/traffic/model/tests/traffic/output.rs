@@ -42,20 +42,17 @@ pub struct Output {
     pub traversals: u64,
     pub trips_finished: u64,
     pub forced_releases: u64,
-    pub trips_unfinished: u64,
 }
 
 impl Output {
     pub fn of<N: Network>(model: &Traffic<N>) -> Self {
         let (outcome, tables) = tidewarp_sequential::run(model).unwrap();
-        let [traversals, trips_finished, forced_releases, trips_unfinished] =
-            outcome.totals[..].try_into().unwrap();
+        let [traversals, trips_finished, forced_releases] = outcome.totals[..].try_into().unwrap();
         let mut output = Self {
             events_handled: outcome.events,
             traversals,
             trips_finished,
             forced_releases,
-            trips_unfinished,
             ..Self::default()
         };
         for (table, words) in model.spec().tables.iter().zip(tables) {
@@ -103,7 +100,6 @@ impl Output {
         );
         assert!(self.trips.iter().all(|row| !row.finished || row.lp == row.destination));
         assert_eq!(self.trips.iter().filter(|row| row.finished).count() as u64, self.trips_finished);
-        assert_eq!(self.trips.len() as u64, self.trips_finished + self.trips_unfinished);
         assert_eq!(self.trips.iter().map(|row| row.links).sum::<u64>(), self.traversals);
         assert_eq!(self.link_stats.iter().map(|row| row.volume).sum::<u64>(), self.traversals);
     }

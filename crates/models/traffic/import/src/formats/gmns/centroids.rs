@@ -51,20 +51,20 @@ fn only_connectors_touch(
     settings: &Settings,
     nodes: usize,
 ) -> Vec<bool> {
-    let mut counts = HashMap::<(usize, &str), [usize; 2]>::new();
+    let mut counts = HashMap::<(usize, &str), [usize; 3]>::new();
     for link in links {
-        for (column, name) in link.types.iter().enumerate() {
-            let [connecting, all] = counts.entry((column, name)).or_default();
-            *connecting +=
-                usize::from(zone_nodes.contains(&link.ends[0]) != zone_nodes.contains(&link.ends[1]));
-            *all += 1;
-        }
+        let zone_ends = link.ends.iter().filter(|end| zone_nodes.contains(end)).count();
+        link.types
+            .iter()
+            .enumerate()
+            .for_each(|(column, name)| counts.entry((column, name)).or_default()[zone_ends] += 1);
     }
     let is_connector_type = |(column, name): (usize, &String)| {
-        let [connecting, all] = counts[&(column, name.as_str())];
-        names_connector(name)
-            || settings.connector_types.contains(name)
-            || (all < links.len() && all >= zone_nodes.len() && 10 * connecting >= 9 * all)
+        let [apart, connecting, within] = counts[&(column, name.as_str())];
+        let all = apart + connecting + within;
+        // A ramp between two freeways is called a connector too, but serves no zone.
+        let is_named = apart < all && (names_connector(name) || settings.connector_types.contains(name));
+        is_named || (all < links.len() && all >= zone_nodes.len() && 10 * connecting >= 9 * all)
     };
     let mut only_connectors = vec![None; nodes];
     for link in links {

@@ -60,6 +60,10 @@ pub fn read(path: &Path, geometry: Option<&Path>, roads: &Roads) -> Result<Vec<L
     while table.advance()? {
         rows.push(columns.row(&table, &shapes, roads)?);
     }
+    // Of rows that repeat an id and its ends, the one that is kept must not depend on their order.
+    let figures =
+        |row: &LinkRow| [row.length, row.speed, row.capacity, row.lanes].map(|n| n.map(f64::to_bits));
+    rows.sort_by_key(|row| (row.ends, figures(row)));
     Ok(rows)
 }
 
@@ -88,12 +92,20 @@ pub fn add(rows: &[LinkRow], units: &Units, roads: &mut Roads, notes: &mut Notes
 impl LinkRow {
     fn link(&self, units: &Units, roads: &Roads, notes: &mut Notes) -> Result<Link> {
         let ([from, to], length_m) = (self.ends, self.length_m(units, roads, notes)?);
+        let speed = self.speed.map(|speed| speed * units.speed.metres_a_second());
+        let speed = speed.or(self.mph.map(|mph| mph * SpeedUnit::Mph.metres_a_second()));
+        let differs =
+            |(speed, minutes): (f64, f64)| !(0.8..1.25).contains(&(minutes * 60.0 * speed / length_m));
+        if speed.zip(self.minutes).is_some_and(differs) && length_m > 0.0 {
+            notes.tally(
+                "links whose VDF_fftt is ignored, because it disagrees with their length and speed",
+                self,
+            );
+        }
         let mut default = |value, note| {
             notes.tally(note, self);
             value
         };
-        let speed = self.speed.map(|speed| speed * units.speed.metres_a_second());
-        let speed = speed.or(self.mph.map(|mph| mph * SpeedUnit::Mph.metres_a_second()));
         let free_flow_s = speed.map(|speed| length_m / speed).or(self.minutes.map(|minutes| minutes * 60.0));
         let free_flow_s = free_flow_s.unwrap_or_else(|| {
             default(length_m / DEFAULT_METRES_A_SECOND, "links without a speed, given 50 km/h")
@@ -181,7 +193,7 @@ impl Columns {
         let lower = |column| row.id(column).unwrap_or_default().to_lowercase();
         Ok(LinkRow {
             place: row.place(),
-            id: if self.id.is_some() { row.required_id(self.id)?.into() } else { format!("{from}-{to}") },
+            id: row.id(self.id).map_or_else(|| format!("{from}-{to}"), String::from),
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
             direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {
                 ("0" | "false", _) => Direction::BothWays,

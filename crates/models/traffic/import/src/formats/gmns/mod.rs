@@ -31,9 +31,10 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let links = links::read(&path, table_named(folder, "geometry").as_deref(), roads)?;
 
     let files = demand_files(folder, &settings, options, notes)?;
-    let (zones, column) = zones::find(&files, options, roads, notes)?;
+    let (mut zones, column) = zones::find(&files, options, roads, notes)?;
     let zone_nodes = zones.iter().flat_map(|zone| &zone.nodes).copied().collect();
     centroids::mark(&zone_nodes, &links, &settings, options.centroids, roads, notes);
+    zones::keep_centroids(&mut zones, roads);
 
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
     links::add(&links, &units, roads, notes)?;

@@ -14,6 +14,7 @@ use crate::units::{LengthUnit, SpeedUnit};
 
 /// How far two columns that hold the same thing may differ, by rounding.
 const ROUNDING: f64 = 0.04;
+const FASTEST_MPH: f64 = 85.0;
 
 pub struct Units {
     pub length: LengthUnit,
@@ -93,7 +94,7 @@ impl Evidence<'_> {
             if are_limits_in_mph(&speeds) {
                 readings.keep("the speed limits", |_, speed| speed == SpeedUnit::Mph);
             }
-            self.doubt_what_is_left(readings, discredited, notes)?;
+            self.doubt_what_is_left(readings, &speeds, discredited, notes)?;
         }
         readings.keep("the other unit", |length, speed| length.is_imperial() == (speed == SpeedUnit::Mph));
         readings.keep_best("custom", |_, _| 0.0);
@@ -127,6 +128,7 @@ impl Evidence<'_> {
     fn doubt_what_is_left(
         &self,
         readings: &Readings<SpeedUnit>,
+        speeds: &Sample,
         discredited: bool,
         notes: &mut Notes,
     ) -> Result<()> {
@@ -138,6 +140,10 @@ impl Evidence<'_> {
                     length.name()
                 );
                 notes.doubt(Check::Speeds, self.place.clone().error(problem, "give --speed-unit mph, or kph"))
+            }
+            [_, false] if length == LengthUnit::Metres && may_be_mph(speeds) => {
+                let problem = "no file gives the unit of speed, and the speeds are low enough to be mph";
+                notes.doubt(Check::Speeds, self.place.clone().error(problem, "give --speed-unit kph, or mph"))
             }
             [false, true] if length == LengthUnit::Metres && speed == SpeedUnit::Mph => {
                 let problem = "speeds are in mph, and lengths may be in metres or in feet";
@@ -153,7 +159,14 @@ impl Evidence<'_> {
 
 /// Limits in mph mostly end in 5 and stay low, and those in km/h end in 0.
 fn are_limits_in_mph(speeds: &Sample) -> bool {
-    speeds.share(|speed| speed % 10.0 == 5.0 && speed > 20.0) >= 0.4 && speeds.quantile(0.99) <= 85.0
+    speeds.share(|speed| speed % 10.0 == 5.0 && speed > 20.0) >= 0.4 && speeds.quantile(0.99) <= FASTEST_MPH
+}
+
+/// Whether a whole town's speeds are neither high nor round enough to be sure that they are km/h.
+fn may_be_mph(speeds: &Sample) -> bool {
+    let is_converted = |kph: f64| (kph / 1.609 + 0.3) % 5.0 < 0.6;
+    let round = speeds.share(|speed| speed % 10.0 == 0.0 || is_converted(speed));
+    speeds.len() >= 50 && speeds.quantile(0.99) <= FASTEST_MPH && round < 0.5
 }
 
 /// The specification's capacity is for one lane, but many files give the whole link's.

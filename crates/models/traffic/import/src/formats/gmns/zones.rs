@@ -47,6 +47,7 @@ pub fn find(
         }
     };
     zones.sort_by(|a, b| id_order(&a.id).cmp(&id_order(&b.id)));
+    keep_centroids(&mut zones, roads);
     Ok((zones, column))
 }
 
@@ -108,7 +109,6 @@ fn likely_column(names: &BTreeSet<String>, roads: &Roads) -> ZoneColumn {
     }
 }
 
-/// Each zone's centroids, or all of its nodes if it has none.
 fn nodes_by_zone(roads: &Roads) -> HashMap<&str, Vec<usize>> {
     let mut zones = HashMap::<_, Vec<_>>::new();
     for (node, zone) in
@@ -116,8 +116,12 @@ fn nodes_by_zone(roads: &Roads) -> HashMap<&str, Vec<usize>> {
     {
         zones.entry(zone).or_default().push(node);
     }
-    for nodes in zones.values_mut().filter(|nodes| nodes.iter().any(|&node| roads.nodes[node].centroid)) {
-        nodes.retain(|&node| roads.nodes[node].centroid);
-    }
     zones
+}
+
+/// Leaves each zone only its centroids, if it has any.
+pub fn keep_centroids(zones: &mut [Zone], roads: &Roads) {
+    for zone in zones.iter_mut().filter(|zone| zone.nodes.iter().any(|&node| roads.nodes[node].centroid)) {
+        zone.nodes.retain(|&node| roads.nodes[node].centroid);
+    }
 }

@@ -42,7 +42,8 @@ impl NetRow {
             ends: [file.node_number(from)?, file.node_number(to)?],
             capacity: file.amount("the capacity", capacity)?,
             length: file.amount("the length", length)?,
-            time: file.amount("the free-flow time", time)?,
+            // Such a link is refused later, unless its time is made anew from its speed.
+            time: if time == "inf" { f64::INFINITY } else { file.amount("the free-flow time", time)? },
             curve: match rest {
                 [b, power, ..] => Curve { b: file.amount("B", b)?, power: file.amount("the power", power)? },
                 _ => Curve::USUAL,

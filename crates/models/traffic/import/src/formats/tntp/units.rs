@@ -14,6 +14,7 @@ use crate::units::{LengthUnit, TimeUnit};
 
 /// Times are taken for hours or seconds only if the median speed is then this close to the expected one.
 const CLOSE_FACTOR: f64 = 2.2;
+const LONG_LINK_FEET: f64 = 700.0;
 /// Real speeds do not differ so much, among the middle four fifths of the links.
 const ERRATIC_SPREAD: f64 = 10.0;
 
@@ -90,7 +91,7 @@ impl Medians {
         let close = |length, time| {
             usual(length, time)
                 && self.misfit(length, time) < CLOSE_FACTOR
-                && (length_settled || length != LengthUnit::Feet)
+                && (length_settled || length != LengthUnit::Feet || self.length > LONG_LINK_FEET)
         };
         let found = time_given
             || readings.keep("the speeds", |length, time| Some(time) == stated && usual(length, time))
