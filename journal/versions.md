@@ -40,6 +40,39 @@ lists. A folder for each version would have given that for free, but only once: 
 folder, and to add to runs in it. Putting the version in file names would have saved reading 64 bytes of each manifest, but
 makes two places that can disagree.
 
+## The record
+
+The record stays in postcard, behind a version. It is written at every checkpoint and lists every run, so names for its
+fields would be paid for again and again, in etcd's history. And a swap names the old value by encoding it again, which
+would never match if a reader had dropped a field that it did not know. For the same reason, a record that decodes but does
+not encode to the same bytes is refused like an unknown version.
+
+"Never overwrite what cannot be read" has one trap: in an operator's etcd, the record of version 0 would have barred every
+upgraded cluster for ever. So that version is recognised by its exact shape, and replaced once it stands still.
+
+## Which build coordinates
+
+The coordinator used to ignore agents of any build but its own. So one upgraded machine that won an election, as a
+restarted coordinator does at once, shut out all the others. With real agents (one of another build started first, then two
+of the usual one) the two never got a coordinator of their own in 90 s. We weighed three rules, and built the last.
+
+- **Take office only with a majority of the listed hosts.** A cluster that has lost most of its machines would then have no
+  coordinator to go on with the rest, or even to say why not.
+- **Give way to a build that has a majority of them.** It needs no count of one's own side. But with two of five hosts
+  down, one agent still shuts out two.
+- **Give way to a build that has more of the hosts that are up.** Greetings show the other side. One's own side is counted
+  by a roll call once a second, which goes on only while another build is about, so a uniform cluster pays nothing.
+
+Links between builds now carry nothing but greetings. Before, they carried heartbeats in postcard, which a build with other
+fields could misread without an error. As a result, messages between agents need no version of their own.
+
+We thought that giving way within two seconds was enough. The simulator showed otherwise in its first thousand seeds: in
+those seconds the newcomer found a run saved by another build, and stopped it for good. That finding is now waited out like
+a shortage of machines whenever any host is absent.
+
+The rule cannot help if the newcomer has already written a record that the others cannot read. That is left as a duty of
+whichever build first raises the record's version.
+
 ## Compacting an operator's etcd
 
 The client compacted whatever etcd it wrote to, to keep that from filling up. We had documented this, and thought that

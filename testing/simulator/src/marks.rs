@@ -45,6 +45,7 @@ pub enum Mark {
     SwapLandedLate,
     NewCoordinator,
     CoordinatorDeposed,
+    OtherBuildInOffice,
     MachineJoined,
     WorkerTimedOut,
     StallTracedToPartition,
@@ -78,6 +79,7 @@ pub enum Stop {
     ModelFault,
     TooFewMachines,
     MissingPieces,
+    OtherBuild,
     NoRoom,
     RepeatedFailures,
 }

@@ -90,9 +90,16 @@ pub enum Fault {
     Resume,
     /// Somebody else submits a run, which is taken if the cluster is idle.
     OtherRun,
+    /// An agent is restarted on a build that no other runs, and later on the usual one.
+    OtherBuild,
+    /// The record is of a version that no agent reads, until the operator puts the old one back or deletes it.
+    UnknownRecord,
 }
 
 impl Fault {
+    /// Drawn apart from [`Self::ALL`] and last, so that a seed keeps the faults that it had before there were these.
+    pub const OF_UPGRADES: [Self; 2] = [Self::OtherBuild, Self::UnknownRecord];
+
     #[rustfmt::skip]
     pub const ALL: [Self; 30] = {
         use Fault::*;
@@ -135,8 +142,9 @@ impl Plan {
         settings.step = rng.one_in(3).then(|| (typical_delay * rng.pick(&[2, 4, 1])).div_ceil(2));
         // A few kinds of fault at a time meet each other more often than all kinds would.
         let kinds: Vec<_> = (0..rng.pick(&[2, 3, 5, 30])).map(|_| rng.pick(&Fault::ALL)).collect();
-        let faults =
+        let mut faults: Vec<_> =
             (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_fault(rng, &kinds)).collect();
+        faults.extend((0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 2])).map(|_| draw_fault(rng, &Fault::OF_UPGRADES)));
         Self { seed, subject, settings, cluster, faults }
     }
 }

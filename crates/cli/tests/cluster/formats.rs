@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use reqwest::Method;
+use tidewarp_format::MANIFEST;
 
 use crate::job::{Job, settings};
-use crate::rig::Cluster;
+use crate::rig::{Cluster, eventually};
 use crate::samples::{copy, copy_as_format_77, files, manifest_in, sample};
 
 fn cluster_on(fill_disk: impl Fn(&Path)) -> (Cluster, String) {
@@ -14,6 +15,21 @@ fn cluster_on(fill_disk: impl Fn(&Path)) -> (Cluster, String) {
     (0..2).for_each(|machine| fill_disk(&cluster.data(machine)));
     let run = manifest_in(&cluster.data(0)).file_name().unwrap().to_str().unwrap()[..16].into();
     (cluster.booted(), run)
+}
+
+#[test]
+fn the_parts_of_every_version_since_1_are_served() {
+    for version in 1..=MANIFEST.version {
+        let (cluster, run) = cluster_on(|data| copy(&sample(version).join("data"), data));
+        let listing =
+            eventually("the parts", || cluster.api.json(0, &format!("/runs/{run}/tables/trips/parts")));
+        assert_eq!(listing["state"], "finished");
+        let served = listing["parts"].as_array().unwrap().iter().map(|part| {
+            let path = part["url"].as_str().unwrap().split_once(":7400").unwrap().1;
+            (part["name"].as_str().unwrap().into(), eventually("a part", || cluster.api.get(1, path)))
+        });
+        assert!(files(&sample(version).join("results/trips")) == served.collect());
+    }
 }
 
 #[test]

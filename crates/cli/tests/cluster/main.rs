@@ -11,3 +11,4 @@ mod job;
 mod rig;
 #[path = "../samples/mod.rs"]
 mod samples;
+mod upgrades;

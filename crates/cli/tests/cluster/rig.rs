@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -82,6 +82,11 @@ impl Cluster {
 
     /// With one etcd member that is not the agents' own.
     pub fn with_operators_etcd(hosts: usize) -> Self {
+        Self::only_operators_etcd(hosts).booted()
+    }
+
+    /// The same, with no agent started.
+    pub fn only_operators_etcd(hosts: usize) -> Self {
         let mut cluster = Self::new(hosts);
         let url = |port| format!("http://{}", cluster.api.addresses[hosts].replace("7400", port));
         let (peers, clients) = (url("2380"), url("2379"));
@@ -93,7 +98,11 @@ impl Cluster {
             .stderr(Stdio::null())
             .spawn();
         cluster.operators_etcd = Some((etcd.unwrap(), clients));
-        cluster.booted()
+        cluster
+    }
+
+    pub fn operators_etcd(&self) -> &str {
+        &self.operators_etcd.as_ref().expect("the cluster has one").1
     }
 
     pub fn booted(mut self) -> Self {
@@ -132,15 +141,24 @@ impl Cluster {
     }
 
     pub fn command(&self, subcommand: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        self.command_of(Path::new(PROGRAM), subcommand)
+    }
+
+    fn command_of(&self, program: &Path, subcommand: &str) -> Command {
+        let mut command = Command::new(program);
+        command.env("TIDEWARP_ETCD", tidewarp_register::find_etcd().unwrap());
         command.arg(subcommand).env("TIDEWARP_CREDENTIALS", self.path("credentials"));
         command
     }
 
     pub fn boot(&mut self, machine: usize) {
+        self.boot_program(machine, Path::new(PROGRAM));
+    }
+
+    pub fn boot_program(&mut self, machine: usize, program: &Path) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{machine}.log")));
         let agent = self
-            .command("agent")
+            .command_of(program, "agent")
             .args(["--hosts", &self.api.addresses[..self.hosts].join(",")])
             .args(["--address", &self.api.addresses[machine], "--cores", "1"])
             .args(["--parent", &std::process::id().to_string()])

@@ -60,7 +60,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         build: build()?,
         cores: options.cores.unwrap_or(cores as u32),
     };
-    let greeting = Greeting { address: config.address.clone(), incarnation: config.incarnation };
+    let greeting =
+        Greeting { address: config.address.clone(), incarnation: config.incarnation, build: config.build };
     let unreadable_runs = PieceStore(&disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
         let reader = if unreadable.is_version_0() { "`tidewarp salvage`" } else { "a later build" };

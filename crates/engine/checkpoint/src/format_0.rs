@@ -39,6 +39,11 @@ pub fn scenario(bytes: &[u8]) -> Option<Scenario> {
     Some(Scenario { model, file, text, overrides, files })
 }
 
+/// Whether these bytes are a cluster's record. Nothing in one is of use, since agents do not serve its runs.
+pub fn is_record(bytes: &[u8]) -> bool {
+    matches!(postcard::take_from_bytes::<OldRecord>(bytes), Ok((_, [])))
+}
+
 type OldId = (u64, u32);
 type OldKey = (u64, u32);
 type OldDuration = (u64, u32);
@@ -46,6 +51,10 @@ type OldDuration = (u64, u32);
 type Variant = u32;
 type OldSettings =
     ((Option<u32>, [Variant; 3], u64, u32, Variant, Option<u64>, u32), ([OldDuration; 3], f64, OldDuration));
+type OldRecord = (u64, String, [u64; 3], OldId, Option<OldDoubt>, bool, Vec<OldEntry>);
+/// Its two variants had the shapes of these.
+type OldDoubt = Option<(u64, Vec<String>)>;
+type OldEntry = (u64, OldOutcome, u64, OldId, OldId);
 type OldStatePiece = (OldPiece, String, Vec<Vec<u32>>);
 
 #[derive(Deserialize)]

@@ -17,6 +17,7 @@ pub const PART: Format = Format::new("part", 0..=1);
 /// Each JSON file of a results folder has its version under the key `format`.
 pub const RESULTS: Format = Format::new("results", 0..=1);
 
+/// Raise it whenever [`MANIFEST`] is raised, so that no build takes a published manifest that it cannot read for lost.
 pub const RECORD: Format = Format::new("record", 1..=1);
 /// Which hosts run a supervised etcd, as each host saves it.
 pub const VOTERS: Format = Format::new("voters", 0..=1);

@@ -13,7 +13,7 @@ use tidewarp_checkpoint::{Address, Lineage};
 
 use crate::coordinator::Coordinator;
 use crate::outbox::Outbox;
-use crate::{AgentConfig, AgentOutput, Record, timing};
+use crate::{AgentConfig, AgentOutput, Record, UnusableRecord, timing};
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -28,6 +28,8 @@ pub struct Election {
     role: Role,
     request: Option<Request>,
     next_request: Duration,
+    /// Whether more hosts run some other build than this one.
+    is_outnumbered: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "there is only one")]
@@ -35,12 +37,14 @@ enum Role {
     Follower {
         heard_at: Option<Duration>,
     },
-    /// The record has held these bytes, with a challenge in them, since this time.
+    /// The record has held these bytes, which a living coordinator would have changed, since this time.
     Challenger {
         record: Bytes,
         since: Duration,
     },
     Leader(Leadership),
+    /// The record is one that this build must not replace.
+    Barred(UnusableRecord),
 }
 
 struct Leadership {
@@ -60,7 +64,15 @@ enum Request {
 impl Election {
     pub fn new(config: AgentConfig) -> Self {
         let role = Role::Follower { heard_at: None };
-        Self { config, term: 0, leader: None, role, request: None, next_request: Duration::ZERO }
+        Self {
+            config,
+            term: 0,
+            leader: None,
+            role,
+            request: None,
+            next_request: Duration::ZERO,
+            is_outnumbered: false,
+        }
     }
 
     /// The agent that is taken to coordinate, and its term.
@@ -74,6 +86,18 @@ impl Election {
 
     pub fn coordinator_mut(&mut self) -> Option<&mut Coordinator> {
         if let Role::Leader(leadership) = &mut self.role { Some(&mut leadership.coordinator) } else { None }
+    }
+
+    /// Why no agent of this build can coordinate, if the record is the reason.
+    pub fn obstacle(&self) -> Option<&UnusableRecord> {
+        if let Role::Barred(obstacle) = &self.role { Some(obstacle) } else { None }
+    }
+
+    pub fn set_outnumbered(&mut self, is_outnumbered: bool, outbox: &mut Outbox) {
+        self.is_outnumbered = is_outnumbered;
+        if is_outnumbered && self.coordinator().is_some() {
+            self.resign(outbox);
+        }
     }
 
     pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
@@ -149,14 +173,14 @@ impl Election {
     fn is_suspicious(&self, now: Duration) -> bool {
         match self.role {
             Role::Follower { heard_at } => heard_at.is_none_or(|then| now >= then + timing::LEADER_SILENCE),
-            Role::Challenger { .. } => true,
+            Role::Challenger { .. } | Role::Barred(_) => true,
             Role::Leader(_) => false,
         }
     }
 
     fn take_value(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
         if matches!(self.role, Role::Leader(_)) {
-            self.confirm(now, bytes.and_then(|bytes| Record::decode(&bytes)), outbox);
+            self.confirm(now, bytes.and_then(|bytes| Record::decode(&bytes).ok()), outbox);
         } else if self.is_suspicious(now) {
             self.contend(now, bytes, outbox);
         }
@@ -177,11 +201,15 @@ impl Election {
 
     /// Takes the next step towards replacing the coordinator that the record names.
     fn contend(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
-        let Some((record, bytes)) = bytes.as_ref().and_then(|bytes| Record::decode(bytes)).zip(bytes.clone())
-        else {
-            let lineage = Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64);
-            return self.claim(bytes, Record::new(lineage), outbox);
+        let Some(bytes) = bytes else { return self.claim_afresh(now, None, outbox) };
+        let record = match Record::decode(&bytes) {
+            Ok(record) => record,
+            Err(UnusableRecord::Obsolete) => return self.outwait_obsolete(now, bytes, outbox),
+            Err(unknown) => return self.bar(unknown),
         };
+        if self.obstacle().is_some() {
+            self.role = Role::Follower { heard_at: None };
+        }
         // A record that names this address is left over from an earlier process or an earlier term of this one.
         if record.coordinator == self.config.address {
             return self.claim(Some(bytes), record, outbox);
@@ -190,13 +218,13 @@ impl Election {
         let is_known = self.leader() == Some((&record.coordinator, record.term));
         (self.leader, self.term) = (Some(record.coordinator.clone()), record.term);
         match &self.role {
-            Role::Challenger { record: watched, since } if *watched == bytes => {
-                if now >= *since + timing::CHALLENGE {
-                    self.claim(Some(bytes), record, outbox);
-                }
+            Role::Challenger { record: watched, since }
+                if *watched == bytes && now < *since + timing::CHALLENGE => {}
+            Role::Challenger { record: watched, .. } if *watched == bytes => {
+                self.claim(Some(bytes), record, outbox)
             }
             _ if record.is_challenged => self.role = Role::Challenger { record: bytes, since: now },
-            _ if is_known => {
+            _ if is_known && !self.is_outnumbered => {
                 let challenge = Record { is_challenged: true, ..record }.encode();
                 outbox.push(AgentOutput::SwapRegister { expected: Some(bytes), new: challenge.clone() });
                 self.request = Some(Request::Challenge(challenge));
@@ -205,7 +233,34 @@ impl Election {
         }
     }
 
+    /// A coordinator of version 0 knows no challenges, but changes its record several times a second.
+    fn outwait_obsolete(&mut self, now: Duration, bytes: Bytes, outbox: &mut Outbox) {
+        match &self.role {
+            Role::Challenger { record, since } if *record == bytes => {
+                if now >= *since + timing::CHALLENGE {
+                    self.claim_afresh(now, Some(bytes), outbox);
+                }
+            }
+            _ => (self.role, self.leader) = (Role::Challenger { record: bytes, since: now }, None),
+        }
+    }
+
+    fn bar(&mut self, obstacle: UnusableRecord) {
+        if self.obstacle() != Some(&obstacle) {
+            tracing::error!("{obstacle}");
+        }
+        (self.role, self.leader) = (Role::Barred(obstacle), None);
+    }
+
+    fn claim_afresh(&mut self, now: Duration, expected: Option<Bytes>, outbox: &mut Outbox) {
+        let lineage = Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64);
+        self.claim(expected, Record::new(lineage), outbox);
+    }
+
     fn claim(&mut self, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
+        if self.is_outnumbered {
+            return;
+        }
         let claim = Record {
             term: old.term.max(self.term) + 1,
             coordinator: self.config.address.clone(),

@@ -27,7 +27,7 @@ pub use message::{
     Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
 pub use outbox::AgentOutput;
-pub use record::{Census, Entry, NoAnswer, Record, Standing};
+pub use record::{Census, Entry, NoAnswer, Record, Standing, UnusableRecord};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};

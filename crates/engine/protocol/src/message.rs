@@ -22,6 +22,9 @@ pub enum Message {
     AgentHeartbeat(AgentHeartbeat, HoldingsUpdate),
     /// Sent in answer to each of those, and to every host when a term begins.
     LeaderHeartbeat(LeaderHeartbeat),
+    /// Asks which hosts run the sender's build. It reaches no others.
+    RollCall,
+    Present,
     Ping {
         probe: u64,
     },
@@ -70,7 +73,6 @@ impl Message {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AgentHeartbeat {
     pub incarnation: u64,
-    pub build: u64,
     pub cores: u32,
     pub highest_epoch: EpochId,
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,

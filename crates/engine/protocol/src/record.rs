@@ -4,10 +4,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, EpochId, HistoryId, Lineage, Machines, Manifest, Outcome, RunId,
-    StopReason,
+    StopReason, format_0,
 };
+use tidewarp_format::{RECORD, Unreadable};
 use tidewarp_model::Time;
 
+/// It is packed without the names of its fields, so any change to them needs a new version of [`RECORD`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub term: u64,
@@ -84,18 +86,38 @@ pub enum NoAnswer {
     UnknownRun,
 }
 
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum UnusableRecord {
+    #[error("the cluster's record is format 0, and will be replaced once no agent of that build coordinates")]
+    Obsolete,
+    #[error(
+        "the cluster's {0}. It is left untouched, so there can be no coordinator. Run the build that wrote it, or \
+         delete it and the agents will rebuild it from their disks (see docs/reference/formats.md)"
+    )]
+    Unknown(Unreadable),
+}
+
 impl Record {
     /// What an empty register stands for.
     pub(crate) fn new(lineage: Lineage) -> Self {
         Self { epoch: EpochId { number: 0, lineage }, ..Self::default() }
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+    pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {
+        match RECORD.unpack::<Self>(bytes) {
+            // A swap names the old value by encoding it again.
+            Ok(record) if record.encode() == bytes => Ok(record),
+            Ok(_) => Err(UnusableRecord::Unknown(RECORD.undecodable("it has other fields"))),
+            Err(_) if format_0::is_record(bytes) => Err(UnusableRecord::Obsolete),
+            Err(unreadable) if unreadable.is_version_0() => {
+                Err(UnusableRecord::Unknown(RECORD.undecodable("it is in no format of Tidewarp's")))
+            }
+            Err(unreadable) => Err(UnusableRecord::Unknown(unreadable)),
+        }
     }
 
     pub fn encode(&self) -> Bytes {
-        crate::encode(self).into()
+        RECORD.pack(self).into()
     }
 
     pub fn lineage(&self) -> Lineage {

@@ -24,6 +24,8 @@ pub const CHALLENGE: Duration = ms(1000);
 pub const ABDICATION: Duration = ms(2500);
 /// A coordinator that cannot reach the register for this long resigns, so that its agents look for another.
 pub const RESIGNATION: Duration = ms(6000);
+/// How long hosts have to show which build they run.
+pub const ROLL_CALL: Duration = ms(1000);
 pub const REGISTER_RETRY: Duration = ms(100);
 
 // Membership.

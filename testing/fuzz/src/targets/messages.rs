@@ -28,9 +28,15 @@ pub fn round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
     true
 }
 
+pub fn records() -> Vec<Vec<u8>> {
+    let sample =
+        |blank: Vec<u8>| postcard::from_bytes::<Record>(&blank).expect("a blank decodes").encode().into();
+    blanks::<Record>().into_iter().map(sample).collect()
+}
+
 pub fn record(input: &[u8]) -> bool {
-    let Some(record) = Record::decode(input) else { return false };
-    assert_eq!(Record::decode(&record.encode()), Some(record));
+    let Ok(record) = Record::decode(input) else { return false };
+    assert_eq!(Record::decode(&record.encode()), Ok(record));
     true
 }
 

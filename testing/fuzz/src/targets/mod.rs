@@ -8,7 +8,7 @@ mod scenarios;
 mod tiles;
 
 use messages::blanks;
-use tidewarp_protocol::{Assignment, Message, Notice, Order, Record};
+use tidewarp_protocol::{Assignment, Message, Notice, Order};
 use tidewarp_register::supervisor::Report;
 
 use crate::Target;
@@ -31,7 +31,7 @@ pub static TARGETS: &[Target] = &[
     target("order", blanks::<Order>, messages::round_trip::<Order>, 16, 30_000),
     target("notice", blanks::<Notice>, messages::round_trip::<Notice>, 16, 30_000),
     target("supervisor_report", blanks::<Report>, messages::supervisor_report, 16, 30_000),
-    target("record", blanks::<Record>, messages::record, 16, 30_000),
+    target("record", messages::records, messages::record, 16, 30_000),
     target("submission", messages::submissions, messages::submission, 16, 30_000),
     target("frame", tiles::frames, tiles::frame, 32, 20_000),
     target("tile", tiles::tiles, tiles::tile, 32, 20_000),

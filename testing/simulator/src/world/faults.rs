@@ -148,6 +148,14 @@ impl World<'_> {
                 worker.into_iter().for_each(|pid| self.kill_worker(pid));
             }
             Fault::KilledAgent => self.bring_down(victim, until, true),
+            Fault::OtherBuild => self.start_other_build(victim, until),
+            Fault::UnknownRecord => {
+                extend(&mut self.register.unknown_until, until);
+                if self.rng.one_in(2) {
+                    self.register.forget();
+                }
+                return Vec::new();
+            }
             Fault::PowerCut => self.bring_down(victim, until, false),
             Fault::PowerCutOnAll => {
                 for &machine in &everyone {

@@ -16,6 +16,7 @@ pub type MachineId = usize;
 #[derive(Clone, Copy, PartialEq)]
 pub struct Life {
     pub machine: MachineId,
+    pub build: u64,
     number: u32,
 }
 
@@ -30,6 +31,7 @@ pub struct Machine {
     pub is_destroyed: bool,
     pub down_until: Duration,
     pub workers_crash_until: Duration,
+    pub other_build_until: Duration,
     pub full_until: Duration,
     pub slow_disk_until: Duration,
     pub cut_from_register_until: Duration,
@@ -79,15 +81,16 @@ impl World<'_> {
         }
         let store = PieceStore(&machine.disk);
         let contents = store.remove_drafts().and_then(|()| store.summary()).expect("the disk can be listed");
+        let build = machine.installed_build(id, self.now);
         let config = AgentConfig {
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
             incarnation: self.rng.word(),
-            build: 1,
+            build,
             cores: self.plan.cluster.cores,
         };
         machine.lives += 1;
-        let life = Life { machine: id, number: machine.lives };
+        let life = Life { machine: id, build, number: machine.lives };
         machine.agent = Some(AgentProcess {
             state: Agent::new(config, contents, Duration::ZERO),
             life,

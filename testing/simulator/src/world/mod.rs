@@ -1,6 +1,7 @@
 //! The simulated cluster and its calendar. Each file beside this one plays one part in it.
 
 mod agents;
+mod builds;
 mod checker;
 mod clients;
 mod faults;

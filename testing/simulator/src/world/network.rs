@@ -111,6 +111,7 @@ impl World<'_> {
         self.follow_on(next, Event::Link(link));
         let Some(Packet { sender, receiver, message }) = packet else { return };
         match receiver.filter(|&receiver| self.agent(receiver).is_some()) {
+            Some(receiver) if sender.build != receiver.build => self.exchange_greetings(sender, receiver),
             Some(receiver) => {
                 if let Message::ToAgent { epoch, .. } | Message::ToCoordinator { epoch, .. } = *message {
                     self.mark_times(Mark::MessageFromOldEpoch, (epoch < self.checker.epoch()).into());

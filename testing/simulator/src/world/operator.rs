@@ -169,6 +169,7 @@ impl World<'_> {
         if saved_time != self.operator.progress.0 {
             self.operator.progress = (saved_time, self.now);
         }
+        self.review_builds();
         self.check_liveness();
         if !self.is_calm()
             || (self.is_settled() && self.replace_machines())

@@ -9,6 +9,7 @@ use super::machine::{Life, MachineId};
 use super::{Event, RUN, World};
 use crate::Mark;
 
+const UNKNOWN_RECORD: Bytes = Bytes::from_static(b"tidewarp record 77\nanything at all");
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -17,6 +18,7 @@ pub struct Register {
     bytes: Option<Bytes>,
     pub down_until: Duration,
     pub flaky_until: Duration,
+    pub unknown_until: Duration,
     pub has_forgotten: bool,
 }
 
@@ -34,6 +36,10 @@ pub struct Request {
 impl Register {
     pub fn entry(&self) -> Option<&Entry> {
         self.record.as_ref()?.entry(RUN)
+    }
+
+    pub fn troubled_until(&self) -> Duration {
+        self.down_until.max(self.flaky_until).max(self.unknown_until)
     }
 
     pub fn forget(&mut self) {
@@ -69,13 +75,15 @@ impl World<'_> {
     }
 
     pub(super) fn serve(&mut self, Request { asker, operation }: Request) {
-        let held = self.register.bytes.clone();
+        let is_unknown = self.now < self.register.unknown_until;
+        let held = if is_unknown { Some(UNKNOWN_RECORD) } else { self.register.bytes.clone() };
         let answer = match *operation {
             Operation::Read => AgentInput::RegisterRead(Ok(held)),
             Operation::Swap { expected, .. } if expected != held => {
                 AgentInput::RegisterSwapped(Ok(Swapped::Conflict(held)))
             }
             Operation::Swap { new, .. } => {
+                assert!(!is_unknown, "a record of an unknown version was overwritten");
                 self.mark_times(Mark::SwapLandedLate, asker.is_none().into());
                 let record = Record::decode(&new).expect("a record decodes");
                 self.check_record(&record);

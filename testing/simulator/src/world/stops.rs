@@ -39,7 +39,11 @@ impl World<'_> {
             StopReason::RepeatedFailures { .. } => {
                 (Stop::RepeatedFailures, self.now < self.injector.calm_at + SETTLING)
             }
-            StopReason::BadScenario(_) | StopReason::OtherBuild | StopReason::RecomputationDiffers => {
+            StopReason::OtherBuild => (
+                Stop::OtherBuild,
+                self.machines[coordinator].runs_other_build() && !self.is_usual_build_ahead(),
+            ),
+            StopReason::BadScenario(_) | StopReason::RecomputationDiffers => {
                 panic!("the run stopped for no good reason: {reason}")
             }
         };
@@ -51,7 +55,7 @@ impl World<'_> {
     pub(super) fn can_go_on(&self) -> bool {
         // A machine whose agent answers is kept, however often its workers die.
         self.machines.iter().all(|machine| self.now > machine.workers_crash_until)
-            && self.now > self.register.down_until.max(self.register.flaky_until)
+            && self.now > self.register.troubled_until()
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()
             && !self.is_short_of_memory()
@@ -63,7 +67,7 @@ impl World<'_> {
         u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2
     }
 
-    fn is_sound(&self, machine: &Machine) -> bool {
+    pub(super) fn is_sound(&self, machine: &Machine) -> bool {
         let has_settled = machine.disturbed_until.is_zero() || self.now >= machine.disturbed_until + SETTLING;
         machine.agent.is_some() && has_settled
     }

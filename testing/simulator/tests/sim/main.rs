@@ -4,4 +4,5 @@ mod audit;
 mod migration;
 mod regressions;
 mod seeds;
+mod upgrades;
 mod wire;

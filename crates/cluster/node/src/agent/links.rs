@@ -28,6 +28,8 @@ use crate::transport::unauthenticated::Admission;
 const MOST_QUEUED: usize = 16_384;
 /// Small messages that are queued together share a write, up to about one TLS record.
 const BATCH_BYTES: usize = 16 << 10;
+/// Stands for any build whose greeting this one cannot read.
+const UNKNOWN_BUILD: u64 = 0;
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(160);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
@@ -52,11 +54,12 @@ impl Lane {
     }
 }
 
-/// The dialler greets, and sends messages only once it is greeted back.
+/// The dialler greets, and sends messages only once it is greeted back by an agent of the same build.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub address: Address,
     pub incarnation: u64,
+    pub build: u64,
 }
 
 impl Greeting {
@@ -86,7 +89,8 @@ pub(crate) struct Links {
     bulk_runtime: Runtime,
     peers: Mutex<HashMap<Address, Peer>>,
     readers: tokio::sync::Mutex<HashMap<(Address, Lane), JoinHandle<()>>>,
-    warned: Once,
+    warned_of_version: Once,
+    warned_of_build: Once,
 }
 
 impl Links {
@@ -106,7 +110,8 @@ impl Links {
             bulk_runtime,
             peers: Mutex::default(),
             readers: tokio::sync::Mutex::default(),
-            warned: Once::new(),
+            warned_of_version: Once::new(),
+            warned_of_build: Once::new(),
         })
     }
 
@@ -159,11 +164,17 @@ impl Links {
             let greeting = match Greeting::receive(&mut stream).await? {
                 Ok(greeting) => greeting,
                 Err(unreadable) => {
-                    links.warned.call_once(|| tracing::warn!("refusing an agent: its {unreadable}"));
+                    links
+                        .warned_of_version
+                        .call_once(|| tracing::warn!("refusing an agent: its {unreadable}"));
                     // Our own greeting tells it why.
                     return links.me.send(&mut stream).await;
                 }
             };
+            if greeting.build != links.me.build {
+                links.report_other_build(&greeting.address, greeting.build).await;
+                return links.me.send(&mut stream).await;
+            }
             admission.admit();
             links.with_peer(&greeting.address, |peer| {
                 peer.heard_from.send_replace(Some(greeting.incarnation))
@@ -180,6 +191,13 @@ impl Links {
         };
         task.spawn_on(welcome, self.runtime(lane));
         task.join_next().await.transpose()?.unwrap_or(Ok(()))
+    }
+
+    async fn report_other_build(&self, peer: &Address, build: u64) {
+        self.warned_of_build.call_once(
+            || tracing::warn!(%peer, "an agent runs another build, and cannot work with this one"),
+        );
+        self.agent.tell(AgentInput::OtherBuild { peer: peer.clone(), build }).await;
     }
 
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
@@ -235,7 +253,14 @@ impl Outbound {
             socket.write_u8(self.lane as u8).await?;
             let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
             self.links.me.send(&mut stream).await?;
-            let greeting = Greeting::receive(&mut stream).await?.map_err(io::Error::other)?;
+            let greeting = match Greeting::receive(&mut stream).await? {
+                Ok(greeting) if greeting.build == self.links.me.build => greeting,
+                other => {
+                    let build = other.map_or(UNKNOWN_BUILD, |greeting| greeting.build);
+                    self.links.report_other_build(&self.peer, build).await;
+                    return Err(io::Error::other("the peer runs another build"));
+                }
+            };
             // One machine under two names must not pass for two copies.
             if greeting.address != self.peer {
                 tracing::warn!(dialled = %self.peer, answered = %greeting.address, "an agent has another name");

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use reqwest::Client;
 use tidewarp_checkpoint::Address;
 use tidewarp_credentials::Credentials;
+use tidewarp_protocol::Agent;
 
 use super::{Api, Failure};
 
@@ -83,12 +84,19 @@ impl Api {
         self.context.agent.inspect(|agent| agent.coordinator().cloned()).await
     }
 
+    /// Fails with the reason why there is none.
+    pub(super) async fn demand_coordinator(&self) -> Result<Address, Failure> {
+        let look = |agent: &Agent| agent.coordinator().cloned().ok_or_else(|| agent.obstacle().cloned());
+        self.context.agent.inspect(look).await.map_err(|obstacle| match obstacle {
+            Some(obstacle) => Failure::unsure(obstacle),
+            None => Failure::unsure(self.context.coordination.explain("the cluster has no coordinator")),
+        })
+    }
+
     /// Has the coordinator answer a request, or returns `None` if that is this agent. It gives up when another
     /// takes over, since the old one may be frozen.
     pub(super) async fn pass_on(&self, request: &BufferedRequest) -> Result<Option<Response<Body>>, Failure> {
-        let coordinator = self.coordinator().await.ok_or_else(|| {
-            Failure::unsure(self.context.coordination.explain("the cluster has no coordinator"))
-        })?;
+        let coordinator = self.demand_coordinator().await?;
         if coordinator == self.context.identity.address {
             return Ok(None);
         }

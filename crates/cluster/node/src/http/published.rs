@@ -92,8 +92,8 @@ impl Api {
             .await
             .map_err(Failure::unsure)?;
         let bytes = read.map_err(|error| Failure::unsure(self.context.coordination.explain(error)))?;
-        let record = bytes.and_then(|bytes| Record::decode(&bytes));
-        record.ok_or_else(|| Failure::unsure("the cluster has no record yet"))
+        let bytes = bytes.ok_or_else(|| Failure::unsure("the cluster has no record yet"))?;
+        Record::decode(&bytes).map_err(Failure::unsure)
     }
 
     async fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {

@@ -13,7 +13,12 @@ use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
-    api.coordinator().await.map(|_| "ok").ok_or_else(|| Failure::unsure("this agent knows no coordinator"))
+    let look = |agent: &Agent| match (agent.coordinator(), agent.obstacle()) {
+        (Some(_), _) => Ok("ok"),
+        (None, Some(obstacle)) => Err(Failure::unsure(obstacle)),
+        (None, None) => Err(Failure::unsure("this agent knows no coordinator")),
+    };
+    api.context.agent.inspect(look).await
 }
 
 pub(super) async fn live_page() -> Html<String> {

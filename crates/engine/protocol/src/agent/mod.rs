@@ -1,5 +1,6 @@
 //! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
 
+mod builds;
 mod disk_health;
 mod holdings;
 mod local_workers;
@@ -12,6 +13,7 @@ pub(crate) use parts::Merge;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use builds::Builds;
 use bytes::Bytes;
 use disk_health::DiskHealth;
 use holdings::Holdings;
@@ -26,7 +28,7 @@ use crate::task::{Task, TaskOutput};
 use crate::{
     AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Command, Entry, LeaderHeartbeat, Message,
     NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
-    ToCoordinator, timing,
+    ToCoordinator, UnusableRecord, timing,
 };
 
 pub enum AgentInput {
@@ -37,6 +39,11 @@ pub enum AgentInput {
     /// A link to the peer broke, or a message for it was dropped.
     LinkBroken {
         peer: Address,
+    },
+    /// Greetings showed that the peer runs another build, so no messages will pass.
+    OtherBuild {
+        peer: Address,
+        build: u64,
     },
     Notice {
         epoch: EpochId,
@@ -79,6 +86,7 @@ pub struct Agent {
     config: AgentConfig,
     outbox: Outbox,
     election: Election,
+    builds: Builds,
     prober: Prober,
     /// The highest epoch that it has ever taken part in.
     epoch: EpochId,
@@ -100,6 +108,7 @@ impl Agent {
         Self {
             outbox: Outbox::new(config.address.clone()),
             election: Election::new(config.clone()),
+            builds: Builds::new(&config),
             config,
             prober: Prober::default(),
             epoch: disk.epoch,
@@ -132,6 +141,8 @@ impl Agent {
             if let Some(test) = self.disk.test_due(now) {
                 self.outbox.push(test.for_epoch(self.epoch));
             }
+            self.builds.tick(now, &mut self.outbox);
+            self.election.set_outnumbered(self.builds.is_outnumbered(), &mut self.outbox);
             self.election.tick(now, &mut self.outbox);
         }
         self.settle(now);
@@ -146,6 +157,12 @@ impl Agent {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.link_broke(&peer);
                 }
+            }
+            AgentInput::OtherBuild { peer, build } => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.note_other_build(&peer);
+                }
+                self.builds.hear_other(now, peer, build, outbox);
             }
             AgentInput::Notice { epoch, worker, notice } => {
                 if let Some(member) = member_in(&mut self.members, epoch) {
@@ -173,6 +190,11 @@ impl Agent {
     /// The agent that this one takes to be the coordinator, which may be itself.
     pub fn coordinator(&self) -> Option<&Address> {
         self.election.leader().map(|(leader, _)| leader)
+    }
+
+    /// Why the cluster has no coordinator, if the record is the reason.
+    pub fn obstacle(&self) -> Option<&UnusableRecord> {
+        self.election.obstacle()
     }
 
     /// What a client may be told of a run. `record` must come from a read begun after the client asked.
@@ -238,7 +260,6 @@ impl Agent {
         self.next_heartbeat = now + timing::HEARTBEAT;
         let heartbeat = AgentHeartbeat {
             incarnation: self.config.incarnation,
-            build: self.config.build,
             cores: self.config.cores,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
@@ -252,6 +273,8 @@ impl Agent {
         let outbox = &mut self.outbox;
         match message {
             Message::LeaderHeartbeat(heartbeat) => self.hear_leader(now, from, heartbeat),
+            Message::RollCall => outbox.send(from, Message::Present),
+            Message::Present => self.builds.hear_own(from),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
             Message::Probe { probe, timeout, machines } => {

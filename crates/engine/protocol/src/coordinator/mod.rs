@@ -129,6 +129,10 @@ impl Coordinator {
         }
     }
 
+    pub fn note_other_build(&mut self, peer: &Address) {
+        self.roster.other_builds.insert(peer.clone());
+    }
+
     pub fn link_broke(&mut self, peer: &Address) {
         for job in self.jobs.values_mut() {
             job.accuse(peer, format!("the coordinator's link to {peer} broke"));

@@ -10,6 +10,8 @@ use crate::{AgentConfig, AgentHeartbeat, HoldingsUpdate, RunHoldings};
 
 pub struct Roster {
     pub build: u64,
+    /// Machines that ran another build when they were last heard.
+    pub other_builds: BTreeSet<Address>,
     hosts: Vec<Address>,
     predecessor: Option<Address>,
     machines: BTreeMap<Address, Machine>,
@@ -39,6 +41,7 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
+            other_builds: BTreeSet::new(),
             hosts: config.hosts.clone(),
             predecessor,
             machines: BTreeMap::new(),
@@ -60,6 +63,7 @@ impl Roster {
         heartbeat: AgentHeartbeat,
         update: HoldingsUpdate,
     ) -> Vec<RunId> {
+        self.other_builds.remove(from);
         let old = self.machines.remove(from);
         if old.is_none() {
             self.last_arrival = now;
@@ -175,10 +179,10 @@ impl Roster {
     pub fn absent(&self) -> Absent {
         let describe = |address: &Address| match self.machines.get(address).filter(|machine| machine.is_alive)
         {
-            None => Some(address.clone()),
-            Some(machine) if machine.heartbeat.build != self.build => {
+            None if self.other_builds.contains(address) => {
                 Some(format!("{address} (a different build)").into())
             }
+            None => Some(address.clone()),
             Some(machine) => {
                 machine.heartbeat.disk_fault.as_ref().map(|fault| format!("{address} (disk: {fault})").into())
             }
@@ -219,9 +223,8 @@ impl Roster {
         self.hosts.iter().chain(self.machines.keys().filter(|machine| !self.hosts.contains(machine)))
     }
 
-    /// The last heartbeat of a machine that is alive and runs the same program.
+    /// The last heartbeat of a machine that is alive.
     fn heartbeat(&self, machine: &Address) -> Option<&AgentHeartbeat> {
-        let machine = self.machines.get(machine).filter(|machine| machine.is_alive)?;
-        Some(&machine.heartbeat).filter(|heartbeat| heartbeat.build == self.build)
+        self.machines.get(machine).filter(|machine| machine.is_alive).map(|machine| &machine.heartbeat)
     }
 }

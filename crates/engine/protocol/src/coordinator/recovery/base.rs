@@ -113,7 +113,9 @@ pub fn choose(
 impl NoBase {
     pub fn ending(self, absent: Absent) -> EpochEnd {
         match self {
-            Self::OtherBuild => EpochEnd::Fatal(StopReason::OtherBuild),
+            Self::OtherBuild if absent == Absent::default() => EpochEnd::Fatal(StopReason::OtherBuild),
+            // The absent may run that build, and be about to take office.
+            Self::OtherBuild => EpochEnd::Shortage(StopReason::OtherBuild),
             Self::MissingManifest => EpochEnd::Shortage(StopReason::MissingManifest { absent }),
             Self::MissingPieces(pieces) => {
                 let holders: BTreeSet<_> =

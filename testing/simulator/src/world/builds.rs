@@ -1,0 +1,64 @@
+//! An agent of another build: it can greet the others but not talk to them, and must not keep them out of office.
+
+use std::time::Duration;
+
+use tidewarp_protocol::AgentInput;
+
+use super::World;
+use super::machine::{Life, Machine, MachineId, address_of, machine_at};
+use super::stops::SETTLING;
+use crate::Mark;
+
+const USUAL_BUILD: u64 = 1;
+
+impl Machine {
+    pub fn installed_build(&self, id: MachineId, now: Duration) -> u64 {
+        if now < self.other_build_until { USUAL_BUILD + 1 + id as u64 } else { USUAL_BUILD }
+    }
+
+    pub fn runs_other_build(&self) -> bool {
+        self.life().is_some_and(|life| life.build != USUAL_BUILD)
+    }
+}
+
+impl World<'_> {
+    /// It restarts at once. If it was the coordinator, the record then lets it take office unopposed.
+    pub(super) fn start_other_build(&mut self, id: MachineId, until: Duration) {
+        let machine = &mut self.machines[id];
+        machine.other_build_until = machine.other_build_until.max(until);
+        self.bring_down(id, self.now, true);
+    }
+
+    /// What becomes of a message between two builds.
+    pub(super) fn exchange_greetings(&mut self, sender: Life, receiver: Life) {
+        let greeting =
+            |life: Life| AgentInput::OtherBuild { peer: address_of(life.machine), build: life.build };
+        self.input(receiver, greeting(sender));
+        let delay = self.latency(receiver.machine, sender.machine);
+        self.tell(delay, sender, greeting(receiver));
+        self.tell(delay, sender, AgentInput::LinkBroken { peer: address_of(receiver.machine) });
+    }
+
+    pub(super) fn review_builds(&mut self) {
+        let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
+        for life in self.living_agents().into_iter().filter(|life| life.build != USUAL_BUILD) {
+            if self.now >= self.machines[life.machine].other_build_until {
+                self.bring_down(life.machine, self.now, true);
+            } else if coordinator == Some(life.machine) {
+                self.mark(Mark::OtherBuildInOffice);
+                assert!(!self.should_have_taken_office(), "one agent of another build shuts out the rest");
+            }
+        }
+    }
+
+    /// Whether the usual build surely has more of the listed hosts than one agent of another.
+    pub(super) fn is_usual_build_ahead(&self) -> bool {
+        self.machines[..self.plan.cluster.machines].iter().filter(|machine| self.is_sound(machine)).count()
+            >= 2
+    }
+
+    fn should_have_taken_office(&self) -> bool {
+        self.is_usual_build_ahead()
+            && self.now > self.injector.struck_at.max(self.register.troubled_until()) + SETTLING
+    }
+}
