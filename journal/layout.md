@@ -30,6 +30,16 @@ can depend on it alone. A program's own subcommands are an enum that `clap` flat
 The report was split where its data is: the timeline and the summary exist for every model, and only the section above them
 reads a model's tables.
 
+## A second place for pieces
+
+`PieceStore` was written against `Disk`, whose `sync` and `rename` an object store does not have. It now uses `Storage`, with
+put, get, list and delete. `Disk` stays beneath that, because the simulator must be able to lose a write that was not synced.
+`Bucket` implements `Storage` with the `object_store` crate.
+
+Each agent has a folder of its own in the store. One shared folder would halve the bytes stored, but holders, repair and the
+deletion of old checkpoints all assume that a copy has one owner, so that would be a new protocol. We did not build it, and
+have not measured a run against a real store.
+
 ## Names
 
 Many types had been named by metaphor. They are now named for what they do, and [the glossary](../docs/glossary.md) gives each

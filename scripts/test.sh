@@ -3,7 +3,7 @@
 #
 #     scripts/test.sh [STAGE...]
 #
-# The stages, by default all: lint, docs, cargo, networks, example, pages, blackbox. A failed stage does not stop the next.
+# The stages, by default all: lint, docs, cargo, networks, s3, example, pages, blackbox. A failed stage does not stop the next.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -60,13 +60,25 @@ stage_networks() {
     cargo_test --test end_to_end -- --ignored --nocapture importing::
 }
 
+# moto stands in for S3. It takes any key.
+stage_s3() (
+    pip install --quiet --disable-pip-version-check 'moto[s3]==5.2.7' flask flask-cors || return
+    port=$(python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])')
+    moto_server --host 127.0.0.1 --port "$port" >/dev/null 2>&1 &
+    trap "kill $!" EXIT
+    export AWS_ENDPOINT=http://127.0.0.1:$port AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test
+    curl --silent --fail --retry 30 --retry-delay 1 --retry-connrefused --output /dev/null \
+        --request PUT "$AWS_ENDPOINT/tests" &&
+        TIDEWARP_TEST_STORE=s3://tests/cluster cargo_test --test cluster object_store::
+)
+
 stage_example() { cargo test "${example[@]}"; }
 
 stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider testing/browser; }
 
 stage_blackbox() { cargo_test --quiet --no-run && testing/blackbox/check.py --binary "$TIDEWARP"; }
 
-[ $# -gt 0 ] || set -- lint docs cargo networks example pages blackbox
+[ $# -gt 0 ] || set -- lint docs cargo networks s3 example pages blackbox
 for stage; do
     declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
 done

@@ -8,6 +8,7 @@ mod failures;
 mod formats;
 mod intruders;
 mod job;
+mod object_store;
 mod rig;
 #[path = "../samples/mod.rs"]
 mod samples;

@@ -72,6 +72,8 @@ pub struct Cluster {
     hosts: usize,
     agents: Vec<Option<Child>>,
     operators_etcd: Option<(Child, String)>,
+    /// The URL that agents are given as `--store`.
+    pub store: Option<String>,
     pub folder: TempDir,
 }
 
@@ -125,7 +127,14 @@ impl Cluster {
             token: credentials.token().reveal().into(),
             addresses: (0..=hosts).map(address).collect(),
         };
-        Self { api, hosts, agents: (0..=hosts).map(|_| None).collect(), operators_etcd: None, folder }
+        Self {
+            api,
+            hosts,
+            agents: (0..=hosts).map(|_| None).collect(),
+            operators_etcd: None,
+            store: None,
+            folder,
+        }
     }
 
     pub fn log(&self, machine: usize) -> String {
@@ -163,6 +172,7 @@ impl Cluster {
             .args(["--address", &self.api.addresses[machine], "--cores", "1"])
             .args(["--parent", &std::process::id().to_string()])
             .args(self.operators_etcd.iter().flat_map(|(_, url)| ["--etcd", url]))
+            .args(self.store.iter().flat_map(|url| ["--store", url]))
             .arg("--data")
             .arg(self.data(machine))
             .stderr(log.unwrap())

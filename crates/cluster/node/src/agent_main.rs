@@ -26,6 +26,8 @@ use tracing::level_filters::LevelFilter;
 use crate::agent::{AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Workers};
 use crate::http::{Context, Server};
 use crate::listener;
+use crate::os::SharedStorage;
+use crate::os::bucket::Bucket;
 use crate::os::disk::RealDisk;
 use crate::transport::net;
 use crate::worker::Setup;
@@ -50,8 +52,11 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .with_context(|| format!("cannot listen on {}", identity.listen))?;
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
-    let disk = RealDisk::inside(&options.data);
-    PieceStore(&disk).remove_drafts()?;
+    let disk: SharedStorage = match &options.store {
+        Some(url) => Arc::new(Bucket::open(url).context("--store")?.of_agent(&identity.address)),
+        None => Arc::new(RealDisk::inside(&options.data)),
+    };
+    PieceStore(&*disk).remove_drafts().context("cannot list what this agent has saved")?;
     let cores = std::thread::available_parallelism()?.get();
     let config = AgentConfig {
         address: identity.address.clone(),
@@ -62,14 +67,14 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     };
     let greeting =
         Greeting { address: config.address.clone(), incarnation: config.incarnation, build: config.build };
-    let unreadable_runs = PieceStore(&disk).contents()?.unreadable;
+    let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
         let reader = if unreadable.is_version_0() { "`tidewarp salvage`" } else { "a later build" };
         tracing::warn!(
             "{unreadable}; the files of run {run} are left untouched, and {reader} can read its results"
         );
     }
-    let agent = Agent::new(config, PieceStore(&disk).summary()?, Duration::ZERO);
+    let agent = Agent::new(config, PieceStore(&*disk).summary()?, Duration::ZERO);
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()

@@ -17,5 +17,6 @@ mod worker;
 
 pub use agent::AgentOptions;
 pub use agent_main::run_agent;
+pub use os::bucket::Bucket;
 pub use os::disk::RealDisk;
 pub use worker::run_worker;

@@ -12,14 +12,14 @@ use tidewarp_rows::RowDigest;
 
 use crate::store::{MANIFEST_SUFFIX, unseal};
 use crate::{
-    CheckpointId, Counters, Disk, EpochId, HistoryId, Manifest, Outcome, Part, PieceId, PieceKind, PieceRef,
-    RunId, Settings, Statistics, StopReason,
+    CheckpointId, Counters, EpochId, HistoryId, Manifest, Outcome, Part, PieceId, PieceKind, PieceRef, RunId,
+    Settings, Statistics, StopReason, Storage,
 };
 
 /// Every intact manifest of version 0, without its state and its settings.
-pub fn manifests(disk: &dyn Disk) -> Vec<Manifest> {
+pub fn manifests(disk: &dyn Storage) -> Vec<Manifest> {
     let read = |name: &String| {
-        let bytes = disk.read(name).ok()?;
+        let bytes = disk.get(name).ok()?;
         let old: OldManifest = postcard::from_bytes(unseal(&bytes)?).ok()?;
         name.starts_with(&RunId(old.run).to_string()).then(|| old.into())
     };
@@ -27,10 +27,10 @@ pub fn manifests(disk: &dyn Disk) -> Vec<Manifest> {
     names.iter().filter(|name| name.ends_with(MANIFEST_SUFFIX)).filter_map(read).collect()
 }
 
-pub fn piece(disk: &dyn Disk, id: PieceId) -> Option<Bytes> {
+pub fn piece(disk: &dyn Storage, id: PieceId) -> Option<Bytes> {
     let hash = format!("{:032x}", id.hash);
     let names = disk.list().ok()?.into_iter().filter(|name| name.contains(&hash));
-    names.filter_map(|name| disk.read(&name).ok()).find(|bytes| id.matches(bytes))
+    names.filter_map(|name| disk.get(&name).ok()).find(|bytes| id.matches(bytes))
 }
 
 pub fn scenario(bytes: &[u8]) -> Option<Scenario> {

@@ -10,6 +10,7 @@ mod manifest;
 mod outcome;
 mod piece;
 mod statistics;
+mod storage;
 mod store;
 
 pub use disk::Disk;
@@ -18,5 +19,6 @@ pub use manifest::{Manifest, ManifestSummary, Part, PieceRef, StatePiece, positi
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use piece::{CutId, PieceId, PieceKind};
 pub use statistics::{Counters, Statistics};
+pub use storage::Storage;
 pub use store::{Completeness, Contents, DiskSummary, PieceStore, StoreError, manifest_name};
 pub use tidewarp_settings::{Pacing, Settings};

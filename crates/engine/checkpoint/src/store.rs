@@ -2,17 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tidewarp_format::{Format, MANIFEST, Unreadable};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{CheckpointId, Disk, EpochId, Manifest, ManifestSummary, PieceId, RunId};
+use crate::storage::DRAFT;
+use crate::{CheckpointId, EpochId, Manifest, ManifestSummary, PieceId, RunId, Storage};
 
 pub(crate) const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
-const DRAFT: &str = ".draft";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -51,7 +50,7 @@ pub enum Completeness {
 }
 
 #[derive(Clone, Copy)]
-pub struct PieceStore<'a>(pub &'a dyn Disk);
+pub struct PieceStore<'a>(pub &'a dyn Storage);
 
 impl PieceStore<'_> {
     pub fn contents(self) -> io::Result<Contents> {
@@ -76,16 +75,16 @@ impl PieceStore<'_> {
 
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.
     pub fn keep_epoch(self, epoch: EpochId) -> io::Result<()> {
-        self.keep(&format!("{}-{}{EPOCH}", epoch.number, epoch.lineage), &[])?;
+        self.0.put(&format!("{}-{}{EPOCH}", epoch.number, epoch.lineage), &[])?;
         self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch))
     }
 
     pub fn keep_piece(self, id: PieceId, bytes: &[u8]) -> io::Result<()> {
-        self.keep(&id.to_string(), bytes)
+        self.0.put(&id.to_string(), bytes)
     }
 
     pub fn piece(self, id: PieceId) -> Result<Bytes, StoreError> {
-        let bytes = self.0.read(&id.to_string())?;
+        let bytes = self.0.get(&id.to_string())?;
         if id.matches(&bytes) { Ok(bytes) } else { Err(StoreError::Damaged(id.to_string())) }
     }
 
@@ -96,12 +95,12 @@ impl PieceStore<'_> {
         }
         let mut bytes = MANIFEST.encode(manifest);
         bytes.extend(xxh3_128(&bytes).to_le_bytes());
-        self.keep(&name, &bytes)
+        self.0.put(&name, &bytes)
     }
 
     pub fn manifest(self, run: RunId, id: CheckpointId) -> Result<Manifest, StoreError> {
         let name = manifest_name(run, id);
-        let bytes = self.0.read(&name)?;
+        let bytes = self.0.get(&name)?;
         let Some(intact) = unseal(&bytes) else { return Err(StoreError::Damaged(name)) };
         let manifest: Manifest = MANIFEST.decode(intact).map_err(|unreadable| unreadable.named(&name))?;
         if (manifest.run(), manifest.id) == (run, id) { Ok(manifest) } else { Err(StoreError::Damaged(name)) }
@@ -131,7 +130,7 @@ impl PieceStore<'_> {
                 Err(error) => matches!(error, StoreError::Damaged(_)),
             };
             // A file that stays costs only space, and the next tidying tries again.
-            removed.extend((is_needless && self.0.remove(&manifest_name(run, id)).is_ok()).then_some(id));
+            removed.extend((is_needless && self.0.delete(&manifest_name(run, id)).is_ok()).then_some(id));
         }
         if completeness == Completeness::Complete {
             for piece in pieces.difference(&listed).filter(|piece| piece.history == saved.history()) {
@@ -141,7 +140,7 @@ impl PieceStore<'_> {
                     .cut()
                     .is_some_and(|cut| cut.time <= saved.gvt && cut.epoch <= saved.id.epoch.number)
                 {
-                    self.0.remove(&piece.to_string()).ok();
+                    self.0.delete(&piece.to_string()).ok();
                 }
             }
         }
@@ -155,7 +154,7 @@ impl PieceStore<'_> {
 
     /// Finds out whether this many bytes can be written.
     pub fn try_space(self, bytes: usize) -> io::Result<()> {
-        self.0.remove(&self.write_draft("space", &vec![0; bytes])?)
+        self.0.try_space(bytes)
     }
 
     /// The refusal of a file that is an intact manifest, but of a version that this build does not read.
@@ -163,28 +162,13 @@ impl PieceStore<'_> {
         if !name.ends_with(MANIFEST_SUFFIX) {
             return None;
         }
-        let unreadable = MANIFEST.body(&self.0.read_start(name, Format::LONGEST_HEADER).ok()?).err()?;
-        unseal(&self.0.read(name).ok()?).map(|_| unreadable.named(name))
-    }
-
-    fn keep(self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.0.rename(&self.write_draft(name, bytes)?, name)
-    }
-
-    fn write_draft(self, name: &str, bytes: &[u8]) -> io::Result<String> {
-        // Two threads may be writing the same piece, for two epochs.
-        static DRAFTS: AtomicU64 = AtomicU64::new(0);
-        let draft = format!("{name}.{}{DRAFT}", DRAFTS.fetch_add(1, Ordering::Relaxed));
-        let written = self.0.write(&draft, bytes).and_then(|()| self.0.sync(&draft));
-        if written.is_err() {
-            self.0.remove(&draft).ok();
-        }
-        written.map(|()| draft)
+        let unreadable = MANIFEST.body(&self.0.get_start(name, Format::LONGEST_HEADER).ok()?).err()?;
+        unseal(&self.0.get(name).ok()?).map(|_| unreadable.named(name))
     }
 
     fn remove_where(self, needless: impl Fn(&str) -> bool) -> io::Result<()> {
         for name in self.0.list()?.iter().filter(|name| needless(name)) {
-            self.0.remove(name).ok();
+            self.0.delete(name).ok();
         }
         Ok(())
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CutId, Disk, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    PieceKind, PieceStore, RunId, StoreError,
+    Address, CheckpointId, Completeness, CutId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
+    PieceKind, PieceStore, RunId, Storage, StoreError,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -84,7 +84,7 @@ impl Task {
 }
 
 impl BlockingTask {
-    pub fn run(self, disk: &dyn Disk, catalog: &Catalog) -> TaskResult {
+    pub fn run(self, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
         let output = perform(self.task, self.epoch, PieceStore(disk), catalog);
         TaskResult {
             epoch: self.epoch,

@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, format_0, positioned,
+    Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, Storage, format_0, positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::RealDisk;
+use tidewarp_node::{Bucket, RealDisk};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
@@ -25,7 +25,7 @@ const AFTER_GAPS: &str = "after-gaps";
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The data folders of any agents, or copies of them. They are only read
+    /// The data folders of any agents, or copies of them, or the URL that they were given as --store. They are only read
     #[arg(value_name = "DATA_DIR", required = true)]
     data: Vec<PathBuf>,
     /// The folder for the results
@@ -118,19 +118,31 @@ fn copy_rows(manifests: &[Manifest], disks: &Disks, folder: &Writer) -> anyhow::
     Ok(missing)
 }
 
-struct Disks(Vec<(RealDisk, Contents)>);
+/// One agent's data folder, or every agent's folder in an object store.
+fn storage_at(path: &Path) -> anyhow::Result<Vec<Box<dyn Storage>>> {
+    if let Some(url) = path.to_str().filter(|path| path.contains("://")) {
+        let buckets = Bucket::open(url)?.of_all_agents()?;
+        anyhow::ensure!(!buckets.is_empty(), "no agent has saved anything there");
+        return Ok(buckets.into_iter().map(|bucket| Box::new(bucket) as _).collect());
+    }
+    path.read_dir()?;
+    Ok(vec![Box::new(RealDisk::inside(path))])
+}
+
+struct Disks(Vec<(Box<dyn Storage>, Contents)>);
 
 impl Disks {
     /// Passes over folders that cannot be read, since the rest may be enough.
     fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
-        let open = |path: &PathBuf| {
-            let disk = RealDisk::inside(path);
-            let contents = path.read_dir().and_then(|_| PieceStore(&disk).contents());
-            let contents =
-                contents.inspect_err(|error| note(format_args!("Passing over {}: {error}", path.display())));
-            Some((disk, contents.ok()?))
-        };
-        let disks: Vec<_> = paths.iter().filter_map(open).collect();
+        let mut disks = Vec::new();
+        for path in paths {
+            let pass_over =
+                |error: &anyhow::Error| note(format_args!("Passing over {}: {error:#}", path.display()));
+            for disk in storage_at(path).inspect_err(pass_over).unwrap_or_default() {
+                let contents = PieceStore(&*disk).contents().map_err(Into::into).inspect_err(pass_over);
+                disks.extend(contents.ok().map(|contents| (disk, contents)));
+            }
+        }
         if disks.is_empty() {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
         }
@@ -140,7 +152,7 @@ impl Disks {
     /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,
     /// and a later epoch may have had to start further back.
     fn manifests(&self, run: Option<RunId>) -> anyhow::Result<Vec<Manifest>> {
-        let old: Vec<_> = self.0.iter().flat_map(|(disk, _)| format_0::manifests(disk)).collect();
+        let old: Vec<_> = self.0.iter().flat_map(|(disk, _)| format_0::manifests(&**disk)).collect();
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
         let listed: BTreeSet<_> = listed.chain(old.iter().map(|old| (old.id, old.run()))).collect();
         let run = run.or(listed.last().map(|&(_, run)| run));
@@ -154,7 +166,7 @@ impl Disks {
             note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
         }
         let read = |&(id, run): &(_, RunId)| {
-            let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(disk).manifest(run, id).ok());
+            let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(&**disk).manifest(run, id).ok());
             let manifest =
                 manifest.or_else(|| old.iter().find(|old| (old.run(), old.id) == (run, id)).cloned());
             if manifest.is_none() {
@@ -214,8 +226,8 @@ impl Disks {
                 .pieces
                 .iter()
                 .filter(|id| id.hash == piece.id.hash)
-                .find_map(|&id| PieceStore(disk).piece(id).ok())
-                .or_else(|| format_0::piece(disk, piece.id))
+                .find_map(|&id| PieceStore(&**disk).piece(id).ok())
+                .or_else(|| format_0::piece(&**disk, piece.id))
         })
     }
 }

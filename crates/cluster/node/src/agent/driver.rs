@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
 use super::workers::Workers;
-use crate::os::disk::RealDisk;
+use crate::os::SharedStorage;
 
 const CPU_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,7 +25,7 @@ pub(crate) struct Io {
     pub links: Arc<Links>,
     pub workers: Workers,
     pub register: Register,
-    pub disk: RealDisk,
+    pub disk: SharedStorage,
     pub catalog: Catalog,
     /// Its blocking threads do the tasks and nothing else.
     pub tasks: Runtime,
@@ -107,7 +107,7 @@ impl Driver {
                 AgentOutput::StopWorkers => io.workers.stop(),
                 AgentOutput::BlockingTask(task) => {
                     let (disk, catalog) = (io.disk.clone(), io.catalog.clone());
-                    let done = io.tasks.spawn_blocking(move || task.run(&disk, &catalog));
+                    let done = io.tasks.spawn_blocking(move || task.run(&*disk, &catalog));
                     // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
                     io.tell_when_done(async {
                         AgentInput::TaskDone(done.await.unwrap_or_else(|_| std::process::exit(1)))

@@ -16,6 +16,9 @@ pub struct AgentOptions {
     /// Where this machine keeps checkpoints and output
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+    /// Keeps checkpoints and output in an object store instead: s3://BUCKET/FOLDER or file:///FOLDER
+    #[arg(long, value_name = "URL")]
+    pub store: Option<String>,
     /// The cluster's credentials
     #[arg(long, env = "TIDEWARP_CREDENTIALS", value_name = "DIR")]
     pub credentials: PathBuf,

@@ -15,7 +15,7 @@ mod watching;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::os::disk::RealDisk;
+use crate::os::SharedStorage;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
@@ -41,7 +41,7 @@ const LARGEST_BODY: usize = 1 << 30;
 pub(crate) struct Context {
     pub identity: Identity,
     pub agent: Handle,
-    pub disk: RealDisk,
+    pub disk: SharedStorage,
     /// Runs on that disk that were saved in a format which this build does not serve.
     pub unreadable_runs: BTreeMap<RunId, Unreadable>,
     pub coordination: Coordination,

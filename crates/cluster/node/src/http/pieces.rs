@@ -58,7 +58,7 @@ impl Api {
     /// The piece, or failing that what the published manifest says of it.
     async fn piece_here(&self, id: PieceId) -> Result<Result<Bytes, PieceRef>, Failure> {
         let disk = self.context.disk.clone();
-        let error = match tokio::task::spawn_blocking(move || PieceStore(&disk).piece(id))
+        let error = match tokio::task::spawn_blocking(move || PieceStore(&*disk).piece(id))
             .await
             .map_err(Failure::unsure)?
         {

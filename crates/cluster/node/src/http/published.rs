@@ -116,7 +116,7 @@ impl Api {
             return Some(manifest);
         }
         let disk = self.context.disk.clone();
-        tokio::task::spawn_blocking(move || PieceStore(&disk).manifest(run, id))
+        tokio::task::spawn_blocking(move || PieceStore(&*disk).manifest(run, id))
             .await
             .ok()?
             .ok()

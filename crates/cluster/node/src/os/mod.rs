@@ -1,4 +1,12 @@
-//! What the operating system offers on this machine.
+//! What this machine offers: a place to save files, and figures about its processors.
 
+pub(crate) mod bucket;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
+
+use std::sync::Arc;
+
+use tidewarp_checkpoint::Storage;
+
+/// A [`disk::RealDisk`] or a [`bucket::Bucket`].
+pub(crate) type SharedStorage = Arc<dyn Storage + Send + Sync>;

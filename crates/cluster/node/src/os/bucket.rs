@@ -1,0 +1,88 @@
+//! An object store in place of an agent's disk.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use reqwest::Url;
+use tidewarp_checkpoint::Storage;
+use tokio::runtime::{Builder, Runtime};
+
+/// After this a request fails like one to a broken disk, and the cluster carries on without this machine's copy.
+const LONGEST_RETRY: Duration = Duration::from_secs(5);
+
+/// A folder in an object store. Its calls block, like those of a disk.
+#[derive(Clone)]
+pub struct Bucket {
+    store: Arc<dyn ObjectStore>,
+    folder: Path,
+    runtime: Arc<Runtime>,
+}
+
+impl Bucket {
+    /// Takes `s3://BUCKET/FOLDER`, which the `AWS_*` environment variables configure, or `file:///FOLDER`.
+    pub fn open(url: &str) -> anyhow::Result<Self> {
+        let url = Url::parse(url).context("not a URL")?;
+        let store: Arc<dyn ObjectStore> = match url.scheme() {
+            "s3" => {
+                // The library's HTTP client takes its ciphers from here.
+                Arc::unwrap_or_clone(tidewarp_credentials::provider()).install_default().ok();
+                let retry = RetryConfig { retry_timeout: LONGEST_RETRY, ..RetryConfig::default() };
+                Arc::new(AmazonS3Builder::from_env().with_url(url.as_str()).with_retry(retry).build()?)
+            }
+            "file" if url.host().is_none() => Arc::new(LocalFileSystem::new().with_fsync(true)),
+            _ => bail!("expected s3://BUCKET/FOLDER or file:///FOLDER"),
+        };
+        let runtime =
+            Builder::new_multi_thread().thread_name("bucket").worker_threads(1).enable_all().build()?;
+        Ok(Self { store, folder: Path::from_url_path(url.path())?, runtime: runtime.into() })
+    }
+
+    /// Each agent has a folder of its own inside this one, since it deletes files without asking the others.
+    pub(crate) fn of_agent(&self, address: &str) -> Self {
+        Self { folder: self.path(address), ..self.clone() }
+    }
+
+    /// The folders of all the agents that have saved anything here.
+    pub fn of_all_agents(&self) -> io::Result<Vec<Self>> {
+        let folders = self.wait(self.store.list_with_delimiter(Some(&self.folder)))?.common_prefixes;
+        Ok(folders.into_iter().map(|folder| Self { folder, ..self.clone() }).collect())
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.folder.clone().join(name)
+    }
+
+    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        Ok(self.runtime.block_on(request)?)
+    }
+}
+
+impl Storage for Bucket {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.wait(self.store.put(&self.path(name), bytes.to_vec().into())).map(drop)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.wait(async { self.store.get(&self.path(name)).await?.bytes().await })
+    }
+
+    fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+        self.wait(self.store.get_range(&self.path(name), 0..bytes as u64))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let objects = self.wait(self.store.list_with_delimiter(Some(&self.folder)))?.objects;
+        Ok(objects.iter().filter_map(|object| object.location.filename()).map(Into::into).collect())
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.wait(self.store.delete(&self.path(name)))
+    }
+}

@@ -1,0 +1,69 @@
+//! Where an agent keeps its pieces and manifests: a disk, or anything else that can put, get, list and delete.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+
+use crate::Disk;
+
+/// Ends the name of a file that is half written, or only a trial.
+pub(crate) const DRAFT: &str = ".draft";
+
+/// A flat set of named files. Each call sees the effect of all that returned before it began.
+pub trait Storage {
+    /// Creates or replaces a file. It appears whole or not at all, and is durable once this returns.
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    fn get(&self, name: &str) -> io::Result<Bytes>;
+    /// At least this much of a file's beginning, if it has so much.
+    fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes>;
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn delete(&self, name: &str) -> io::Result<()>;
+
+    /// Finds out whether this many bytes can be written.
+    fn try_space(&self, bytes: usize) -> io::Result<()> {
+        let name = draft_name("space");
+        self.put(&name, &vec![0; bytes]).and_then(|()| self.delete(&name))
+    }
+}
+
+impl<D: Disk> Storage for D {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.rename(&write_draft(self, name, bytes)?, name)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.read(name)
+    }
+
+    fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+        self.read_start(name, bytes)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Disk::list(self)
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
+
+    fn try_space(&self, bytes: usize) -> io::Result<()> {
+        self.remove(&write_draft(self, "space", &vec![0; bytes])?)
+    }
+}
+
+fn write_draft(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<String> {
+    let draft = draft_name(name);
+    let written = disk.write(&draft, bytes).and_then(|()| disk.sync(&draft));
+    if written.is_err() {
+        disk.remove(&draft).ok();
+    }
+    written.map(|()| draft)
+}
+
+/// Two threads may be writing the same piece, for two epochs.
+fn draft_name(name: &str) -> String {
+    static DRAFTS: AtomicU64 = AtomicU64::new(0);
+    format!("{name}.{}{DRAFT}", DRAFTS.fetch_add(1, Ordering::Relaxed))
+}
