@@ -50,6 +50,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [queue-model](queue-model.md) | How few events can a traversal take? |
 | [synthetic-city](synthetic-city.md) | How is a real morning made without tables? |
 | [imported-routes](imported-routes.md) | Where do routes come from when the files have none? |
+| [import-checks](import-checks.md) | How is a file caught that parses, but does not mean what it seems to? |
 | [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
 | [pages](pages.md) | How do two million intersections fit on one page? |

@@ -37,7 +37,8 @@ the number of cores.
 **Wrong guesses.**
 - That better routes would cure Sioux Falls. With 50 rounds only 29% of its trips finish:
   its demand is up to 2.6 times capacity, and a queue model locks up where a static one only slows. Over two
-  hours all finish. The import now warns of overload, and does not stretch the period by itself.
+  hours all finish. The import now warns of overload, and does not stretch the period by itself. That 29% was at an
+  `end` that cut the run short; [import-checks](import-checks.md) tells what became of it.
 - That Berlin's 1% sample wants 1% of capacity and no more thought. Everyone there leaves at 08:00 sharp, so
   the mean delay is 9,990 s; at `--sample 0.1` it is 514 s, and unscaled 5 s. The share in the file's name is
   still the default, because it is the only one that the data states, and the warning says what follows.

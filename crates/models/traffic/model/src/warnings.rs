@@ -2,23 +2,24 @@
 
 /// The synthetic cities are built to leave under 3% of their trips on the road at the end.
 const MOST_UNFINISHED: f64 = 0.05;
-/// Forced releases for each trip. `journal/import-checks.md` has the runs that lie on either side of this.
+/// Forced releases for each finished trip. `journal/import-checks.md` has the runs on either side of this.
 const MOST_FORCED: f64 = 0.025;
 
 /// `trips` is how many the run had, if that is known, and `total` gives one of its totals by name.
 pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> {
     let (finished, forced) = (total("trips_finished"), total("forced_releases"));
     let trips = trips.unwrap_or(0).max(finished);
-    let (unfinished, share) = (trips - finished, |part: u64| part as f64 / trips.max(1) as f64);
+    let unfinished = trips - finished;
+    let share = unfinished as f64 / trips.max(1) as f64;
     let mut warnings = Vec::new();
-    if share(unfinished) > MOST_UNFINISHED {
+    if share > MOST_UNFINISHED {
         warnings.push(format!(
             "{unfinished} of {trips} trips ({:.0}%) were unfinished at the end, and mean times and delays \
              leave them out. Set a later `end`.",
-            100.0 * share(unfinished)
+            100.0 * share
         ));
     }
-    if share(forced) > MOST_FORCED {
+    if forced as f64 > MOST_FORCED * finished as f64 {
         warnings.push(format!(
             "The roads were in gridlock: {forced} times a vehicle had to be forced into a full link, so the \
              delays are not realistic. Lower the demand, or spread it over a longer period."
