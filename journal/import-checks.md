@@ -7,10 +7,10 @@ in gridlock said "Finished" with a quarter of its trips arrived. Each case was f
 
 ## What the public files are like
 
-We read the beginnings of published files before choosing any rule. Only the six networks that `scripts/test.sh networks`
-is usually given were at hand in full, so the other rows below are tested by small imitations.
+We read the beginnings of published files before choosing any rule. None of those below was at hand in full, so the
+last column is what the rules are meant to do. It was tried only on small imitations of each oddity.
 
-| Network | What is odd | What the import does |
+| Network | What is odd | What the import should do |
 |---|---|---|
 | Eastern Massachusetts | Miles and hours, and no header says so | Repairs |
 | Birmingham | Kilometres and hours | Repairs |
