@@ -2,6 +2,7 @@
 """Checks Tidewarp's promises from outside, on clusters of real processes within this machine. See README.md."""
 
 import argparse
+import json
 import os
 import random
 import shutil
@@ -20,6 +21,7 @@ from rig.cluster import Cluster
 from rig.trial import Trial
 
 PROJECT = Path(__file__).resolve().parents[2]
+CORES = len(os.sched_getaffinity(0))
 
 # No privilege is needed, no packet can leave, and every process and mount ends with the story.
 ISOLATED = "unshare --user --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
@@ -29,8 +31,8 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=PROJECT / "target/release/tidewarp")
     parser.add_argument("--seeds", type=int, nargs="+", help="the long form: one random story for each seed")
-    parser.add_argument("--only", help="the name of the one story to play")
-    parser.add_argument("--jobs", type=int, default=2, help="stories at a time")
+    parser.add_argument("--only", nargs="+", help="the names of the stories to play")
+    parser.add_argument("--jobs", type=int, default=max(2, CORES // 3), help="stories at a time")
     parser.add_argument("--out", type=Path, help="keep histories and logs here, even if all goes well")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -42,14 +44,14 @@ def oracle_folder(options, story):
 
 def play(options, story):
     """Runs inside the story's own namespaces. Whatever goes wrong is written to the history."""
-    tables = sorted(part.parent.name for part in oracle_folder(options, story).glob("*/part-000000.parquet"))
+    rows = json.loads((oracle_folder(options, story) / "summary.json").read_text())["rows"]
     cluster = Cluster(options.binary, options.out / story.name, story.machines, story.operators_etcd)
     arguments = [*story.workload.scenario, "--checkpoint-interval", "200ms", *story.options]
-    trial = Trial(cluster, options.binary, arguments, tables, random.Random(story.name))
+    trial = Trial(cluster, options.binary, arguments, rows, random.Random(story.name))
     try:
         for episode in story.episodes:
             trial.play(episode)
-        trial.finish_run()
+        trial.finish_run(story.afterwards)
     except Exception:
         trial.run.history.add("trouble", what=traceback.format_exc(limit=-6))
     # After a failure some clients still wait, and would hold up an orderly exit.
@@ -90,7 +92,7 @@ def check(options, chosen):
 def main():
     options = parse_options()
     chosen = stories.long(options.seeds) if options.seeds else stories.SHORT
-    chosen = [story for story in chosen if options.only in (None, story.name)] or sys.exit("no such story")
+    chosen = [story for story in chosen if not options.only or story.name in options.only] or sys.exit("no such story")
     if options.inside:
         play(options, *chosen)
 

@@ -14,7 +14,7 @@ from record.run import Run
 STEPS = {
     "note": Run.note,
     "endure": Run.endure,
-    "await-gvt": lambda run, time: run.status("that GVT", lambda status: status["published_gvt"] >= int(time)),
+    "await-gvt": lambda run, time: run.status("that GVT", lambda status: (status["published_gvt"] or 0) >= int(time)),
     "await-copies": Run.await_copies,
     "expect-stop": lambda run, *names: run.expect_stop(names),
     "await-stop": Run.await_stop,

@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from rig import episodes, stops
+from rig import episodes, folders, lost_record, small_runs, stops
 
 HERE = Path(__file__).resolve().parent
 
@@ -18,12 +18,13 @@ class Workload:
 
 PHOLD = Workload("phold", (HERE / "phold.toml",), ("--set", "phold.work_ns=0"))
 BULKY = Workload("bulky", (HERE / "bulky.toml",), PHOLD.oracle_options)
+LEDGER = Workload("ledger", (HERE / "ledger.toml",), PHOLD.oracle_options)
 TRAFFIC = Workload("traffic", (HERE / "town.toml",))
 
 
 @dataclass
 class Story:
-    """A fresh cluster, and the episodes that befall it in turn."""
+    """A fresh cluster, and the episodes that befall it in turn: while a run is live, and `afterwards`."""
 
     name: str
     workload: Workload
@@ -31,15 +32,19 @@ class Story:
     episodes: list
     operators_etcd: bool = False
     options: list = field(default_factory=list)
+    afterwards: list = field(default_factory=list)
 
 
 IMPATIENT = ["--patience", "8s"]
+# For more machines, so that the run lasts as long.
+SLOWER = ["--set", "phold.work_ns=16_000"]
 
 PROCESSES = [episodes.kill_worker, episodes.kill_agent, episodes.kill_coordinator, episodes.salvage]
 NETWORK = [episodes.cut_off_coordinator, episodes.cut_one_way, episodes.cut_one_link, episodes.pause_coordinator]
 DISKS = [episodes.return_with_old_disk, episodes.return_with_corrupt_disk, episodes.add_machine, episodes.fill_disk]
 # With the agents' own etcd these would take its majority too, and then nobody may answer at all.
 WITHOUT_A_MAJORITY = [stops.fill_all_disks_but_one, episodes.kill_operators_etcd, stops.leave_one_machine]
+IDS = [small_runs.reuse_an_id, small_runs.hide_a_run_on_a_late_machine, small_runs.cut_power_on_a_submission]
 
 SHORT = [
     Story("network", PHOLD, 3, NETWORK),
@@ -48,6 +53,14 @@ SHORT = [
     ),
     Story("disks", PHOLD, 3, [stops.lose_every_holder, *DISKS], options=IMPATIENT),
     Story("processes", TRAFFIC, 3, [stops.cancel, episodes.reuse_the_folder, *PROCESSES]),
+    Story("empty-disk", LEDGER, 3, [lost_record.resume_too_early], options=IMPATIENT),
+    Story("other-settings", LEDGER, 3, [lost_record.resume_otherwise_from_old_disks]),
+    Story("old-disks", LEDGER, 3, [lost_record.finish_from_old_disks]),
+    Story("late-disk", LEDGER, 3, [lost_record.bring_a_later_checkpoint]),
+    Story("long-dead", LEDGER, 5, [lost_record.cut_power_long_after_losses], options=SLOWER),
+    Story("folders", LEDGER, 3, [lost_record.cut_power_on_a_cancel], afterwards=[folders.harm_finished_folders]),
+    Story("many-runs", PHOLD, 3, [], afterwards=[small_runs.remember_many]),
+    Story("ids", PHOLD, 3, [], afterwards=IDS),
 ]
 
 
@@ -55,7 +68,8 @@ def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
     earlier = Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run])
-    return [memory, earlier, *map(drawn, seeds)]
+    wiped = Story("wiped-etcd", LEDGER, 3, [lost_record.wipe_operators_etcd], operators_etcd=True)
+    return [memory, earlier, wiped, *(draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))]
 
 
 def drawn(seed):
@@ -71,3 +85,22 @@ def drawn(seed):
     options = ["--patience", "15s", *draws.choice([[], ["--churn", "0.05"], ["--workers", "9"]])]
     workload = draws.choice([PHOLD, TRAFFIC])
     return Story(f"seed-{seed}", workload, draws.randint(5, 7), draws.sample(choices, 12), operators_etcd, options)
+
+
+def drawn_with_a_lost_record(seed):
+    """The record is lost, and other faults follow: most of them while the run is still catching up."""
+    draws = random.Random(f"lost-{seed}")
+    machines, loss = draws.choice(
+        [
+            (3, lost_record.resume_too_early),
+            (3, lost_record.recompute_too_early),
+            (3, lost_record.resume_otherwise_from_old_disks),
+            (3, lost_record.finish_from_old_disks),
+            (3, lost_record.bring_a_later_checkpoint),
+            (draws.randint(5, 7), lost_record.cut_power_long_after_losses),
+        ]
+    )
+    choices = [*PROCESSES, *NETWORK, stops.cancel, episodes.kill_all, lost_record.cut_power_on_a_cancel]
+    options = ["--patience", "15s", *draws.choice([[], ["--churn", "0.05"], ["--workers", "5"]]), *SLOWER]
+    afterwards = [draws.choice([small_runs.reuse_an_id, small_runs.cut_power_on_a_submission])]
+    return Story(f"lost-{seed}", LEDGER, machines, [loss, *draws.sample(choices, 2)], False, options, afterwards)

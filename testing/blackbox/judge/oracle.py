@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from record.rows import fingerprint
+from record.rows import describe_folder, fingerprint
 
 
 class Oracle:
@@ -19,6 +19,7 @@ class Oracle:
             table.name: pa.concat_tables(map(pq.read_table, sorted(table.glob("part-*.parquet")))).combine_chunks()
             for table in {part.parent for part in folder.glob("*/part-000000.parquet")}
         }
+        self.parts = {table: list(describe_folder(folder / table)) for table in self.tables}
 
     def rows(self, table):
         return self.tables[table].num_rows

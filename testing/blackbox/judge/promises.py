@@ -5,7 +5,7 @@ docs/reference/guarantees.md says where each promise is made.
 
 import math
 from bisect import bisect_left
-from itertools import accumulate
+from itertools import accumulate, combinations
 
 import pyarrow.compute as pc
 
@@ -21,6 +21,14 @@ def answers(history, *kinds):
     return [entry for entry in history(*kinds or ("status", "parts")) if entry.status == 200]
 
 
+def gvts_told(history):
+    """Every GVT that a client was told of the watched run, or None where it was withheld."""
+    watched = {entry.run for entry in history("watching")}
+    told = [(entry, entry.answer["published_gvt"]) for entry in answers(history)]
+    told += [(e, run["published_gvt"]) for e in history("list") for run in e.runs if run["run"] in watched]
+    return sorted(told, key=lambda pair: pair[0].ended)
+
+
 def highest_before(entries, value):
     """Returns a function from a moment to the highest value among the entries that had ended by then."""
     ends = [entry.ended for entry in entries]
@@ -30,16 +38,25 @@ def highest_before(entries, value):
 
 def gvt_known(history):
     """What clients knew of the published GVT: they had been told it, or had been given a row from below it."""
-    told = highest_before(answers(history), lambda entry: entry.answer["published_gvt"])
+    gvts = {id(entry): gvt or 0 for entry, gvt in gvts_told(history)}
+    told = highest_before([entry for entry, _ in gvts_told(history)], lambda entry: gvts[id(entry)])
     given = highest_before([e for e in history("rows", "part") if e.rows], lambda entry: entry.latest + 1)
     return lambda moment: max(told(moment), given(moment))
+
+
+def runs_known(history):
+    """For each run, the moment at which a client first heard that the cluster had it."""
+    heard = [(entry.ended, entry.run) for entry in history("accepted")]
+    heard += [(entry.ended, run["run"]) for entry in history("list") for run in entry.runs]
+    return {run: moment for moment, run in sorted(heard, reverse=True)}
 
 
 def stops(history):
     """Every way in which a client was told that the run had stopped, with the reason that it was given."""
     told = [(e, e.answer["reason"]) for e in answers(history) if e.answer["state"] == "stopped"]
     told += [(e, e.detail) for e in history("stream") if e.ending == "stopped"]
-    return told + [(e, e.said) for e in history("follow", "results") if e.exit_code != 0]
+    told += [(e, e.said) for e in history("follow") if e.exit_code != 0]
+    return told + [(e, e.said) for e in history("results") if e.exit_code != 0 and not e.killed]
 
 
 def dooms(history):
@@ -75,22 +92,55 @@ def finished_results_are_whole(history, oracle):
 
 
 @promise
+def a_finished_folder_holds_exactly_the_runs_rows(history, oracle):
+    """Whatever befell it. A file that is none of the run's may be refused by name; any other harm must be mended."""
+    for entry in history("folder"):
+        if entry.exit_code == 0:
+            yield entry.files == oracle.parts, entry
+        else:
+            yield entry.stray and entry.stray in entry.said, entry
+
+
+@promise
 def exactly_the_rows_below_the_gvt_are_saved(history, oracle):
     for entry in answers(history, "status"):
-        gvt = entry.answer["published_gvt"]
-        yield all(table["rows"] == oracle.rows_before(table["name"], gvt) for table in entry.answer["tables"]), entry
+        if (gvt := entry.answer["published_gvt"]) is not None:
+            yield all(table["rows"] == oracle.rows_before(table["name"], gvt) for table in entry.answer["tables"]), entry
+
+
+@promise
+def exactly_the_saved_whole_parts_are_listed(history, oracle):
+    """A part that ends with the last saved row may still be growing, until the run has finished."""
     for entry in answers(history, "parts"):
         edges = list(accumulate((rows for _, _, rows, _ in entry.answer["parts"]), initial=0))
-        in_turn = [first_row for _, first_row, _, _ in entry.answer["parts"]] == edges[:-1]
-        yield in_turn and edges[-1] == oracle.rows_before(entry.table, entry.answer["published_gvt"]), entry
+        yield [first_row for _, first_row, _, _ in entry.answer["parts"]] == edges[:-1], entry
+        if (gvt := entry.answer["published_gvt"]) is not None:
+            saved = oracle.rows_before(entry.table, gvt)
+            whole = max((part["first_row"] for part in oracle.parts[entry.table] if part["first_row"] < saved), default=0)
+            yield (saved if entry.answer["state"] == "finished" else whole) <= edges[-1] <= saved, entry
+
+
+@promise
+def parts_follow_from_the_scenario_alone(history, oracle):
+    """So each is the sequential run's, whatever the history, the checkpoints and the workers."""
+    right = {(table, part["name"]): part for table, parts in oracle.parts.items() for part in parts}
+    for entry in history("part"):
+        if entry.name.startswith("part-"):
+            yield entry.content == right.get((entry.table, entry.name), {}).get("content"), entry
+        else:
+            yield entry.client == "salvage", entry
+    for entry in answers(history, "parts"):
+        brief = [[part[key] for key in ("name", "first_row", "rows", "bytes")] for part in oracle.parts[entry.table]]
+        yield entry.answer["parts"] == brief[: len(entry.answer["parts"])], entry
 
 
 @promise
 def parts_never_change(history, oracle):
     first = {}
     for entry in history("part"):
-        original = first.setdefault((entry.table, entry.name), entry)
-        yield entry.content == original.content, (original, entry)
+        if entry.name.startswith("part-"):
+            original = first.setdefault((entry.table, entry.name), entry)
+            yield entry.content == original.content, (original, entry)
     for entry in answers(history, "parts"):
         yield (
             all(first.setdefault((entry.table, n), part) == part for n, part in enumerate(entry.answer["parts"])),
@@ -116,6 +166,16 @@ def saved_rows_outlive_any_one_disk(history, oracle):
 
 
 @promise
+def no_saved_row_leaves_an_intact_disk(history, oracle):
+    """Unless it has moved: then the loss of no single disk may take it."""
+    for before, after in combinations(history("survey"), 2):
+        for disk, tables in before.alone.items():
+            for table, rows in tables.items():
+                safe = min(others[table] for others in after.without.values())
+                yield max(after.alone[disk][table], safe) >= rows, (disk, before, after)
+
+
+@promise
 def lost_copies_are_made_again(history, oracle):
     for entry in history("copies"):
         yield not entry.short, entry
@@ -124,8 +184,30 @@ def lost_copies_are_made_again(history, oracle):
 @promise
 def the_gvt_never_goes_backwards(history, oracle):
     known = gvt_known(history)
-    for entry in answers(history):
-        yield entry.answer["published_gvt"] >= known(entry.began), (known(entry.began), entry)
+    for entry, gvt in gvts_told(history):
+        if gvt is not None:
+            yield gvt >= known(entry.began), (known(entry.began), entry)
+    for doom, told in dooms(history):
+        for entry, _ in told:
+            if entry.kind == "results" and entry.summary and entry.summary["published_gvt"] is not None:
+                yield entry.summary["published_gvt"] >= known(doom.began), (known(doom.began), entry)
+
+
+@promise
+def the_gvt_is_withheld_only_while_catching_up(history, oracle):
+    """That takes a lost record, and lasts until the run has finished."""
+    risks = history("etcd wiped") if history("operator's etcd") else history("fault", "doom")
+    told = gvts_told(history)
+    withheld = min((entry.ended for entry, gvt in told if gvt is None), default=math.inf)
+    for entry, gvt in told:
+        if gvt is None:
+            yield risks and risks[0].ended < entry.ended, entry
+        elif entry.began > withheld:
+            yield gvt == oracle.summary["published_gvt"], entry
+    for entry in answers(history, "status"):
+        silent = entry.answer["published_gvt"] is None
+        yield silent == entry.answer.get("catching_up", False), entry
+        yield not (silent and entry.answer["state"] == "finished"), entry
 
 
 @promise
@@ -175,12 +257,83 @@ def a_stop_is_loud_and_says_why(history, oracle):
 
 
 @promise
+def a_stop_lasts_until_resume(history, oracle):
+    resumes = [(e.began, e.ended) for e in history("command") if e.verb == "resume"]
+    # A command is written down when it ends, which a failed story does not wait for.
+    resumes += [(e.began, math.inf) for e in history("attending")[-1:] if e.verb == "resume"]
+    since = [e.ended for e in answers(history) if e.answer["state"] == "stopped"] + [e.began for e in history("cancelled")]
+    since.sort()
+    for entry in answers(history):
+        if earlier := bisect_left(since, entry.began):
+            if not any(began < entry.ended and ended > since[earlier - 1] for began, ended in resumes):
+                yield entry.answer["state"] == "stopped", entry
+
+
+@promise
 def a_stop_withholds_no_saved_row(history, oracle):
     known = gvt_known(history)
     for doom, told in dooms(history):
         for entry, _ in told:
             if doom.keeps_pieces and entry.kind in ("stream", "follow"):
                 yield entry.next_row >= oracle.rows_before(entry.table, known(doom.began)), entry
+
+
+@promise
+def no_run_is_left_out_in_silence(history, oracle):
+    since = runs_known(history)
+    for entry in answers(history, "list"):
+        omitted = {run for run, moment in since.items() if moment < entry.began} - {run["run"] for run in entry.runs}
+        yield entry.incomplete or not omitted, (omitted, entry)
+    for entry in history("lookup"):
+        if entry.status and since.get(entry.run, math.inf) < entry.began:
+            yield entry.status in (200, 503), entry
+
+
+@promise
+def no_run_is_made_up(history, oracle):
+    """A cluster may have had runs before the history began, which its first complete list shows."""
+    lists = answers(history, "list")
+    real = {entry.run for entry in history("accepted", "submission")}
+    real |= next(({run["run"] for run in entry.runs} for entry in lists if not entry.incomplete), set())
+    for entry in lists:
+        listed = [run["run"] for run in entry.runs]
+        yield real >= set(listed) and len(listed) == len(set(listed)), entry
+    for entry in answers(history, "lookup"):
+        yield entry.run in real, entry
+
+
+@promise
+def an_unheard_host_is_admitted(history, oracle):
+    for span in history("unheard"):
+        for entry in history("list", "lookup"):
+            if entry.status and span.began < entry.began and entry.ended < span.ended:
+                if entry.kind == "list" and entry.status == 200:
+                    yield all(host in (entry.incomplete or "") for host in span.hosts), (span.hosts, entry)
+                else:
+                    yield entry.status in (200, 503), (span.hosts, entry)
+
+
+@promise
+def an_id_belongs_to_one_scenario(history, oracle):
+    owners = {entry.run: entry for entry in reversed(history("accepted"))}
+    for entry in history("submission"):
+        owner = owners.get(entry.run)
+        if entry.status not in (None, 503) and owner and owner.ended < entry.began:
+            yield entry.status == (204 if entry.seed == owner.seed else 409), entry
+
+
+@promise
+def other_runs_keep_their_results(history, oracle):
+    """Small runs with the same seed have the same rows, and no others do."""
+    seeds = {entry.run: entry.seed for entry in reversed(history("accepted"))}
+    rows_of, seed_of, finished = {}, {}, {}
+    for entry in history("small run"):
+        seed = seeds[entry.run]
+        yield rows_of.setdefault(seed, entry.values) == entry.values, entry
+        yield seed_of.setdefault(entry.values, seed) == seed, entry
+    for entry in answers(history, "lookup"):
+        if entry.run in finished or entry.answer["state"] != "running":
+            yield entry.answer["state"] == "finished" and finished.setdefault(entry.run, entry.answer) == entry.answer, entry
 
 
 @promise

@@ -18,7 +18,7 @@ class Api:
         self.tls = ssl.create_default_context(cafile=self.credentials / "ca.crt")
 
     @contextmanager
-    def open(self, url, method="GET", headers=None, timeout_s=4):
+    def open(self, url, method="GET", headers=None, body=None, timeout_s=4):
         address = urlsplit(url)
         if address.scheme == "https":
             connection = http.client.HTTPSConnection(address.netloc, timeout=timeout_s, context=self.tls)
@@ -26,8 +26,10 @@ class Api:
             connection = http.client.HTTPConnection(address.netloc, timeout=timeout_s)
         if headers is None:
             headers = {"Authorization": f"Bearer {self.token}"}
+        if body:
+            headers = {**headers, "Content-Type": "application/json"}
         with closing(connection):
-            connection.request(method, f"{address.path}?{address.query}".rstrip("?"), headers=headers)
+            connection.request(method, f"{address.path}?{address.query}".rstrip("?"), body, headers)
             yield connection.getresponse()
 
     def fetch(self, url, **options):

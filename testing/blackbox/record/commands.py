@@ -1,6 +1,7 @@
 """The real `tidewarp` command as a client, and what it leaves on the disk."""
 
 import json
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -12,32 +13,49 @@ from .history import now
 from .rows import describe_folder
 
 
-def execute(run, verb, *arguments, **facts):
+def execute(run, verb, *arguments, started=lambda process: None, **facts):
     """Runs a command to its end."""
     began = now()
-    done = subprocess.run([run.binary, verb, *map(str, arguments)], capture_output=True, text=True, env=run.environment)
-    said = (done.stdout + done.stderr)[-4000:]
-    return run.history.add("command", began, verb=verb, exit_code=done.returncode, said=said, **facts)
+    command = [run.binary, verb, *map(str, arguments)]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=run.environment)
+    started(process)
+    said = "".join(process.communicate())[-4000:]
+    return run.history.add("command", began, verb=verb, exit_code=process.returncode, said=said, **facts)
+
+
+def read_summary(folder):
+    path = folder / "summary.json"
+    return json.loads(path.read_text()) if path.exists() else None
 
 
 def attend(run, verb, *arguments):
     """Runs `run` or `resume` to its end, and records the results folder as it was left."""
-    command = execute(run, verb, *arguments, "--no-report")
-    path = run.results / "summary.json"
-    summary = json.loads(path.read_text()) if path.exists() else None
+    command = execute(run, verb, *arguments, "--no-report", started=run.attendants.append)
+    summary = read_summary(run.results)
     rows = {table: record_parts(run, run.results, table, "the results folder") for table in run.tables}
     facts = {"exit_code": command.exit_code, "said": command.said, "summary": summary, "rows": rows}
-    return run.history.add("results", command.began, **facts)
+    killed = command.exit_code == -signal.SIGKILL and run.attendants[-1] is run.killed_attendant
+    return run.history.add("results", command.began, **facts, killed=killed)
+
+
+def inspect(run, folder, verb, *arguments, accident=None, stray=None):
+    """Runs a command that should leave a finished folder, and records the files in it."""
+    command = execute(run, verb, *arguments)
+    files = {table: list(describe_folder(folder / table)) for table in run.tables}
+    facts = {"accident": accident, "stray": stray, "exit_code": command.exit_code, "folder": str(folder)}
+    rows = {table: sum(file["rows"] for file in files[table]) for table in run.tables}
+    run.history.add("folder", command.began, **facts, rows=rows, said=command.said, files=files)
 
 
 def salvage(run, disks):
-    """Records what can be read from these data folders alone."""
+    """Returns what can be read from these data folders alone: each table's rows up to the first gap, and all that are found."""
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch) / "salvaged"
         command = execute(run, "salvage", *disks, "--out", out)
         rows = {table: record_parts(run, out, table, "salvage") for table in run.tables}
-    facts = {"disks": [str(disk) for disk in disks], "exit_code": command.exit_code, "said": command.said}
-    run.history.add("salvage", command.began, **facts, rows=rows)
+        later = {table: sum(part["rows"] for part in describe_folder(out / "after-gaps" / table)) for table in rows}
+    found = {table: rows[table] + later[table] for table in rows}
+    return {"disks": [str(disk) for disk in disks], "said": command.said[-300:], "rows": rows, "found": found}
 
 
 def record_parts(run, folder, table, client):

@@ -31,13 +31,13 @@ def describe_part(content, first_row):
         facts = describe(rows, first_row)
     except (OSError, pa.ArrowException) as error:
         facts = {"first_row": first_row, "rows": 0, "values": f"unreadable: {error}", "latest": None}
-    return {**facts, "content": hashlib.sha1(content).hexdigest()}
+    return {**facts, "bytes": len(content), "content": hashlib.sha1(content).hexdigest()}
 
 
 def describe_folder(folder):
-    """Every part in a table's folder, with the position that it has when they are read in name order."""
+    """Every Parquet file in a table's folder, with the position that it has when they are read in name order."""
     row = 0
-    for path in sorted(folder.glob("part-*.parquet")):
+    for path in sorted(folder.glob("*.parquet")):
         facts = describe_part(path.read_bytes(), row)
         row += facts["rows"]
         yield {"name": path.name, **facts}

@@ -10,11 +10,10 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-from . import clients, commands
+from . import catalogue, clients, commands
 from .history import History, now
 
 # Far beyond any timeout of the system's, so that passing it means a hang and not a busy machine.
-REMEMBERED_RUNS = 32
 HANG_S = 180
 
 
@@ -36,6 +35,10 @@ def piece_name(part):
     return part["url"].rpartition("/")[2]
 
 
+def rows_saved(status):
+    return sum(table["rows"] for table in status["tables"])
+
+
 class Run:
     """All that it knows is in its folder or on the cluster, so several processes may attend to the same run."""
 
@@ -50,6 +53,8 @@ class Run:
         self.over = threading.Event()
         self.readers = []
         self.threads = []
+        self.attendants = []
+        self.killed_attendant = None
 
     @property
     def id(self):
@@ -74,21 +79,23 @@ class Run:
     def submit(self, *arguments):
         """Starts `tidewarp run` and the clients."""
 
-        def listed():
-            status, runs = self.api.ask(f"{random.choice(self.api.agents)}/runs")
-            return {None, *(run["run"] for run in runs)} if status == 200 else set()
+        def listing(*wanted):
+            entry = catalogue.list_runs(self)
+            return entry.status == 200 and set(wanted) <= {run["run"] for run in entry.runs}
 
-        earlier = wait_for("the cluster to form", listed)
+        wait_for("the cluster to form", listing)
         self.attend("run", *arguments, "--out", self.results, *self.cluster)
         request = self.results / "run.json"
         wait_for("the run to be requested", request.exists)
         run = f"{json.loads(request.read_text())['engine']['cluster']['job']['run']:016x}"
-        later = wait_for("the run to be listed", lambda: run in (runs := listed()) and runs)
-        assert later == earlier | {run} or len(later) > REMEMBERED_RUNS, f"the runs listed went from {earlier} to {later}"
+        wait_for("the run to be listed", lambda: listing(run))
+        self.history.add("accepted", run=run, seed=None)
+        self.history.add("watching", run=run)
         (self.folder / "id").write_text(run)
         for agent in self.api.agents:
             self.repeat(partial(clients.poll, self, agent), 0.1)
         self.repeat(partial(clients.intrude, self), 0.2)
+        self.repeat(partial(catalogue.browse, self), 0.2)
         for table in self.tables:
             self.read_with(clients.StreamReader(self, table, steps_back=False), 0.2)
             self.read_with(clients.StreamReader(self, table, steps_back=True), 0.2)
@@ -106,6 +113,12 @@ class Run:
         """Starts `run` or `resume` in the background."""
         self.history.add("attending", verb=verb)
         threading.Thread(target=commands.attend, args=(self, verb, *arguments)).start()
+
+    def kill_command(self):
+        """The client's machine loses power too."""
+        self.killed_attendant = self.attendants[-1]
+        self.killed_attendant.kill()
+        self.results_left()
 
     def results_left(self):
         """Waits for the latest `run` or `resume` to end."""
@@ -140,10 +153,15 @@ class Run:
         return wait_for(what, look)
 
     def advance(self):
-        """Waits until a further GVT is published, or the run is no longer running."""
+        """Waits until more is saved, or the run is no longer running."""
         before = self.status()
-        gvt = max(before["published_gvt"], before["start"])
-        return self.status("the run to advance", lambda new: new["published_gvt"] > gvt or new["state"] != "running")
+
+        def further(new):
+            if None in (before["published_gvt"], new["published_gvt"]):
+                return rows_saved(new) > rows_saved(before)
+            return new["published_gvt"] > max(before["published_gvt"], before["start"])
+
+        return self.status("the run to advance", lambda new: further(new) or new["state"] != "running")
 
     def note(self, fault, *machines):
         """Records a fault that is now in force."""
@@ -155,6 +173,15 @@ class Run:
         # One checkpoint may have been all but published already.
         self.advance()
         self.advance()
+
+    @contextmanager
+    def unheard(self, *machines):
+        """For the time from a power cut until these listed hosts are started or declared dead."""
+        began = now()
+        try:
+            yield
+        finally:
+            self.history.add("unheard", began, hosts=[str(machine) for machine in machines])
 
     def expect_stop(self, names=(), keeps_pieces=False):
         """The next fault justifies a stop, whose message must have these names."""

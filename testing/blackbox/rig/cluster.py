@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import subprocess
 from contextlib import ExitStack, contextmanager
@@ -44,6 +45,10 @@ class Etcd:
         self.processes[member].kill()
         self.processes[member].wait()
 
+    def wipe(self):
+        for member in self.members:
+            shutil.rmtree(self.folder / "etcd" / str(member))
+
 
 class Cluster:
     def __init__(self, binary, folder, size, operators_etcd):
@@ -53,8 +58,8 @@ class Cluster:
         start_router()
         hosts = ",".join(map(address, range(size)))
         self.agent_command = [binary, "agent", "--hosts", hosts, "--credentials", credentials, "--cores", "1"]
-        if operators_etcd:
-            self.etcd = Etcd(folder)
+        self.etcd = Etcd(folder) if operators_etcd else None
+        if self.etcd:
             self.agent_command += ["--etcd", ",".join(self.etcd.urls)]
         self.machines = []
         for _ in range(size):
@@ -82,22 +87,40 @@ class Cluster:
     def others(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
-    @contextmanager
-    def down(self, *machines):
+    def switch_off(self, *machines):
         # Freezing comes first, so that none outlives another for long enough to react.
         for machine in machines:
             machine.signal(signal.SIGSTOP)
         for machine in machines:
             machine.kill()
-        yield
+
+    def switch_on(self, *machines):
         for machine in machines:
             machine.start()
 
     @contextmanager
-    def paused(self, machine):
-        assert machine.signal(signal.SIGSTOP), f"nothing runs on {machine.name}"
+    def down(self, *machines):
+        self.switch_off(*machines)
         yield
-        machine.signal(signal.SIGCONT)
+        self.switch_on(*machines)
+
+    @contextmanager
+    def paused(self, *machines):
+        for machine in machines:
+            assert machine.signal(signal.SIGSTOP), f"nothing runs on {machine.name}"
+        yield
+        for machine in machines:
+            machine.signal(signal.SIGCONT)
+
+    @contextmanager
+    def snapshots(self):
+        """Gives a copy of each machine's data folder, all from one moment."""
+        copies = {machine: machine.disk / "snapshot" for machine in self.machines if machine.data.exists()}
+        with self.paused(*(machine for machine in self.machines if machine.processes())):
+            shell("\n".join(f"cp --archive --link '{machine.data}' '{copy}'" for machine, copy in copies.items()))
+        yield copies
+        for copy in copies.values():
+            shutil.rmtree(copy)
 
     @contextmanager
     def cut(self, senders, receivers, both_ways=True):

@@ -7,8 +7,6 @@ from contextlib import suppress
 from record import commands
 from record.run import wait_for
 
-from .machine import shell
-
 
 def kill_child(trial, name, children):
     def hit():
@@ -125,13 +123,11 @@ def return_with_empty_disk(trial):
 
 def return_with_old_disk(trial):
     machine = trial.cluster.coordinator()
-    backup = machine.disk / "backup"
     with trial.cluster.paused(machine):
-        shell(f"cp --archive '{machine.data}' '{backup}'")
+        machine.back_up()
     trial.run.advance()
     with trial.cluster.down(machine):
-        machine.wipe()
-        backup.rename(machine.data)
+        machine.restore()
         trial.run.endure("lose a machine, which returns with an old disk", machine)
 
 

@@ -92,6 +92,14 @@ class Machine:
     def wipe(self):
         shutil.rmtree(self.data)
 
+    def back_up(self):
+        """Only while nothing runs on it."""
+        shell(f"cp --archive '{self.data}' '{self.disk}/backup'")
+
+    def restore(self):
+        self.wipe()
+        (self.disk / "backup").rename(self.data)
+
     def fill_disk(self):
         """Returns a function that makes room again."""
         ballast = self.disk / "ballast"

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from urllib.parse import urlsplit
 
 from record import commands
-from record.run import piece_name, wait_for
+from record.run import wait_for
 
 
 def cancel(trial):
@@ -23,7 +23,7 @@ def cancel(trial):
 def lose_every_holder(trial):
     cluster, run = trial.cluster, trial.run
     part = wait_for("a first part", lambda: run.parts(run.tables[0]))[0]
-    holders = [m for m in cluster.machines if run.api.fetch(f"{m.url}/pieces/{piece_name(part)}?local=true")[0] != 404]
+    holders = [machine for machine in cluster.machines if trial.holds(machine, part)]
     # With no disk left there would be no manifest, and nothing to resume.
     if holders == cluster.machines:
         cluster.add_machine()

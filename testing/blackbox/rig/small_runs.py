@@ -1,0 +1,107 @@
+"""What a cluster must remember of its runs, tried with runs that are over in a moment. For when the story's own has finished."""
+
+from record import catalogue
+from record.run import wait_for
+
+MANY = 36
+
+
+def submit(trial, run_id, seed):
+    """Repeats the request while the documents say to, and returns whether it was accepted."""
+
+    def look():
+        status = catalogue.submit_small(trial.run, run_id, seed).status
+        return status not in (None, 503) and status
+
+    return wait_for("an answer to a submission", look) == 204
+
+
+def read(trial, run_id):
+    """Waits for the run to end and reads it, unless the cluster denies that there is such a run."""
+
+    def look():
+        entry = catalogue.look_up(trial.run, run_id)
+        return (entry.status == 404 or entry.status == 200 and entry.answer["state"] != "running") and entry
+
+    if wait_for("a small run to end", look).status == 200:
+        wait_for("a small run's rows", lambda: catalogue.read_small(trial.run, run_id))
+
+
+def complete_one(trial, seed=0):
+    run_id = catalogue.new_id()
+    assert submit(trial, run_id, seed), "a new run was refused"
+    read(trial, run_id)
+    return run_id
+
+
+def await_a_complete_list(trial):
+    def look():
+        entry = catalogue.list_runs(trial.run)
+        return entry.status == 200 and not entry.incomplete
+
+    wait_for("a complete list of runs", look)
+
+
+def cut_power(trial):
+    with trial.cluster.down(*trial.cluster.machines):
+        trial.run.note("cut the power, with finished runs on the disks")
+
+
+def remember_many(trial):
+    runs = [complete_one(trial, seed) for seed in range(MANY)]
+    cut_power(trial)
+    runs.append(complete_one(trial, MANY))
+    for run_id in runs:
+        read(trial, run_id)
+    # This time no submission prods the cluster.
+    cut_power(trial)
+    await_a_complete_list(trial)
+    for run_id in runs:
+        read(trial, run_id)
+
+
+def reuse_an_id(trial):
+    run_id = complete_one(trial, seed=1)
+
+    def try_again():
+        submit(trial, run_id, seed=1)
+        submit(trial, run_id, seed=2)
+        submit(trial, trial.run.id, seed=2)
+        read(trial, run_id)
+
+    try_again()
+    cut_power(trial)
+    await_a_complete_list(trial)
+    try_again()
+
+
+def hide_a_run_on_a_late_machine(trial):
+    """Of three machines, the first was off during the run, and the second loses its disk."""
+    cluster = trial.cluster
+    first, second, late = trial.draws.sample(cluster.machines, 3)
+    cluster.switch_off(first)
+    hidden = complete_one(trial)
+    cluster.switch_off(second, late)
+    second.wipe()
+    trial.run.note("cut the power; the only disk that knows of a run returns late", late)
+    with trial.run.unheard(late):
+        cluster.switch_on(first, second)
+        complete_one(trial, seed=1)
+        for _ in range(10):
+            catalogue.list_runs(trial.run)
+            catalogue.look_up(trial.run, hidden)
+    late.start()
+    await_a_complete_list(trial)
+    read(trial, hidden)
+
+
+def cut_power_on_a_submission(trial):
+    """The submission was acknowledged, so it must outlive the record and any one disk."""
+    cluster, run_id = trial.cluster, catalogue.new_id()
+    coordinator = cluster.coordinator()
+    assert submit(trial, run_id, seed=0), "a new run was refused"
+    with cluster.down(*cluster.machines):
+        coordinator.wipe()
+        trial.run.note("submit, and at once cut the power and wipe a disk", coordinator)
+    await_a_complete_list(trial)
+    read(trial, run_id)
