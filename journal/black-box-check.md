@@ -53,3 +53,54 @@ the same is the business of *parts never change*.
 **The repeat found two more places where the check is wrong**, and one flaw in `GET /runs`. They are in
 [the record](../docs/evidence/fault-tests.md#the-later-passes). The first looked like the worst breach there could be, a saved part
 with other rows, until two runs' folders turned out to hold the same id.
+
+## When etcd loses its contents
+
+A reader who wrote none of the system listed what the README, the documents and the design promise, and compared that with
+what the judge checked.
+
+| promise | was it checked? | now held by |
+|---|---|---|
+| Exact rows, in order, from every kind of reader | Yes | As before |
+| The published GVT never falls | In a run's status and its lists of parts, but never with disks that disagreed | Also in `GET /runs`, `tidewarp status` and a stopped folder's summary |
+| It is withheld only after the record is lost, and then until the end | New | *the gvt is withheld only while catching up* |
+| Saved rows outlive any one disk | Yes, but only with every disk current | Also *no saved row leaves an intact disk* |
+| A part never changes | Within one history | *parts follow from the scenario alone*: each has the bytes of the sequential run's |
+| Every saved whole part is listed, and no other | Yes, when every saved row was in a part | *exactly the saved whole parts are listed* |
+| A finished folder holds the run's rows | By their count, in a folder that nobody had touched | *a finished folder holds exactly the runs rows*, for all three engines |
+| Saved parts are on two machines | Not after the first loss of a piece, for the rest of the run | Again from the moment that the loss is mended |
+| No run is left out of `GET /runs` | Once for each run, and not at all past 32 runs | *no run is left out in silence*, *an unheard host is admitted*, *no run is made up*, five times a second |
+| Earlier runs keep their results | Only their copies | *other runs keep their results* |
+| A command may be repeated, and an id has one scenario | No | *an id belongs to one scenario* |
+| An acknowledged submission or cancel is on two disks | No | *one disk acknowledges nothing*, *a stop lasts until resume* |
+| `resume` takes over from a killed command; `--dead`; `verify` | No | The stories `late-disk`, `other-settings` and `folders` |
+| The operator's etcd keeps its history | No | *the operators etcd keeps its history* |
+
+Still not checked from outside: unsynced writes lost in a power cut, delay and loss of packets, more than two copies, the GVT in
+`GET /runs/RUN/manifest` (which is not JSON), and formats of other versions.
+
+**A row may leave a disk if it has moved.** The plain rule, that `salvage` of one disk never finds less than before, would forbid
+deleting a tail whose rows are now in a part on two other machines. So a disk may hold less only if, at the same moment, `salvage`
+finds as many rows without any one disk.
+
+### Each story fails on the old code
+
+All were played against `49da2ab`. Every one also breaks *parts follow from the scenario alone*, which that code did not promise.
+
+| story | what the judge saw |
+|---|---|
+| `empty-disk` | `salvage` found 1,478,296 rows on the late machine's disk before it booted, and 501,736 after, on it or anywhere. The run could never be finished |
+| `other-settings` | `resume` ended with exit code 0 and the right digest for 2,392,755 rows. The folder held 3,224,205 |
+| `folders` | With a part copied to a higher number, `resume` ended with 0 and the folder held 2,808,867 rows. Local and sequential runs did the same |
+| `old-disks` | With no operator, the GVT fell from 48,351,141 to 300,541, and 370 of 862 comparisons showed a part that had changed |
+| `late-disk` | The GVT fell from 58,564,413 to 21,213,963, and the folder mixed the parts of two histories |
+| `long-dead` | After the second power cut: "a later checkpoint may be on" the two dead machines, until the check gave up three minutes later |
+| `many-runs` | The oldest runs gave 404 before any fault. After the power cut `GET /runs` gave 503 for three minutes, as did the older runs |
+| `ids` | `PUT` with a used id and another scenario gave 204, four times of four. `GET /runs` left out three runs and did not say so |
+| `cancel` | In four runs of four, the acknowledged cancel was forgotten, and the run went on to its end |
+| `operators-etcd` | A lone machine acknowledged a cancel, and another user's revision had been compacted |
+
+Two stories passed the old code at first, or missed their point. `long-dead` cut the power in the middle of an epoch, where the old code
+could tell that the dead machines held nothing; the cut has to fall between a recovery and the next checkpoint, so the story now has both.
+In `empty-disk` the first machine's disk was a complete checkpoint by chance, so the story now picks a machine that lacks a part.
+The old code's last symptom with over 32 runs, a 404 for the newest, was not seen: with 37 runs it never got as far as answering for them all.

@@ -38,6 +38,7 @@ class Story:
 IMPATIENT = ["--patience", "8s"]
 # For more machines, so that the run lasts as long.
 SLOWER = ["--set", "phold.work_ns=16_000"]
+AT_ONCE = ["--set", "phold.work_ns=0"]
 
 PROCESSES = [episodes.kill_worker, episodes.kill_agent, episodes.kill_coordinator, episodes.salvage]
 NETWORK = [episodes.cut_off_coordinator, episodes.cut_one_way, episodes.cut_one_link, episodes.pause_coordinator]
@@ -58,9 +59,18 @@ SHORT = [
     Story("old-disks", LEDGER, 3, [lost_record.finish_from_old_disks]),
     Story("late-disk", LEDGER, 3, [lost_record.bring_a_later_checkpoint]),
     Story("long-dead", LEDGER, 5, [lost_record.cut_power_long_after_losses], options=SLOWER),
-    Story("folders", LEDGER, 3, [lost_record.cut_power_on_a_cancel], afterwards=[folders.harm_finished_folders]),
-    Story("many-runs", PHOLD, 3, [], afterwards=[small_runs.remember_many]),
-    Story("ids", PHOLD, 3, [], afterwards=IDS),
+    Story("folders", LEDGER, 3, [], options=AT_ONCE, afterwards=[folders.harm_finished_folders]),
+    Story("many-runs", PHOLD, 3, [], options=AT_ONCE, afterwards=[small_runs.remember_many]),
+    Story("ids", PHOLD, 3, [], options=AT_ONCE, afterwards=IDS),
+    Story("cancel", PHOLD, 3, [lost_record.cut_power_on_a_cancel]),
+    Story(
+        "operators-etcd",
+        PHOLD,
+        3,
+        [lost_record.cancel_on_a_lone_machine, lost_record.wipe_operators_etcd],
+        operators_etcd=True,
+        afterwards=[small_runs.share_the_operators_etcd, small_runs.submit_to_a_lone_machine],
+    ),
 ]
 
 
@@ -68,8 +78,7 @@ def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
     earlier = Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run])
-    wiped = Story("wiped-etcd", LEDGER, 3, [lost_record.wipe_operators_etcd], operators_etcd=True)
-    return [memory, earlier, wiped, *(draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))]
+    return [memory, earlier, *(draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))]
 
 
 def drawn(seed):

@@ -88,7 +88,8 @@ def finished_results_are_whole(history, oracle):
     for entry in history("results"):
         if entry.exit_code == 0:
             yield entry.summary and all(entry.summary[key] == oracle.summary[key] for key in same), entry
-            yield all(rows == oracle.rows(table) for table, rows in entry.rows.items()), entry
+            yield all(rows == oracle.rows(table) for table, rows in entry.rows.items()), (entry.rows, entry)
+            yield entry.files == {table: [part["name"] for part in parts] for table, parts in oracle.parts.items()}, entry
 
 
 @promise
@@ -128,7 +129,7 @@ def parts_follow_from_the_scenario_alone(history, oracle):
         if entry.name.startswith("part-"):
             yield entry.content == right.get((entry.table, entry.name), {}).get("content"), entry
         else:
-            yield entry.client == "salvage", entry
+            yield entry.name == "tail.parquet" and entry.client in ("salvage", "the results folder"), entry
     for entry in answers(history, "parts"):
         brief = [[part[key] for key in ("name", "first_row", "rows", "bytes")] for part in oracle.parts[entry.table]]
         yield entry.answer["parts"] == brief[: len(entry.answer["parts"])], entry
@@ -150,10 +151,14 @@ def parts_never_change(history, oracle):
 
 @promise
 def saved_parts_are_on_two_machines(history, oracle):
-    """By the cluster's own account, and until a fault takes every copy of something."""
-    loss = min((doom.ended for doom in history("doom") if not doom.keeps_pieces), default=math.inf)
+    """By the cluster's own account, except from a fault that takes every copy of something until it has been mended."""
+    losses = [
+        (doom.ended, min((entry.ended for entry in history("copies") if entry.began > doom.ended), default=math.inf))
+        for doom in history("doom")
+        if not doom.keeps_pieces
+    ]
     for entry in answers(history, "parts"):
-        if entry.answer["parts"] and entry.ended < loss:
+        if entry.answer["parts"] and not any(lost <= entry.ended and entry.began <= mended for lost, mended in losses):
             yield entry.fewest_holders >= 2, entry
 
 
@@ -314,6 +319,12 @@ def an_unheard_host_is_admitted(history, oracle):
 
 
 @promise
+def one_disk_acknowledges_nothing(history, oracle):
+    for entry in history("lone request"):
+        yield entry.status != 204, entry
+
+
+@promise
 def an_id_belongs_to_one_scenario(history, oracle):
     owners = {entry.run: entry for entry in reversed(history("accepted"))}
     for entry in history("submission"):
@@ -341,6 +352,12 @@ def commands_exit_as_documented(history, oracle):
     for entry in history("command"):
         if hasattr(entry, "expected"):
             yield entry.exit_code == entry.expected, entry
+
+
+@promise
+def the_operators_etcd_keeps_its_history(history, oracle):
+    for entry in history("another user"):
+        yield "kvs" in entry.answer, entry
 
 
 @promise

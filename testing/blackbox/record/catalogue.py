@@ -56,13 +56,13 @@ def browse(run):
     look_up(run, new_id())
 
 
-def submit_small(run, run_id, seed):
+def submit_small(run, run_id, seed, agent=None, timeout_s=30):
     """Each seed makes another scenario."""
-    agent, began = random.choice(run.api.agents), now()
+    agent, began = agent or random.choice(run.api.agents), now()
     text = SMALL_SCENARIO.format(seed=seed)
     scenario = {"model": "phold", "file": "small.toml", "text": text, "overrides": [], "files": {}}
     status, said = run.api.fetch(
-        f"{agent}/runs/{run_id}", method="PUT", body=json.dumps({"scenario": scenario}), timeout_s=30
+        f"{agent}/runs/{run_id}", method="PUT", body=json.dumps({"scenario": scenario}), timeout_s=timeout_s
     )
     if status == 204:
         run.history.add("accepted", run=run_id, seed=seed)

@@ -23,6 +23,17 @@ def execute(run, verb, *arguments, started=lambda process: None, **facts):
     return run.history.add("command", began, verb=verb, exit_code=process.returncode, said=said, **facts)
 
 
+def ask_status(run):
+    """`tidewarp status` as one more client."""
+    began = now()
+    command = [run.binary, "status", *run.address, "--json"]
+    done = subprocess.run(command, capture_output=True, text=True, env=run.environment)
+    if done.returncode == 0:
+        answer = {**json.loads(done.stdout), "overview": None}
+        answer["tables"] = [{"name": name, "rows": rows} for name, rows in answer["rows"].items()]
+        run.history.add("status", began, agent="tidewarp status", status=200, answer=answer)
+
+
 def read_summary(folder):
     path = folder / "summary.json"
     return json.loads(path.read_text()) if path.exists() else None
@@ -34,6 +45,7 @@ def attend(run, verb, *arguments):
     summary = read_summary(run.results)
     rows = {table: record_parts(run, run.results, table, "the results folder") for table in run.tables}
     facts = {"exit_code": command.exit_code, "said": command.said, "summary": summary, "rows": rows}
+    facts["files"] = {table: sorted(path.name for path in (run.results / table).glob("*")) for table in run.tables}
     killed = command.exit_code == -signal.SIGKILL and run.attendants[-1] is run.killed_attendant
     return run.history.add("results", command.began, **facts, killed=killed)
 

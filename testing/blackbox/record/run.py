@@ -96,6 +96,7 @@ class Run:
             self.repeat(partial(clients.poll, self, agent), 0.1)
         self.repeat(partial(clients.intrude, self), 0.2)
         self.repeat(partial(catalogue.browse, self), 0.2)
+        self.repeat(partial(commands.ask_status, self), 1)
         for table in self.tables:
             self.read_with(clients.StreamReader(self, table, steps_back=False), 0.2)
             self.read_with(clients.StreamReader(self, table, steps_back=True), 0.2)

@@ -1,11 +1,13 @@
 """Machines, the network between them, and the operator's etcd if they are to use one."""
 
+import json
 import os
 import random
 import shutil
 import signal
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from http.client import HTTPConnection
 
 from record.api import Api
 from record.run import wait_for
@@ -44,6 +46,11 @@ class Etcd:
     def kill(self, member):
         self.processes[member].kill()
         self.processes[member].wait()
+
+    def request(self, verb, **fields):
+        with closing(HTTPConnection(self.urls[0].removeprefix("http://"))) as connection:
+            connection.request("POST", f"/v3/kv/{verb}", json.dumps(fields))
+            return json.load(connection.getresponse())
 
     def wipe(self):
         for member in self.members:

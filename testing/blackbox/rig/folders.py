@@ -46,4 +46,7 @@ def harm_finished_folders(trial):
         scenario = [trial.arguments[0], "--set", "phold.work_ns=0"]
         commands.inspect(run, folder, "run", *scenario, *engine, "--out", folder, "--no-report")
         resume_after_each_accident(run, folder)
+        commands.execute(run, "verify", folder, expected=0)
+        copy_a_part_to_the_next_number(folder / run.tables[0])
+        commands.execute(run, "verify", folder, expected=4)
         shutil.rmtree(folder)

@@ -16,11 +16,15 @@ from . import small_runs
 TIDYING_S = 4
 
 
+def await_a_fifth(trial):
+    return trial.run.status("a fifth of the run to be saved", lambda status: trial.share_saved(status) >= 0.2)
+
+
 def cut_power_after_the_disks_differ(trial, second_disk):
     """Leaves all three machines off, and returns them in order. `second_disk` is "old" or "empty"."""
     cluster, run = trial.cluster, trial.run
     part = wait_for("a first part", lambda: run.parts(run.tables[0]))[0]
-    parted = trial.share_saved(run.status("more to be saved", lambda status: trial.share_saved(status) >= 0.2))
+    parted = trial.share_saved(await_a_fifth(trial))
     # If there is a machine that lacks a part, it goes first: then its disk alone cannot be a complete checkpoint.
     shuffled = trial.draws.sample(cluster.machines, 3)
     first, second, third = sorted(shuffled, key=lambda machine: trial.holds(machine, part))
@@ -158,9 +162,27 @@ def cut_power_on_a_cancel(trial):
     return stopped
 
 
+def cancel_on_a_lone_machine(trial):
+    """Needs the operator's etcd, which would take the cancel although no second disk can."""
+    cluster, run = trial.cluster, trial.run
+    lone = cluster.coordinator()
+    run.expect_stop(names=["wrong seed"])
+    with cluster.down(*cluster.others(lone)):
+        run.note("cancel with one machine left", *cluster.others(lone))
+        if run.status()["state"] == "running":
+            status, _ = run.api.fetch(f"{run.url(lone.url)}/cancel", method="POST", body='{"reason": "wrong seed"}')
+            if run.status()["state"] != "finished":
+                run.history.add("lone request", what="cancel", status=status)
+    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed")
+    if stopped := run.await_stop():
+        run.resume()
+    return stopped
+
+
 def wipe_operators_etcd(trial):
     """The agents live on, and find their record gone."""
     etcd = trial.cluster.etcd
+    await_a_fifth(trial)
     for member in etcd.members:
         etcd.kill(member)
     etcd.wipe()

@@ -1,5 +1,7 @@
 """What a cluster must remember of its runs, tried with runs that are over in a moment. For when the story's own has finished."""
 
+from base64 import b64encode
+
 from record import catalogue
 from record.run import wait_for
 
@@ -51,7 +53,7 @@ def remember_many(trial):
     runs = [complete_one(trial, seed) for seed in range(MANY)]
     cut_power(trial)
     runs.append(complete_one(trial, MANY))
-    for run_id in runs:
+    for run_id in reversed(runs):
         read(trial, run_id)
     # This time no submission prods the cluster.
     cut_power(trial)
@@ -93,6 +95,26 @@ def hide_a_run_on_a_late_machine(trial):
     late.start()
     await_a_complete_list(trial)
     read(trial, hidden)
+
+
+def share_the_operators_etcd(trial):
+    """Another user of it writes a long history, and then wants the start of it back."""
+    etcd = trial.cluster.etcd
+    key = {"key": b64encode(b"another user's").decode()}
+    first, *_ = [etcd.request("put", **key)["header"]["revision"] for _ in range(1200)]
+    for seed in range(3):
+        complete_one(trial, seed)
+    trial.run.history.add("another user", answer=etcd.request("range", **key, revision=first))
+
+
+def submit_to_a_lone_machine(trial):
+    """Needs the operator's etcd, which would take the run although no second disk can."""
+    cluster = trial.cluster
+    lone = cluster.coordinator()
+    with cluster.down(*cluster.others(lone)):
+        entry = catalogue.submit_small(trial.run, catalogue.new_id(), seed=0, agent=lone.url, timeout_s=5)
+        trial.run.history.add("lone request", what="submission", status=entry.status)
+    await_a_complete_list(trial)
 
 
 def cut_power_on_a_submission(trial):
