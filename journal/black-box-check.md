@@ -95,12 +95,12 @@ All were played against `49da2ab`. Every one also breaks *parts follow from the 
 | `old-disks` | With no operator, the GVT fell from 48,351,141 to 300,541, and 370 of 862 comparisons showed a part that had changed |
 | `late-disk` | The GVT fell from 58,564,413 to 21,213,963, and the folder mixed the parts of two histories |
 | `long-dead` | After the second power cut: "a later checkpoint may be on" the two dead machines, until the check gave up three minutes later |
-| `many-runs` | The oldest runs gave 404 before any fault. After the power cut `GET /runs` gave 503 for three minutes, as did the older runs |
+| `many-runs` | After the power cut, the next submission made the newest of 37 runs give 404, as the oldest did. After the second, `GET /runs` gave only 503 |
 | `ids` | `PUT` with a used id and another scenario gave 204, four times of four. `GET /runs` left out three runs and did not say so |
 | `cancel` | In four runs of four, the acknowledged cancel was forgotten, and the run went on to its end |
 | `operators-etcd` | A lone machine acknowledged a cancel, and another user's revision had been compacted |
 
-Two stories passed the old code at first, or missed their point. `long-dead` cut the power in the middle of an epoch, where the old code
+Three stories passed the old code at first, or missed their point. `long-dead` cut the power in the middle of an epoch, where the old code
 could tell that the dead machines held nothing; the cut has to fall between a recovery and the next checkpoint, so the story now has both.
 In `empty-disk` the first machine's disk was a complete checkpoint by chance, so the story now picks a machine that lacks a part.
-The old code's last symptom with over 32 runs, a 404 for the newest, was not seen: with 37 runs it never got as far as answering for them all.
+And `many-runs` submitted so soon after the cut that the old code forgot other runs than the newest; it now reads thirty of them first.

@@ -52,6 +52,9 @@ def cut_power(trial):
 def remember_many(trial):
     runs = [complete_one(trial, seed) for seed in range(MANY)]
     cut_power(trial)
+    # The next submission is to meet a record that has been filled again.
+    for run_id in runs[-30:]:
+        read(trial, run_id)
     runs.append(complete_one(trial, MANY))
     for run_id in reversed(runs):
         read(trial, run_id)
