@@ -50,10 +50,8 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         let of_run = registry
             .sub_registry_with_prefix("run")
             .sub_registry_with_label(("run".into(), overview.run.to_string().into()));
-        if let Some(manifest) = published {
-            if let Some(gvt) = manifest.published_gvt() {
-                gauge(of_run, "published_gvt", "The published GVT, in the model's ticks", gvt);
-            }
+        if let Some(gvt) = published.and_then(|manifest| manifest.published_gvt()) {
+            gauge(of_run, "published_gvt", "The published GVT, in the model's ticks", gvt);
         }
         describe_run(of_run, &overview);
     }

@@ -5,7 +5,10 @@ use tidewarp_model::LpId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(C, packed)]
-pub struct Vehicle<Route: Copy> {
+pub struct Vehicle<Route>
+where
+    Route: Copy,
+{
     /// The links that it has left, and their length.
     pub links: u16,
     pub distance_dm: u32,
@@ -19,7 +22,10 @@ pub struct Vehicle<Route: Copy> {
 /// A vehicle that stands at the end of a link, or at its origin.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-pub struct Waiting<Route: Copy> {
+pub struct Waiting<Route>
+where
+    Route: Copy,
+{
     pub since: Stamp,
     pub vehicle: Vehicle<Route>,
     /// The exit that it wants, or [`TRIP_ENDS`].
@@ -68,7 +74,10 @@ pub enum Message<Route: Copy> {
 /// A [`Message`] as the engine stores it. Messages without a vehicle borrow its fields for their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(C, packed)]
-pub struct Event<Route: Copy> {
+pub struct Event<Route>
+where
+    Route: Copy,
+{
     /// The kind of message, above the number of the link or queue that it concerns.
     label: u16,
     vehicle: Vehicle<Route>,
