@@ -174,6 +174,11 @@ impl Entry {
         (self.standing != Standing::CatchingUp).then_some(self.gvt)
     }
 
+    /// Whether the run was found finished, but its last manifest is not yet known to be on enough disks.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.outcome == Outcome::Finished && self.standing == Standing::CatchingUp
+    }
+
     /// The entry once a manifest has been saved by an epoch that began with this standing.
     pub(crate) fn after_saving(
         old: Option<&Self>,
@@ -186,7 +191,8 @@ impl Entry {
             Standing::CatchingUp => manifest.is_final(),
             Standing::Current | Standing::Recomputing => ahead.is_none(),
         };
-        let is_current = has_caught_up && completeness == Completeness::Complete;
+        let is_current = has_caught_up
+            && (completeness == Completeness::Complete || manifest.outcome == Outcome::Finished);
         let (id, gvt) = ahead.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
         Self {
             history: manifest.history(),

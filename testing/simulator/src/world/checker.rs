@@ -124,19 +124,27 @@ impl World<'_> {
     fn check_named_gvt(&mut self, entry: &Entry, manifest: &Manifest) {
         let Some(gvt) = entry.published_gvt() else {
             assert!(self.register.has_forgotten, "no GVT is named, though the register never lost anything");
-            assert!(entry.outcome != Outcome::Finished, "a finished run names no GVT");
             return self.mark(Mark::CatchingUp);
         };
         let before = self.checker.named_gvt.replace(gvt);
         assert!(Some(gvt) >= before, "the published GVT fell from {before:?} to {gvt}");
         if Some(gvt) > before {
-            self.check_copies(manifest, false);
+            self.check_copies(manifest, self.confirms_a_finish());
         }
+    }
+
+    /// Whether the swap only copies the manifest of a run that had finished under an earlier register. Its pieces were
+    /// checked when that manifest was first written, and may have been lost since.
+    fn confirms_a_finish(&self) -> bool {
+        self.register.entry().is_some_and(Entry::is_unconfirmed)
     }
 
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
-        if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
+        if self.check_copies(
+            &saved,
+            matches!(saved.outcome, Outcome::Stopped { .. }) || self.confirms_a_finish(),
+        ) {
             self.checker.complete_gvt = self.checker.complete_gvt.max(Some(saved.gvt));
         }
         let is_adopted =
@@ -190,7 +198,8 @@ impl World<'_> {
         assert!(may_list_lost_pieces, "{first} was published with too few durable copies");
         let was_saved = |name: &str| {
             self.checker.manifests.values().any(|earlier| {
-                earlier.outcome != manifest.outcome
+                earlier.id != manifest.id
+                    && !matches!(earlier.outcome, Outcome::Stopped { .. })
                     && earlier.pieces().any(|piece| piece.id.to_string() == name)
             })
         };

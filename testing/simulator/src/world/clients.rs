@@ -64,6 +64,10 @@ impl World<'_> {
             Ok(entry) => {
                 let told = entry.published_gvt();
                 assert!(
+                    told.is_some() || entry.outcome != tidewarp_checkpoint::Outcome::Finished,
+                    "a finished run names no GVT"
+                );
+                assert!(
                     told.is_none() || told >= least_gvt,
                     "a client was told {told:?} after {least_gvt:?} was published"
                 );

@@ -233,7 +233,11 @@ impl Agent {
     }
 
     fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
-        if self.holdings.is_ahead_of(entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry.clone()) }
+        match entry {
+            _ if entry.is_unconfirmed() => Err(NoAnswer::CensusUnderWay),
+            _ if self.holdings.is_ahead_of(entry) => Err(NoAnswer::DiskAhead),
+            _ => Ok(entry.clone()),
+        }
     }
 
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.

@@ -58,12 +58,14 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
     let copies = found().filter(|found| found.id == furthest.id).count();
-    let is_finished = furthest.outcome == Outcome::Finished && copies >= furthest.copies as usize;
+    let is_finished = furthest.outcome == Outcome::Finished;
+    // Otherwise the power may have failed as it was being written, and a repair must first copy it.
+    let is_confirmed = is_finished && copies >= furthest.copies as usize;
     Some(Entry {
         history,
         outcome: if is_finished { Outcome::Finished } else { unproven(&latest.outcome) },
         decided_in: latest.decided_in,
-        standing: if is_finished { Standing::Current } else { Standing::CatchingUp },
+        standing: if is_confirmed { Standing::Current } else { Standing::CatchingUp },
         manifest: furthest.id,
         gvt: furthest.gvt,
         settled: furthest.id,
@@ -86,7 +88,7 @@ fn revised_entry(old: &Entry, found: &[&ManifestSummary], lineage: Lineage) -> O
     (entry != *old).then_some(entry)
 }
 
-/// A run counts as finished only once its last manifest is known to be on enough disks, which an epoch will see to.
+/// An entry becomes finished only with the manifest that shows it, which an epoch will take up.
 fn unproven(outcome: &Outcome) -> Outcome {
     if *outcome == Outcome::Finished { Outcome::Running } else { outcome.clone() }
 }

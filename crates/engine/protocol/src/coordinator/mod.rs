@@ -42,8 +42,8 @@ use tidewarp_checkpoint::{Address, EpochId, Lineage, RunId};
 use crate::outbox::Outbox;
 use crate::task::ModelInfo;
 use crate::{
-    AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, HoldingsUpdate, LeaderHeartbeat, Message,
-    Record, Refusal, ToAgent, timing,
+    AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Entry, HoldingsUpdate, LeaderHeartbeat,
+    Message, Record, Refusal, ToAgent, timing,
 };
 
 pub(crate) struct Coordinator {
@@ -274,7 +274,13 @@ impl Coordinator {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::Enrolling => self.repairs.note_begun(run),
             JobEvent::LeftOutMachine => self.roster.note_exclusion(now),
-            JobEvent::Enter(entry) => self.record.enter(entry),
+            JobEvent::Enter(entry) => {
+                // Confirming a finished run says nothing of its pieces, so it is looked over again.
+                if self.record.entry(run).is_some_and(Entry::is_unconfirmed) {
+                    self.repairs.add(now, run);
+                }
+                self.record.enter(entry);
+            }
             JobEvent::Opened => {
                 self.repairs.note_success(run);
                 self.answer(run, Ok(()));

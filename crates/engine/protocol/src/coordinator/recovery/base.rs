@@ -3,7 +3,7 @@
 //! All checkpoints of a history are true, so the best is simply the furthest that has all its pieces. Which epoch saved
 //! it does not matter. The only question is whether the run may go on from one that lies before what was published.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{Absent, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason};
@@ -88,6 +88,10 @@ pub fn choose(
             match (stop, best.or(wanted)) {
                 // A stopped run keeps what it has, even if that is not everything.
                 (Some(stop), Some(manifest)) => base(Some(manifest), stop.clone(), standing),
+                // Its manifest is copied first, so that clients can be answered while its holders are awaited.
+                (None, Some(manifest)) if manifest.is_final() && standing == Standing::CatchingUp => {
+                    base(Some(manifest), Outcome::Finished, standing)
+                }
                 (None, Some(manifest)) if manifest.is_final() => {
                     Err(NoBase::MissingPieces(missing(manifest)))
                 }
@@ -127,21 +131,20 @@ impl NoBase {
     }
 }
 
+/// Counts each kind, and names one piece of it.
 fn describe(missing: &[PieceRef]) -> String {
-    let count =
-        |is_kind: fn(PieceKind) -> bool| missing.iter().filter(|piece| is_kind(piece.id.kind)).count();
-    let pieces = |count: usize, what: &str| match count {
-        0 => None,
-        1 => Some(format!("1 piece of {what}")),
-        _ => Some(format!("{count} pieces of {what}")),
+    let mut by_kind = BTreeMap::<&str, Vec<PieceId>>::new();
+    for piece in missing {
+        let kind = match piece.id.kind {
+            PieceKind::Scenario => "scenario",
+            PieceKind::State(_) => "saved state",
+            PieceKind::Part | PieceKind::Tail(_) => "results",
+        };
+        by_kind.entry(kind).or_default().push(piece.id);
+    }
+    let clause = |(kind, pieces): (&str, Vec<PieceId>)| match pieces[..] {
+        [only] => format!("1 piece of the {kind} ({only})"),
+        _ => format!("{} pieces of the {kind} (the first is {})", pieces.len(), pieces[0]),
     };
-    let scenario = count(|kind| kind == PieceKind::Scenario);
-    let state = count(|kind| matches!(kind, PieceKind::State(_)));
-    let kinds = [
-        (scenario > 0).then(|| "the scenario".to_string()),
-        pieces(state, "the saved state"),
-        pieces(missing.len() - scenario - state, "the results"),
-    ];
-    let kinds = kinds.into_iter().flatten().collect::<Vec<_>>().join(" and ");
-    missing.first().map_or(kinds.clone(), |first| format!("{kinds} (the first is {})", first.id))
+    by_kind.into_iter().map(clause).collect::<Vec<_>>().join(" and ")
 }
