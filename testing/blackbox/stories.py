@@ -45,7 +45,7 @@ NETWORK = [episodes.cut_off_coordinator, episodes.cut_one_way, episodes.cut_one_
 DISKS = [episodes.return_with_old_disk, episodes.return_with_corrupt_disk, episodes.add_machine, episodes.fill_disk]
 # With the agents' own etcd these would take its majority too, and then nobody may answer at all.
 WITHOUT_A_MAJORITY = [stops.fill_all_disks_but_one, episodes.kill_operators_etcd, stops.leave_one_machine]
-IDS = [small_runs.reuse_an_id, small_runs.cut_power_on_a_submission]
+IDS = [small_runs.reuse_an_id, small_runs.hide_a_run_on_a_late_machine, small_runs.cut_power_on_a_submission]
 
 SHORT = [
     Story("network", PHOLD, 3, NETWORK),

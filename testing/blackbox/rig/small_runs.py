@@ -80,6 +80,26 @@ def reuse_an_id(trial):
     try_again()
 
 
+def hide_a_run_on_a_late_machine(trial):
+    """Of three machines, the first was off during the run, and the second loses its disk."""
+    cluster = trial.cluster
+    first, second, late = trial.draws.sample(cluster.machines, 3)
+    cluster.switch_off(first)
+    hidden = complete_one(trial)
+    cluster.switch_off(second, late)
+    second.wipe()
+    trial.run.note("cut the power; the only disk that knows of a run returns late", late)
+    with trial.run.unheard(late):
+        cluster.switch_on(first, second)
+        complete_one(trial, seed=1)
+        for _ in range(10):
+            catalogue.list_runs(trial.run)
+            catalogue.look_up(trial.run, hidden)
+    late.start()
+    await_a_complete_list(trial)
+    read(trial, hidden)
+
+
 def share_the_operators_etcd(trial):
     """Another user of it writes a long history, and then wants the start of it back."""
     etcd = trial.cluster.etcd
