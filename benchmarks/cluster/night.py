@@ -79,6 +79,28 @@ def describe(seconds, summary):
     )
 
 
+def describe_saving(summary):
+    """Where the two ends and each checkpoint took their time. The cluster's clock starts when it takes the run up."""
+    statistics = summary["statistics"]
+    if not statistics.get("saves"):
+        return []
+    counters, published = statistics["counters"], statistics["saves"][-1]["published_ns"] / 1e9
+    planned, first, last = (statistics[name + "_ns"] / 1e9 for name in ["planned", "startup", "last_event"])
+    lines = [
+        f"outside the simulation {summary['wall_s'] - last + first:.2f} s: "
+        f"client to cluster and back {summary['saved_s'] - published:.2f}, plan {planned:.2f}, load {first - planned:.2f}, "
+        f"last event to published {published - last:.2f}, copy {summary['wall_s'] - summary['saved_s']:.2f}; "
+        f"agents {counters['agent_cpu_ns'] / 1e9:.0f} core-s, "
+        f"packing rows {counters['packing_rows_ns'] / 1e9 / summary['workers']:.2f} s a worker"
+    ]
+    steps = ["ordered", "cut", "merged", "pieces_kept", "manifest_kept", "published"]
+    for save in statistics["saves"]:
+        times = [save[step + "_ns"] / 1e6 for step in steps]
+        took = [f"{step} +{end - start:.0f}" for step, start, end in zip(steps[1:], times, times[1:]) if end]
+        lines.append(f"{save['gvt'] / 3.6e6:5.2f} h at {times[0] / 1e3:.2f} s: {', '.join(took)} ms")
+    return lines
+
+
 def main():
     options = arguments()
     options.out.mkdir(parents=True, exist_ok=True)
@@ -97,7 +119,7 @@ def main():
             else:
                 verdict = "right" if digests == PINNED else "WRONG"
             wrong |= verdict == "WRONG"
-            print(f"{name} {verdict}: {describe(seconds, summary)}", flush=True)
+            print(f"{name} {verdict}: {describe(seconds, summary)}", *describe_saving(summary), sep="\n    ", flush=True)
     sys.exit(wrong)
 
 

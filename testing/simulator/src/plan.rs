@@ -164,7 +164,7 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
             _ => Pacing::Adaptive,
         },
         lead: rng.pick(&[1, 2, 2, 4, 50]),
-        checkpoint_interval: Duration::from_millis(rng.pick(&[0, 30, 100, 100, 300, 3000])),
+        checkpoint_interval: Some(Duration::from_millis(rng.pick(&[0, 30, 100, 100, 300, 3000]))),
         worker_timeout: Duration::from_secs(rng.pick(&[2, 10])),
         patience: Duration::from_secs(rng.pick(&[3, 10, 30])),
         churn: rng.pick(&[0.0, 0.0, 0.05, 0.3, 1.0]),

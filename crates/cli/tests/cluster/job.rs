@@ -23,7 +23,7 @@ pub const SCENARIO: &str = "model = 'phold'\nseed = 5\n[phold]\nlps = 1000\nend 
 pub const SLOW: &str = "phold.work_ns=10000";
 
 pub fn settings() -> Settings {
-    let (checkpoint_interval, minute) = (Duration::from_millis(50), Duration::from_secs(60));
+    let (checkpoint_interval, minute) = (Some(Duration::from_millis(50)), Duration::from_secs(60));
     Settings { checkpoint_interval, worker_timeout: minute, patience: minute, ..Settings::default() }
 }
 

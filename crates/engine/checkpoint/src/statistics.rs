@@ -3,6 +3,7 @@
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
+use tidewarp_model::Time;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -15,10 +16,29 @@ pub struct Statistics {
     pub gvt_rounds: u64,
     /// Spent between a poll and its last report, over all rounds.
     pub gvt_round_ns: u64,
-    /// From submission until every worker was ready.
+    /// From submission until the machines were chosen, the model was built and its tiles were placed.
+    pub planned_ns: u64,
+    /// From submission until every worker was ready for its first event.
     pub startup_ns: u64,
+    /// From submission until GVT showed that the last event had run.
+    pub last_event_ns: u64,
     /// From submission to this checkpoint, leaving out any time without a coordinator.
     pub elapsed_ns: u64,
+    /// The latest checkpoints, oldest first. A manifest cannot know its own last two times, and has 0 for them.
+    pub saves: Vec<SaveTimes>,
+}
+
+/// When each step of a checkpoint was complete on every machine, counted from submission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SaveTimes {
+    pub gvt: Time,
+    pub ordered_ns: u64,
+    pub cut_ns: u64,
+    pub merged_ns: u64,
+    pub pieces_kept_ns: u64,
+    pub manifest_kept_ns: u64,
+    pub published_ns: u64,
 }
 
 macro_rules! counters {
@@ -60,6 +80,7 @@ counters! {
     /// The rest are wall time, as workers saw it.
     executing_ns,
     cutting_ns,
+    packing_rows_ns,
     migrating_ns,
     waiting_for_neighbours_ns,
     waiting_for_gvt_ns,

@@ -230,10 +230,12 @@ pub struct Inventory {
     pub disk_fault: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MachineCut {
     pub tiles_by_worker: Vec<Vec<TileId>>,
     pub sums: CutSums,
     /// For each table, the spans of its blocks, from which parts are planned.
     pub spans: Vec<Vec<BlockSpan>>,
+    /// To copy out the state, summed over the workers.
+    pub took: Duration,
 }

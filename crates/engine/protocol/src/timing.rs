@@ -66,6 +66,9 @@ pub const DISK_RETRY: Duration = ms(5000);
 pub const SUSPICIOUS_STALL: Duration = ms(2000);
 /// From the end of one probe to the start of the next, which makes its answers worthless.
 pub const PROBE_GAP: Duration = ms(500);
+/// Unless the user fixes it, the time from one cut to the next lies between these, and follows what a cut costs.
+pub const SHORTEST_CUT_INTERVAL: Duration = ms(1000);
+pub const LONGEST_CUT_INTERVAL: Duration = ms(60_000);
 /// After a failure the first cut comes this soon, so that a run under repeated failures still advances.
 pub const FIRST_CUT_AFTER_FAILURE: Duration = ms(1000);
 /// A stall of this many worker timeouts ends the epoch even if no cause is found.

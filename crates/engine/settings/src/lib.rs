@@ -25,8 +25,8 @@ pub struct Settings {
     pub step: Option<Time>,
     /// How many steps a worker may run past the start of its slowest neighbour's step.
     pub lead: u32,
-    /// From one cut to the next, unless saving takes longer or memory runs short.
-    pub checkpoint_interval: Duration,
+    /// From one cut to the next, unless saving takes longer or memory runs short. With `None` it follows what a cut costs.
+    pub checkpoint_interval: Option<Duration>,
     /// How long a worker may stay silent before it is replaced.
     pub worker_timeout: Duration,
     /// How long the run waits for missing machines or pieces before it stops.
@@ -49,7 +49,7 @@ impl Default for Settings {
             pacing: Pacing::Adaptive,
             step: None,
             lead: 2,
-            checkpoint_interval: Duration::from_secs(3),
+            checkpoint_interval: None,
             worker_timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
             churn: 0.0,
@@ -62,7 +62,12 @@ impl Settings {
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), &'static str> {
         let day = Duration::from_secs(86_400);
-        let durations = [self.checkpoint_interval, self.worker_timeout, self.patience, self.churn_interval];
+        let durations = [
+            self.checkpoint_interval.unwrap_or_default(),
+            self.worker_timeout,
+            self.patience,
+            self.churn_interval,
+        ];
         let rules = [
             (self.workers.is_none_or(|count| (1..=100_000).contains(&count)), "workers must be 1 to 100000"),
             (self.memory >= 16 << 20, "memory must be at least 16MiB"),

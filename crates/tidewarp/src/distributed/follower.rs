@@ -81,12 +81,13 @@ impl RunFollower<'_> {
     /// `cause` replaces the cluster's reason for a stop, which may be an older one.
     async fn follow_to_end(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
         let mut monitor = Monitor::new(&self.run, watch, self.folder.timeline().unwrap_or_default());
-        let mut saved_s = None;
+        let (mut saved_s, mut overview) = (None, None);
         let failure = {
             let mut show = pin!(async {
                 monitor.show_until_the_end().await;
                 saved_s = Some(self.stopwatch.seconds());
-                timeout(TIMELINE_LIMIT, monitor.extend_timeline()).await.ok();
+                let last_look = async { tokio::join!(monitor.extend_timeline(), self.run.overview()).1.ok() };
+                overview = timeout(TIMELINE_LIMIT, last_look).await.ok().flatten();
             });
             let mut copy = pin!(self.copy_results(watch));
             tokio::select! {
@@ -103,7 +104,12 @@ impl RunFollower<'_> {
             note(format_args!("The timeline is lost: {error}"));
         }
         let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
-        let summary = summarise(&watch.manifest(), self.folder, reason)?;
+        let mut manifest = watch.manifest();
+        // Only the coordinator knows when the last manifest was kept and published.
+        if let Some(overview) = overview {
+            Arc::make_mut(&mut manifest).statistics.saves = overview.statistics.saves;
+        }
+        let summary = summarise(&manifest, self.folder, reason)?;
         let saved_s = saved_s.unwrap_or_else(|| self.stopwatch.seconds());
         Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary }.or_further(self.earlier()))
     }

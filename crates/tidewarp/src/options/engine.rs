@@ -36,7 +36,7 @@ pub struct EngineOptions {
     /// Machines that hold each checkpoint, 2 or more [default: 2]
     #[arg(long, value_name = "N")]
     copies: Option<u32>,
-    /// From one checkpoint to the next [default: 3s]
+    /// From one checkpoint to the next [default: 1s, or longer if they are costly]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     checkpoint_interval: Option<Duration>,
     /// How long a worker may stay silent before it is replaced [default: 10s]
@@ -71,7 +71,7 @@ impl EngineOptions {
             placement: self.placement.unwrap_or(base.placement),
             memory: self.memory.map_or(base.memory, |size| size.as_u64()),
             copies: self.copies.unwrap_or(base.copies),
-            checkpoint_interval: self.checkpoint_interval.unwrap_or(base.checkpoint_interval),
+            checkpoint_interval: self.checkpoint_interval.or(base.checkpoint_interval),
             worker_timeout: self.worker_timeout.unwrap_or(base.worker_timeout),
             patience: self.patience.unwrap_or(base.patience),
             pacing: self.pacing.unwrap_or(base.pacing),

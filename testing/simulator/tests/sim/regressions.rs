@@ -45,7 +45,8 @@ fn workers_may_retreat_while_recomputing() {
         may_follow_finish: true,
     };
     let plans = (1..).map(Plan::draw).filter(|plan| {
-        let has_many_cuts = plan.settings.checkpoint_interval <= Duration::from_millis(30);
+        let has_many_cuts =
+            plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
         plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
     });
     assert!(sweep(plans.take(120), fault, &[Mark::Recomputing, Mark::Retreat]) >= 5);
@@ -59,7 +60,7 @@ fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
         let mut plan = quiet_plan(seed);
         (plan.cluster.latency, plan.cluster.work_time) =
             (Duration::from_millis(15), Duration::from_millis(20));
-        plan.settings.checkpoint_interval = Duration::from_secs(10);
+        plan.settings.checkpoint_interval = Some(Duration::from_secs(10));
         let planned = |fault, seconds| PlannedFault {
             after: None,
             delay: Duration::from_secs(seconds),

@@ -48,7 +48,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
         balancer: Metric::None,
         placement: Placement::Compact,
         step: Some(500_000_000),
-        checkpoint_interval: Duration::from_millis(100),
+        checkpoint_interval: Some(Duration::from_millis(100)),
         memory: 16 << 20,
         ..Settings::default()
     };

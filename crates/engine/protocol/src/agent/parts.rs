@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{CutId, EpochId, HistoryId, PieceId, PieceKind, PieceStore};
-use tidewarp_kernel::CutSums;
 use tidewarp_model::{Table, Time};
 use tidewarp_rows::{Block, Tail, assemble};
 
@@ -46,12 +45,12 @@ impl Parts {
 
     /// Has the workers' state made into a piece, keeps their rows, and describes the cut for the coordinator.
     pub fn take_cuts(&mut self, cuts: Vec<WorkerCut>, outbox: &mut Outbox) -> MachineCut {
-        let mut summary =
-            MachineCut { tiles_by_worker: Vec::new(), sums: CutSums::default(), spans: Vec::new() };
+        let mut summary = MachineCut::default();
         let mut tiles = Vec::new();
         for cut in cuts {
             summary.tiles_by_worker.push(cut.tiles.iter().map(|(tile, _)| *tile).collect());
             summary.sums += cut.sums;
+            summary.took += cut.took;
             summary.spans.resize(cut.rows.len(), Vec::new());
             for (spans, blocks) in summary.spans.iter_mut().zip(&cut.rows) {
                 spans.extend(blocks.iter().map(|block| block.span));

@@ -1,20 +1,21 @@
 //! From a cut to the next manifest: audit the sums, have the rows made into parts, and list the pieces.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceId, StatePiece, StopReason};
+use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part, PieceId, StatePiece, StopReason};
 use tidewarp_kernel::CutSums;
 use tidewarp_model::Time;
 use tidewarp_rows::{BlockIndex, RowDigest};
 
-use super::context::EpochEnd;
+use super::context::{EpochEnd, JobContext};
 use super::part_orders;
-use crate::outbox::Outbox;
+use super::telemetry::SaveStep;
 use crate::tree::Tree;
 use crate::{Broadcast, MachineCut, PartOrder, Product, ToCoordinator};
 
 pub struct Checkpoint {
-    sequence: u32,
+    id: CheckpointId,
     time: Time,
     /// By rank.
     cuts: BTreeMap<usize, MachineCut>,
@@ -26,15 +27,8 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub fn new(sequence: u32, time: Time) -> Self {
-        Self {
-            sequence,
-            time,
-            cuts: BTreeMap::new(),
-            states: BTreeMap::new(),
-            plan: None,
-            made: BTreeMap::new(),
-        }
+    pub fn new(id: CheckpointId, time: Time) -> Self {
+        Self { id, time, cuts: BTreeMap::new(), states: BTreeMap::new(), plan: None, made: BTreeMap::new() }
     }
 
     pub fn receive(&mut self, rank: usize, news: ToCoordinator) {
@@ -53,7 +47,7 @@ impl Checkpoint {
         &mut self,
         last: &Manifest,
         tree: &Tree,
-        outbox: &mut Outbox,
+        context: &mut JobContext,
     ) -> Result<Option<Manifest>, EpochEnd> {
         let machines = tree.members.len();
         if self.plan.is_none() && self.cuts.len() == machines {
@@ -63,12 +57,19 @@ impl Checkpoint {
                 .map_err(EpochEnd::Failure)?;
             let assemble =
                 Broadcast::Assemble { tables: last.spec.tables[..].into(), orders: orders[..].into() };
-            outbox.broadcast(tree.children(None), last.id.epoch, &assemble);
+            context.outbox.broadcast(tree.children(None), last.id.epoch, &assemble);
+            context.telemetry.note_saving(context.now, self.id, SaveStep::Cut);
             self.plan = Some((sums, orders));
         }
         let is_made =
             |(_, orders): &mut (_, Vec<_>)| self.made.len() == orders.len() && self.states.len() == machines;
         Ok(self.plan.take_if(is_made).map(|(sums, orders)| self.manifest(last, tree, sums, orders)))
+    }
+
+    /// How long the mean worker took to copy out its state.
+    pub fn cost(&self) -> Duration {
+        let workers: usize = self.cuts.values().map(|cut| cut.tiles_by_worker.len()).sum();
+        self.cuts.values().map(|cut| cut.took).sum::<Duration>() / workers.max(1) as u32
     }
 
     fn audit(&self, last: &Manifest) -> Result<CutSums, EpochEnd> {
@@ -94,9 +95,9 @@ impl Checkpoint {
         BlockIndex::new(self.cuts.values().filter_map(|cut| cut.spans.get(table)).flatten())
     }
 
-    fn manifest(&mut self, last: &Manifest, tree: &Tree, sums: CutSums, orders: Vec<PartOrder>) -> Manifest {
+    fn manifest(&self, last: &Manifest, tree: &Tree, sums: CutSums, orders: Vec<PartOrder>) -> Manifest {
         let mut manifest = last.clone();
-        manifest.id.sequence = self.sequence;
+        manifest.id = self.id;
         for (order, &(piece, bytes, digest)) in orders.into_iter().zip(self.made.values()) {
             let (table, part) = (order.table as usize, Part { piece: piece.into(), bytes, digest });
             manifest.tails[table] = None;
@@ -106,12 +107,11 @@ impl Checkpoint {
             }
         }
         let is_last = self.time > manifest.spec.end;
-        let states =
-            std::mem::take(&mut self.cuts).into_iter().filter(|_| !is_last).map(|(rank, cut)| StatePiece {
-                piece: self.states[&rank].into(),
-                machine: tree.members[rank].clone(),
-                tiles_by_worker: cut.tiles_by_worker,
-            });
+        let states = self.cuts.iter().filter(|_| !is_last).map(|(&rank, cut)| StatePiece {
+            piece: self.states[&rank].into(),
+            machine: tree.members[rank].clone(),
+            tiles_by_worker: cut.tiles_by_worker.clone(),
+        });
         manifest.state =
             states.filter(|state| state.tiles_by_worker.iter().any(|tiles| !tiles.is_empty())).collect();
         (manifest.gvt, manifest.events_committed, manifest.event_digest) =

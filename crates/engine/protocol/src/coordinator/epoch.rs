@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId, Manifest, Outcome, StopReason};
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Manifest, Outcome, StopReason};
 
 use super::checkpoint::Checkpoint;
 use super::context::{EpochEnd, JobContext};
+use super::cut_schedule::CutSchedule;
 use super::members::Members;
 use super::publication::{Copies, Publication};
 use super::recovery::EpochPlan;
 use super::rounds::Rounds;
+use super::telemetry::SaveStep;
 use crate::{Broadcast, Standing, ToAgent, ToCoordinator, timing};
 
 pub struct Epoch {
@@ -25,7 +27,7 @@ pub struct Epoch {
     copies: Copies,
     phase: Phase,
     saving: Saving,
-    next_cut: Duration,
+    schedule: CutSchedule,
     /// When a member last brought loading or saving a step nearer.
     heard_at: Duration,
     worker_timeout: Duration,
@@ -59,7 +61,9 @@ impl Epoch {
         let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
         let members = Members::new(id, tree.clone(), incarnations, context);
         let (mut phase, mut work) = (Phase::RepairOnly, None);
-        let (mut first_cut, mut worker_timeout) = (settings.checkpoint_interval, settings.worker_timeout);
+        let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
+        let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure);
+        let mut worker_timeout = settings.worker_timeout;
         if let Some(start) = start {
             context.telemetry.begin_epoch(
                 now,
@@ -67,11 +71,8 @@ impl Epoch {
                 &tree,
                 &start.work,
                 &start.geometry,
-                start.follows_failure,
+                follows_failure,
             );
-            if start.follows_failure {
-                first_cut = first_cut.min(timing::FIRST_CUT_AFTER_FAILURE);
-            }
             let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry);
             (phase, worker_timeout) =
                 (Phase::Loading { ports: BTreeMap::new(), rounds }, start.work.settings.worker_timeout);
@@ -103,7 +104,7 @@ impl Epoch {
             ahead,
             copies,
             phase,
-            next_cut: now + first_cut,
+            schedule,
             heard_at: now,
             worker_timeout,
             borrows,
@@ -173,12 +174,14 @@ impl Epoch {
     fn save(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
         let tree = &self.members.tree;
         if let Saving::Cutting(checkpoint) = &mut self.saving
-            && let Some(manifest) = checkpoint.advance(&self.manifest, tree, context.outbox)?
+            && let Some(manifest) = checkpoint.advance(&self.manifest, tree, context)?
         {
             if self.ahead.as_ref().is_some_and(|ahead| !ahead.agrees_with(&manifest)) {
                 return Err(EpochEnd::Fatal(StopReason::RecomputationDiffers));
             }
             self.ahead.take_if(|ahead| ahead.gvt <= manifest.gvt);
+            self.schedule.note_cost(checkpoint.cost());
+            context.telemetry.note_saving(context.now, manifest.id, SaveStep::Merged);
             self.saving = Saving::Publishing(Publication::new(manifest));
         }
         let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
@@ -205,13 +208,20 @@ impl Epoch {
         // There must be a cut at the end, and at the time of a checkpoint that is ahead. GVT waits there for it.
         let fixed_cut = self.ahead.as_ref().map_or(manifest.spec.end + 1, |ahead| ahead.gvt);
         let gvt = rounds.gvt().min(fixed_cut);
-        let is_wanted =
-            gvt == fixed_cut || now >= self.next_cut || rounds.wants_cut() || self.members.newcomer.is_some();
+        if gvt > manifest.spec.end {
+            context.telemetry.note_last_event(now);
+        }
+        let is_wanted = gvt == fixed_cut
+            || self.schedule.is_due(now)
+            || rounds.wants_cut()
+            || self.members.newcomer.is_some();
         let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {
-            self.saving = Saving::Cutting(Checkpoint::new(sequence, gvt));
-            (self.next_cut, self.heard_at) = (now + manifest.settings.checkpoint_interval, now);
+            let id = CheckpointId { sequence, ..manifest.id };
+            (self.saving, self.heard_at) = (Saving::Cutting(Checkpoint::new(id, gvt)), now);
+            self.schedule.note_cut(now);
+            context.telemetry.note_saving(now, id, SaveStep::Ordered(gvt));
         }
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.

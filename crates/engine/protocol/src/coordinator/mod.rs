@@ -12,6 +12,7 @@ mod census;
 mod checkpoint;
 mod commands;
 mod context;
+mod cut_schedule;
 mod epoch;
 mod gvt;
 mod job;

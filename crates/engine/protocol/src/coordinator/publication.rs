@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewarp_checkpoint::{Address, CheckpointId, Completeness, Manifest, PieceId, PieceKind};
 
 use super::context::{JobContext, JobEvent};
+use super::telemetry::SaveStep;
 use crate::outbox::Outbox;
 use crate::tree::Tree;
 use crate::{Broadcast, Entry, Standing, ToAgent};
@@ -128,6 +129,7 @@ impl Publication {
             Step::Pieces(short) => {
                 while short.pop_if(|piece| copies.are_enough(*piece, tree)).is_some() {}
                 if short.is_empty() {
+                    context.telemetry.note_saving(context.now, id, SaveStep::PiecesKept);
                     self.send_manifest(tree, copies, context);
                 }
             }
@@ -139,9 +141,11 @@ impl Publication {
                     copies.completeness(),
                 );
                 context.events.push(JobEvent::Enter(entry));
+                context.telemetry.note_saving(context.now, id, SaveStep::ManifestKept);
                 self.step = Step::Record;
             }
             Step::Record if context.recorded.entry(run).is_some_and(|entry| entry.settled == id) => {
+                context.telemetry.note_saving(context.now, id, SaveStep::Published);
                 return Some(self.manifest.clone());
             }
             Step::Manifest(_) | Step::Record => {}

@@ -120,6 +120,9 @@ impl RunJob {
                 let grace =
                     if self.intent == Intent::Continue { timing::BRIEF_GRACE } else { timing::LONG_GRACE };
                 self.stage.recover_if_due(self.history, grace, context);
+                if let Some(epoch) = self.stage.epoch() {
+                    self.model.build_early(epoch, context);
+                }
             }
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };

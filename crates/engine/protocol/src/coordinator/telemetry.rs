@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Counters, EpochId, Manifest, Outcome, RunId};
+use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, Outcome, RunId, SaveTimes};
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use crate::tree::Tree;
@@ -13,6 +13,19 @@ use crate::{Incident, MachineOverview, Measurement, Overview, TileMap, TimelineR
 /// Past these, a very long run's notes stop growing.
 const MOST_TIMELINE_ROWS: usize = 2_000_000;
 const MOST_INCIDENTS: usize = 1000;
+/// These go into every manifest.
+const MOST_SAVES: usize = 16;
+
+/// The steps of a checkpoint, in order.
+#[derive(Clone, Copy)]
+pub enum SaveStep {
+    Ordered(Time),
+    Cut,
+    Merged,
+    PiecesKept,
+    ManifestKept,
+    Published,
+}
 
 #[derive(Default)]
 pub struct Telemetry {
@@ -120,15 +133,43 @@ impl Telemetry {
             .flat_map(|(rank, &count)| vec![rank; count as usize])
             .collect();
         let spec = manifest.spec.clone();
-        self.notes
-            .insert(Notes { overview, spec, tiles, timeline, machine_of_worker, clock })
-            .add_incident(now, text);
+        let notes = self.notes.insert(Notes { overview, spec, tiles, timeline, machine_of_worker, clock });
+        notes.add_incident(now, text);
+        if notes.overview.statistics.planned_ns == 0 {
+            notes.overview.statistics.planned_ns = nanoseconds(notes.elapsed(now));
+        }
     }
 
     pub fn note_ready(&mut self, now: Duration) {
         if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.statistics.startup_ns == 0) {
             notes.overview.statistics.startup_ns = nanoseconds(notes.elapsed(now));
         }
+    }
+
+    pub fn note_last_event(&mut self, now: Duration) {
+        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.statistics.last_event_ns == 0)
+        {
+            notes.overview.statistics.last_event_ns = nanoseconds(notes.elapsed(now));
+        }
+    }
+
+    /// An epoch's opening manifest has no cut, and is left out.
+    pub fn note_saving(&mut self, now: Duration, id: CheckpointId, step: SaveStep) {
+        let Some(notes) = self.notes_of(id.epoch).filter(|_| id.sequence > 0) else { return };
+        let (elapsed, saves) = (nanoseconds(notes.elapsed(now)), &mut notes.overview.statistics.saves);
+        if let SaveStep::Ordered(gvt) = step {
+            saves.drain(..saves.len().saturating_sub(MOST_SAVES - 1));
+            saves.push(SaveTimes { gvt, ..SaveTimes::default() });
+        }
+        let Some(times) = saves.last_mut() else { return };
+        *match step {
+            SaveStep::Ordered(_) => &mut times.ordered_ns,
+            SaveStep::Cut => &mut times.cut_ns,
+            SaveStep::Merged => &mut times.merged_ns,
+            SaveStep::PiecesKept => &mut times.pieces_kept_ns,
+            SaveStep::ManifestKept => &mut times.manifest_kept_ns,
+            SaveStep::Published => &mut times.published_ns,
+        } = elapsed;
     }
 
     pub fn note_round(&mut self, took: Duration, gvt: Time, step: Time, counters: Counters) {
@@ -175,13 +216,15 @@ impl Telemetry {
         if manifest.id.sequence > 0 || manifest.outcome == Outcome::Finished {
             self.last_endings.remove(&manifest.run());
         }
-        if let Some(notes) =
-            self.notes.as_mut().filter(|notes| notes.overview.epoch == u64::from(manifest.id.epoch.number))
-        {
+        if let Some(notes) = self.notes_of(manifest.id.epoch) {
             notes.overview.statistics.checkpoints += u64::from(manifest.id.sequence > 0);
             notes.overview.statistics.elapsed_ns = nanoseconds(notes.elapsed(now));
             manifest.statistics = notes.overview.statistics.clone();
         }
+    }
+
+    fn notes_of(&mut self, epoch: EpochId) -> Option<&mut Notes> {
+        self.notes.as_mut().filter(|notes| notes.overview.epoch == u64::from(epoch.number))
     }
 }
 

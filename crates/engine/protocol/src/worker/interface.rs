@@ -53,6 +53,8 @@ pub struct WorkerCut {
     /// By table.
     pub rows: Vec<Vec<Block>>,
     pub sums: CutSums,
+    /// To copy out the state.
+    pub took: Duration,
 }
 
 #[expect(clippy::large_enum_variant, reason = "outputs are taken as soon as they are made")]

@@ -176,9 +176,8 @@ impl Worker {
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
         if poll.cut.is_some() {
-            self.cut(poll.gvt);
+            self.cut(poll.gvt, host);
         }
-        let cut_at = host.now();
         self.kernel.commit(poll.gvt);
         self.pacer.follow(poll);
         self.budget.review(&mut *self.kernel, host.buffered_bytes(), &self.pacer, &mut self.counters);
@@ -193,7 +192,6 @@ impl Worker {
         if !poll.moves.is_empty() || self.ledger.take_early_tiles() {
             self.ship_tiles();
         }
-        self.counters.cutting_ns += nanoseconds(cut_at - began);
         self.counters.migrating_ns += nanoseconds(host.now() - measured_at);
         self.count_activity();
 
@@ -206,14 +204,19 @@ impl Worker {
         self.outputs.push_back(WorkerOutput::Notice(Notice::Report(report)));
     }
 
-    fn cut(&mut self, time: Time) {
+    fn cut(&mut self, time: Time, host: &mut impl Host) {
+        let began = host.now();
         let cut = self.kernel.cut(time);
+        let took = host.now() - began;
         let tables = cut.rows.into_iter().zip(&self.spec.tables);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
             tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
             rows: tables.map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows)).collect(),
             sums: cut.sums,
+            took,
         })));
+        self.counters.cutting_ns += nanoseconds(took);
+        self.counters.packing_rows_ns += nanoseconds(host.now() - began - took);
     }
 
     fn ship_tiles(&mut self) {

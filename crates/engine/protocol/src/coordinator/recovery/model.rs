@@ -29,6 +29,18 @@ impl Model {
         }
     }
 
+    /// Has a scenario that is at hand built while the epoch is claimed and its machines are enrolled.
+    pub fn build_early(&mut self, epoch: EpochId, context: &mut JobContext) {
+        if let Self::Unbuilt(scenario) = self {
+            *self = Self::start_building(std::mem::take(scenario), epoch, context);
+        }
+    }
+
+    fn start_building(scenario: Scenario, epoch: EpochId, context: &mut JobContext) -> Self {
+        context.outbox.push(Task::BuildModel(scenario.clone()).for_epoch(epoch));
+        Self::Building { epoch, scenario }
+    }
+
     /// A step that an earlier epoch left unfinished is begun again, since its answer would be dropped.
     pub fn advance(
         &mut self,
@@ -43,8 +55,7 @@ impl Model {
             }
             (Self::Building { epoch, .. }, _) if *epoch == current => {}
             (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
-                context.outbox.push(Task::BuildModel(scenario.clone()).for_epoch(current));
-                *self = Self::Building { epoch: current, scenario: scenario.clone() };
+                *self = Self::start_building(scenario.clone(), current, context);
             }
             (Self::Fetching { epoch, deadline }, None) if *epoch == current => {
                 if context.now > *deadline {
