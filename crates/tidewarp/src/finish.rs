@@ -22,7 +22,11 @@ impl Stopwatch {
     }
 
     pub fn after(earlier: Option<&Summary>) -> Self {
-        Self { earlier_s: earlier.map_or(0.0, |summary| summary.wall_s), ..Self::start() }
+        Self::after_seconds(earlier.map_or(0.0, |summary| summary.wall_s))
+    }
+
+    pub fn after_seconds(earlier_s: f64) -> Self {
+        Self { earlier_s, ..Self::start() }
     }
 
     pub fn seconds(&self) -> f64 {
@@ -35,9 +39,23 @@ pub fn own_cpu_s() -> f64 {
     tidewarp_process::cpu_ns() as f64 / 1e9
 }
 
-/// Completes the folder, which is called finished only if it is proved to hold exactly the run's rows. A stopped run
-/// becomes an error that gives its reason.
-pub fn finish(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyhow::Result<()> {
+/// Completes the folder, and says how the run went. A stopped run becomes an error that gives its reason.
+pub fn finish(folder: &Writer, spec: &ModelSpec, summary: Summary) -> anyhow::Result<()> {
+    let summary = complete(folder, spec, summary)?;
+    // The results are safe by now, so a closed pipe is no reason to fail.
+    writeln!(std::io::stdout(), "{}", closing_report(folder, spec, &summary)).ok();
+    unless_stopped(summary).map(drop)
+}
+
+pub fn unless_stopped(summary: Summary) -> anyhow::Result<Summary> {
+    match summary.reason {
+        Some(reason) => Err(Exit::Stopped.because(reason)),
+        None => Ok(summary),
+    }
+}
+
+/// Writes the summary, which calls the folder finished only if it is proved to hold exactly the run's rows.
+pub fn complete(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyhow::Result<Summary> {
     if summary.state == State::Finished
         && let Err(flaw) = folder.finish_tables(&spec.tables, &summary.digest)
     {
@@ -46,15 +64,12 @@ pub fn finish(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyhow
     for SetAside { from, to } in folder.take_set_aside() {
         note(format_args!("{} was not this run's, and has been moved to {}.", from.display(), to.display()));
     }
-    let summary = &summary;
-    match (folder.write_summary(summary), &summary.reason) {
+    match (folder.write_summary(&summary), &summary.reason) {
         // A full disk may be why it stopped.
         (Err(error), Some(reason)) => return Err(Exit::Stopped.because(format!("{reason}; and {error}"))),
         (written, _) => written?,
     }
-    // The results are safe by now, so a closed pipe is no reason to fail.
-    writeln!(std::io::stdout(), "{}", closing_report(folder, spec, summary)).ok();
-    summary.reason.as_ref().map_or(Ok(()), |reason| Err(Exit::Stopped.because(reason)))
+    Ok(summary)
 }
 
 pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> String {

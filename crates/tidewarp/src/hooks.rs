@@ -1,10 +1,14 @@
 //! What a model may add to the command line and to a results folder. None of it can change a run's tables.
 
+use std::path::PathBuf;
+
 use tidewarp_model::Scenario;
-use tidewarp_results::{State, Summary};
+use tidewarp_results::{Folder, State, Summary};
 use tidewarp_web::report::{ModelReport, Options, Run};
 
-use crate::Models;
+use crate::{Chain, Exit, Models};
+
+const FOREIGN_CHAIN: &str = "the folder holds a chain of runs that another program began";
 
 /// Additions to the results of one model. Register them with [`Models::with_hooks`].
 pub trait Hooks: Sync {
@@ -32,6 +36,16 @@ pub trait Hooks: Sync {
 pub trait Commands: clap::Subcommand {
     /// An error exits with 1, unless it is marked with an [`crate::Exit`].
     fn carry_out(self, models: &Models) -> anyhow::Result<()>;
+
+    /// Carries on a [`Chain`] that one of these commands started. `resume` calls it.
+    fn resume_chain(_chain: Chain) -> anyhow::Result<()> {
+        Err(Exit::BadInput.because(FOREIGN_CHAIN))
+    }
+
+    /// Writes the report of such a chain again, and returns its path. `report` calls it.
+    fn report_chain(_folder: &Folder, _models: &Models) -> anyhow::Result<PathBuf> {
+        Err(Exit::BadInput.because(FOREIGN_CHAIN))
+    }
 }
 
 #[derive(clap::Subcommand)]

@@ -13,8 +13,10 @@
 //! [`tidewarp_model`] begins with an example of a whole model. [`Hooks`] add to a model's results, and
 //! [`Commands`] add subcommands.
 
+mod chain;
 mod commands;
 mod distributed;
+mod earlier_runs;
 mod exit;
 mod finish;
 mod hooks;
@@ -27,13 +29,15 @@ mod sequential;
 
 use std::process::ExitCode;
 
+pub use chain::{Chain, ChainedRun};
 pub use commands::run::{Launcher, Options as RunOptions};
 pub use exit::Exit;
 pub use hooks::{Commands, Hooks};
 pub use models::Models;
+pub use progress::note;
 pub use tidewarp_model::{
-    ColumnKind, Context, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table, Time, Total,
-    TotalFormat, Zeroable, hash,
+    ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table,
+    Time, Total, TotalFormat, Zeroable, hash,
 };
 pub use tidewarp_results::{Folder, Summary};
 pub use tidewarp_web::report;

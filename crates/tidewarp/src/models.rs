@@ -1,16 +1,21 @@
 //! The models that a program knows, behind one interface that hides their types.
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::Parser;
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError};
+use tidewarp_results::Folder;
 use tidewarp_sequential::{Fault, Oracle, Sequential};
+use tidewarp_web::report::Run;
 
 use crate::commands::CommandLine;
+use crate::earlier_runs::{OwnAgent, earlier_runs};
 use crate::exit::{self, Exit};
 use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
+use crate::request::Request;
 
 /// A program's models. A scenario goes to the first that accepts it.
 #[derive(Default)]
@@ -50,22 +55,36 @@ impl Models {
         exit::conclude(CommandLine::<C>::parse().carry_out(self))
     }
 
+    /// A results folder, with what was run into it.
+    pub fn open_run(&self, dir: &Path) -> anyhow::Result<Run> {
+        let folder = Folder::at(dir);
+        let scenario = Request::load(&folder)?.scenario;
+        Ok(Run { spec: self.build(&scenario)?.spec(), folder, scenario })
+    }
+
     pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {
         self.find(scenario).map_or(&NoHooks, |known| known.hooks)
     }
 
     /// Checks a scenario, and builds its model.
     pub(crate) fn build(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
+        self.build_with(scenario, None)
+    }
+
+    fn build_with(&self, scenario: &Scenario, agent: Option<OwnAgent>) -> anyhow::Result<Box<dyn AnyModel>> {
         let model = match self.find(scenario) {
-            Some(known) => (known.build)(scenario),
+            Some(known) => (known.build)(&Scenario {
+                earlier_runs: earlier_runs(scenario.files.clone(), agent),
+                ..scenario.clone()
+            }),
             None => scenario.root().and_then(|root| Err(self.unknown_model(&root.get("model")))),
         };
         model.map_err(Exit::BadInput.mark())
     }
 
     /// The models as agents and workers need them.
-    pub(crate) fn into_catalog(self) -> Catalog {
-        Arc::new(move |scenario| match self.build(scenario) {
+    pub(crate) fn into_catalog(self, agent: Option<OwnAgent>) -> Catalog {
+        Arc::new(move |scenario| match self.build_with(scenario, agent.clone()) {
             Ok(model) => Ok(model.into_simulation()),
             Err(error) => Err(ScenarioError(error.to_string())),
         })

@@ -35,7 +35,8 @@ pub struct Progress {
     spec: ModelSpec,
     bar: Option<ProgressBar>,
     recent: VecDeque<(Instant, Sample)>,
-    shown_at: Instant,
+    /// When the next plain line is due, if any are wanted.
+    next_line: Option<Instant>,
 }
 
 impl Progress {
@@ -45,7 +46,19 @@ impl Progress {
                 ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
             ProgressBar::new(BAR_STEPS).with_style(style)
         });
-        Self { spec: spec.clone(), bar, recent: VecDeque::new(), shown_at: Instant::now() }
+        Self {
+            spec: spec.clone(),
+            bar,
+            recent: VecDeque::new(),
+            next_line: Some(Instant::now() + LINE_INTERVAL),
+        }
+    }
+
+    /// For one of many short runs, whose plain lines would bury those of the command.
+    pub fn bar_only(spec: &ModelSpec) -> Self {
+        let mut progress = Self::new(spec);
+        progress.next_line = None;
+        progress
     }
 
     /// Cheap enough to call thousands of times a second.
@@ -62,8 +75,8 @@ impl Progress {
         if let Some(bar) = &self.bar {
             bar.set_message(line);
             bar.set_position((share * BAR_STEPS as f64) as u64);
-        } else if now - self.shown_at >= LINE_INTERVAL {
-            self.shown_at = now;
+        } else if self.next_line.is_some_and(|due| now >= due) {
+            self.next_line = Some(now + LINE_INTERVAL);
             note(line);
         }
     }

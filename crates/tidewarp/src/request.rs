@@ -8,11 +8,11 @@ use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
 
-use crate::Models;
 use crate::exit::Exit;
+use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
-const FILES: &str = "scenario-files.bin";
+pub const FILES: &str = "scenario-files.bin";
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {
@@ -45,12 +45,38 @@ pub struct Job {
     pub settings: Settings,
 }
 
+impl Engine {
+    /// The same, for another run.
+    pub fn for_run(&self, run: RunId) -> Self {
+        let mut engine = self.clone();
+        if let Self::Local { job, .. } | Self::Cluster { job, .. } = &mut engine {
+            job.run = run;
+        }
+        engine
+    }
+
+    pub fn job(&self) -> Option<&Job> {
+        match self {
+            Self::Local { job, .. } | Self::Cluster { job, .. } => Some(job),
+            Self::Sequential | Self::Salvaged => None,
+        }
+    }
+}
+
 impl Request {
     pub fn load(folder: &Folder) -> anyhow::Result<Self> {
+        if Chain::is_in(folder) {
+            let path = folder.path().display();
+            return Err(Exit::BadInput
+                .because(format!("{path} holds a chain of runs; name one of the results folders in it")));
+        }
+        Self::load_from(folder, Folder::REQUEST)
+    }
+
+    pub fn load_from(folder: &Folder, name: &str) -> anyhow::Result<Self> {
         let read = || {
-            let mut request: Self = folder.read_json(Folder::REQUEST)?.with_context(|| {
-                format!("{} holds no run: it has no {}", folder.path().display(), Folder::REQUEST)
-            })?;
+            let missing = || format!("{} holds no run: it has no {name}", folder.path().display());
+            let mut request: Self = folder.read_json(name)?.with_context(missing)?;
             if let Some(files) = folder.read(FILES)? {
                 request.scenario.files = postcard::from_bytes(&files).context(FILES)?;
             }
@@ -60,14 +86,18 @@ impl Request {
     }
 
     pub fn save(&self, folder: &Writer, models: &Models) -> anyhow::Result<()> {
+        for (name, table) in models.hooks(&self.scenario).label_files(&self.scenario)? {
+            folder.write(name, &table)?;
+        }
+        self.save_as(folder, Folder::REQUEST)
+    }
+
+    pub fn save_as(&self, folder: &Writer, name: &str) -> anyhow::Result<()> {
         let mut scenario = self.scenario.clone();
         let files = std::mem::take(&mut scenario.files);
         if !files.is_empty() {
             folder.write(FILES, &postcard::to_stdvec(&files)?)?;
         }
-        for (name, table) in models.hooks(&self.scenario).label_files(&self.scenario)? {
-            folder.write(name, &table)?;
-        }
-        Ok(folder.write_json(Folder::REQUEST, &Self { engine: self.engine.clone(), scenario })?)
+        Ok(folder.write_json(name, &Self { engine: self.engine.clone(), scenario })?)
     }
 }

@@ -16,7 +16,7 @@ use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
 use crate::progress::{Progress, Sample};
 
-const EVENTS_IN_A_STEP: u64 = 10_000;
+pub const EVENTS_IN_A_STEP: u64 = 10_000;
 const TIMELINE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn run(
@@ -26,7 +26,17 @@ pub fn run(
     earlier: Option<&Summary>,
     stopwatch: &Stopwatch,
 ) -> anyhow::Result<()> {
-    let (spec, interrupt) = (model.spec(), Interrupt::watch()?);
+    let summary = simulate(model, folder, stopwatch, &Interrupt::watch()?)?;
+    finish(folder, &model.spec(), reviewer.add_warnings(summary.or_further(earlier)))
+}
+
+pub fn simulate(
+    model: &dyn AnyModel,
+    folder: &Writer,
+    stopwatch: &Stopwatch,
+    interrupt: &Interrupt,
+) -> anyhow::Result<Summary> {
+    let spec = model.spec();
     let mut run = Run {
         spec: &spec,
         folder,
@@ -37,12 +47,12 @@ pub fn run(
         events_in_timeline: 0,
     };
     let reason = match model.start_sequential() {
-        Ok(mut oracle) => run.carry_out(&mut *oracle, &interrupt)?,
+        Ok(mut oracle) => run.carry_out(&mut *oracle, interrupt)?,
         Err(fault) => Some(fault.to_string()),
     };
     run.write_remaining_rows(reason.is_none())?;
     folder.write_timeline(&run.timeline)?;
-    finish(folder, &spec, reviewer.add_warnings(run.summary(reason).or_further(earlier)))
+    Ok(run.summary(reason))
 }
 
 #[derive(Clone, Default)]

@@ -98,6 +98,11 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     identity.hosts.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
     let setup = Setup {
         agent_pid: std::process::id(),
+        agent_url: format!(
+            "{}://{}",
+            if options.local.is_some() { "http" } else { "https" },
+            identity.address
+        ),
         credentials: options.credentials,
         listen: identity.listen.ip(),
         first_port: options.local.is_none().then(|| identity.listen.port().saturating_add(1 + Host::PORTS)),

@@ -19,8 +19,8 @@ use crate::tables::Tables;
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(400);
 
-/// Either of these shows that a folder holds a run.
-const RUN_FILES: [&str; 2] = [Folder::REQUEST, Folder::SUMMARY];
+/// Any of these shows that a folder holds a run.
+const RUN_FILES: [&str; 3] = [Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN];
 
 /// A JSON file's contents, with their version.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub struct Folder(PathBuf);
 impl Folder {
     /// What was asked for, so that it can be resumed and verified.
     pub const REQUEST: &str = "run.json";
+    /// The same for a chain of runs.
+    pub const CHAIN: &str = "chain.json";
     pub const SUMMARY: &str = "summary.json";
     /// In a table's folder, a stopped run's rows past its last whole part. Its name sorts after those of the parts.
     pub const TAIL: &str = "tail.parquet";

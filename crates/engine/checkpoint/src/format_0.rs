@@ -36,7 +36,7 @@ pub fn piece(disk: &dyn Storage, id: PieceId) -> Option<Bytes> {
 pub fn scenario(bytes: &[u8]) -> Option<Scenario> {
     let (model, file, text, overrides, files): (_, _, _, _, BTreeMap<_, _>) =
         postcard::from_bytes(bytes).ok()?;
-    Some(Scenario { model, file, text, overrides, files })
+    Some(Scenario { model, file, text, overrides, files, ..Scenario::default() })
 }
 
 /// Whether these bytes are a cluster's record. Nothing in one is of use, since agents do not serve its runs.

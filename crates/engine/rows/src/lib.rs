@@ -7,6 +7,7 @@
 
 mod block;
 mod digest;
+mod earlier;
 mod order;
 mod packing;
 mod part;
@@ -21,6 +22,7 @@ use tidewarp_model::{LpId, Time};
 
 pub use block::{Block, BlockSpan, MOST_ROWS_IN_A_BLOCK, encode_blocks};
 pub use digest::{RowDigest, run_digest};
+pub use earlier::{PartReader, PartStore};
 pub use part::{Part, assemble, encode_part, schema};
 pub use part_sizes::PartSizes;
 pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, read_batches, read_words};

@@ -3,7 +3,7 @@
 mod cancel;
 mod credentials;
 mod follow;
-mod report;
+pub mod report;
 mod resume;
 pub mod run;
 mod salvage;
@@ -12,6 +12,7 @@ mod verify;
 
 use clap::{Parser, Subcommand};
 
+use crate::earlier_runs::OwnAgent;
 use crate::{Commands, Models};
 
 /// Runs a discrete-event simulation on many processes and machines, with the results of a sequential run.
@@ -59,7 +60,7 @@ impl<C: Commands> CommandLine<C> {
     pub fn carry_out(self, models: Models) -> anyhow::Result<()> {
         match self.command {
             Command::Run(options) => run::run(options, &models),
-            Command::Resume(options) => resume::resume(options, &models),
+            Command::Resume(options) => resume::resume::<C>(options, &models),
             Command::Credentials(options) => credentials::credentials(&options),
             Command::Status(options) => status::status(&options, &models),
             Command::Follow(options) => follow::follow(&options, &models),
@@ -67,9 +68,11 @@ impl<C: Commands> CommandLine<C> {
             Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => verify::verify(options, &models),
             Command::Own(command) => command.carry_out(&models),
-            Command::Report(options) => report::report(&options, &models),
-            Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),
-            Command::Worker => tidewarp_node::run_worker(models.into_catalog()),
+            Command::Report(options) => report::report::<C>(&options, &models),
+            Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog(None)),
+            Command::Worker => tidewarp_node::run_worker(|url, credentials| {
+                models.into_catalog(Some(OwnAgent::at(url, credentials)))
+            }),
         }
     }
 }

@@ -1,14 +1,13 @@
 use std::io::{Write, stdout};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use tidewarp_results::{Folder, Summary};
 use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 
-use crate::Models;
 use crate::exit::Exit;
 use crate::progress::note;
-use crate::request::Request;
+use crate::{Chain, Commands, Models};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,20 +21,18 @@ pub struct Options {
     geometry: bool,
 }
 
-pub fn report(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let run = load(&options.dir, models)?;
-    let baseline = options.against.as_deref().map(|dir| load(dir, models)).transpose()?;
+pub fn report<C: Commands>(options: &Options, models: &Models) -> anyhow::Result<()> {
+    let folder = Folder::at(&options.dir);
+    if options.against.is_none() && Chain::is_in(&folder) {
+        return Ok(writeln!(stdout(), "{}", C::report_chain(&folder, models)?.display())?);
+    }
+    let run = models.open_run(&options.dir)?;
+    let baseline = options.against.as_deref().map(|dir| models.open_run(dir)).transpose()?;
     let options = report::Options { baseline, geometry: options.geometry };
     let written = plan(&run, &options, models)
         .and_then(|own| report::write(&run, &options, own, &warnings(&run)))
         .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
     Ok(written.iter().try_for_each(|path| writeln!(stdout(), "{}", path.display()))?)
-}
-
-fn load(dir: &Path, models: &Models) -> anyhow::Result<Run> {
-    let folder = Folder::at(dir);
-    let scenario = Request::load(&folder)?.scenario;
-    Ok(Run { spec: models.build(&scenario)?.spec(), folder, scenario })
 }
 
 fn plan(
@@ -88,6 +85,15 @@ impl AfterRun {
         let outcome = simulate();
         self.conclude(run, || plan(run, &report::Options::default(), models));
         outcome
+    }
+
+    /// For a run within a chain, which has a report and warnings of its own.
+    pub fn write_quietly(&self, run: &Run, models: &Models) {
+        let options = report::Options::default();
+        let write = || report::write(run, &options, plan(run, &options, models)?, &warnings(run));
+        if let Some(Err(error)) = (!self.no_report).then(write) {
+            note(format_args!("warning: {} has no report: {error:#}", run.folder.path().display()));
+        }
     }
 
     /// The results are safe by now, so nothing here can fail the run.

@@ -4,13 +4,14 @@ use tidewarp_results::{Folder, State, Writer};
 use tidewarp_web::report::Run;
 
 use super::report::AfterRun;
+use crate::chain::Resumption;
 use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, finish};
 use crate::hooks::Reviewer;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
-use crate::{Models, sequential};
+use crate::{Chain, Commands, Models, sequential};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -30,8 +31,20 @@ pub struct Options {
     access: Access,
 }
 
-pub fn resume(options: Options, models: &Models) -> anyhow::Result<()> {
+pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
+    if Chain::is_in(&folder) {
+        let resumption = Resumption { recompute: options.recompute, dead: options.dead.clone() };
+        let (access, report) = (options.access.clone(), options.report.clone());
+        return C::resume_chain(Chain::reopen(
+            folder,
+            |engine| options.amend(engine),
+            resumption,
+            access,
+            report,
+            models,
+        )?);
+    }
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
     let (spec, mut earlier) = (model.spec(), folder.summary()?);

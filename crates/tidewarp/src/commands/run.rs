@@ -1,6 +1,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
+use serde::Serialize;
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
@@ -13,7 +14,7 @@ use crate::finish::Stopwatch;
 use crate::hooks::Reviewer;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
-use crate::{Models, sequential};
+use crate::{Chain, Models, sequential};
 
 /// All the options of `run`.
 #[derive(Clone, clap::Args)]
@@ -67,6 +68,26 @@ impl Launcher {
     #[must_use]
     pub fn without_report(&self) -> Self {
         Self { report: AfterRun { no_report: true }, ..self.clone() }
+    }
+
+    /// Starts a chain of runs in a new folder. `purpose` is whatever the command needs to carry it on after a stop.
+    pub fn start_chain<'a>(
+        &self,
+        scenario: Scenario,
+        purpose: &impl Serialize,
+        out: &Path,
+        models: &'a Models,
+    ) -> anyhow::Result<Chain<'a>> {
+        models.build(&scenario)?;
+        let request = Request { engine: self.engine()?, scenario };
+        Chain::create(
+            out,
+            request,
+            serde_json::to_value(purpose)?,
+            self.access.clone(),
+            self.report.clone(),
+            models,
+        )
     }
 
     fn run_timed(

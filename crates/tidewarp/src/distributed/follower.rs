@@ -27,17 +27,30 @@ pub enum Start {
     Resume { recompute: bool, dead: Vec<String>, earlier: Option<Box<Summary>> },
 }
 
-pub struct RunFollower<'a> {
-    pub run: Run,
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tables {
+    Copied,
+    /// For a run whose rows are only for later runs to read.
+    LeftWithAgents,
+}
+
+/// What a command wants of one run.
+pub struct Order<'a> {
     pub scenario: &'a Scenario,
-    pub settings: Settings,
     pub spec: &'a ModelSpec,
     pub folder: &'a Arc<Writer>,
     pub start: Start,
+    pub tables: Tables,
     pub stopwatch: &'a Stopwatch,
     pub interrupt: &'a Interrupt,
+}
+
+pub struct RunFollower<'a> {
+    pub run: Run,
+    pub settings: &'a Settings,
+    pub order: Order<'a>,
     /// What to tell a user whose command has lost touch with the run.
-    pub advice: String,
+    pub advice: &'a str,
 }
 
 impl RunFollower<'_> {
@@ -61,10 +74,10 @@ impl RunFollower<'_> {
     }
 
     async fn begin(&self) -> Result<Watch, Error> {
-        let Self { run, scenario, settings, .. } = self;
+        let Self { run, settings, order: Order { scenario, .. }, .. } = self;
         // Learns of the other agents first, in case the one that was named is lost.
         run.agents.agent().await?;
-        match &self.start {
+        match &self.order.start {
             Start::Submit => run.submit(scenario, settings).await?,
             Start::Resume { recompute, dead, .. } => match run.resume(settings, *recompute, dead).await {
                 Err(Error::NotFound(message)) if self.had_saved_anything() => {
@@ -80,12 +93,12 @@ impl RunFollower<'_> {
 
     /// `cause` replaces the cluster's reason for a stop, which may be an older one.
     async fn follow_to_end(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
-        let mut monitor = Monitor::new(&self.run, watch, self.folder.timeline().unwrap_or_default());
+        let mut monitor = Monitor::new(&self.run, watch, self.order.folder.timeline().unwrap_or_default());
         let (mut saved_s, mut overview) = (None, None);
         let failure = {
             let mut show = pin!(async {
-                monitor.show_until_the_end().await;
-                saved_s = Some(self.stopwatch.seconds());
+                monitor.show_until_the_end(self.order.tables == Tables::LeftWithAgents).await;
+                saved_s = Some(self.order.stopwatch.seconds());
                 let last_look = async { tokio::join!(monitor.extend_timeline(), self.run.overview()).1.ok() };
                 overview = timeout(TIMELINE_LIMIT, last_look).await.ok().flatten();
             });
@@ -100,7 +113,7 @@ impl RunFollower<'_> {
                 }
             }
         };
-        if let Err(error) = self.folder.write_timeline(&monitor.into_timeline()) {
+        if let Err(error) = self.order.folder.write_timeline(&monitor.into_timeline()) {
             note(format_args!("The timeline is lost: {error}"));
         }
         let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
@@ -109,8 +122,8 @@ impl RunFollower<'_> {
         if let Some(overview) = overview {
             Arc::make_mut(&mut manifest).statistics.saves = overview.statistics.saves;
         }
-        let summary = summarise(&manifest, self.folder, reason)?;
-        let saved_s = saved_s.unwrap_or_else(|| self.stopwatch.seconds());
+        let summary = summarise(&manifest, self.order.folder, reason)?;
+        let saved_s = saved_s.unwrap_or_else(|| self.order.stopwatch.seconds());
         Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary }.or_further(self.earlier()))
     }
 
@@ -120,37 +133,44 @@ impl RunFollower<'_> {
             sleep(STOPPING_LIMIT).await;
             interruption
         };
+        let copy = async {
+            match self.order.tables {
+                Tables::Copied => collect(watch, self.order.folder).await,
+                Tables::LeftWithAgents => watch.end().await,
+            }
+        };
         tokio::select! {
-            copied = collect(watch, self.folder) => copied,
+            copied = copy => copied,
             interruption = give_up => Err(interruption),
         }
     }
 
     async fn cancel_when_interrupted(&self) -> Error {
-        self.interrupt.raised().await;
+        self.order.interrupt.raised().await;
         timeout(STOPPING_LIMIT, self.run.cancel(interrupt::REASON)).await.ok();
         Error::Stopped(interrupt::REASON.into())
     }
 
     fn earlier(&self) -> Option<&Summary> {
-        match &self.start {
+        match &self.order.start {
             Start::Submit => None,
             Start::Resume { earlier, .. } => earlier.as_deref(),
         }
     }
 
     fn had_saved_anything(&self) -> bool {
-        let has_parts = |table: &Table| self.folder.files(&table.name).is_ok_and(|files| !files.is_empty());
-        self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.spec.start))
-            || self.spec.tables.iter().any(has_parts)
+        let has_parts =
+            |table: &Table| self.order.folder.files(&table.name).is_ok_and(|files| !files.is_empty());
+        self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.order.spec.start))
+            || self.order.spec.tables.iter().any(has_parts)
     }
 
     /// After a refusal, the folder is free for another try, or else is the stopped run that it was.
     fn restore_folder(&self) -> anyhow::Result<()> {
-        if matches!(self.start, Start::Submit) {
-            self.folder.remove(Folder::REQUEST)?;
+        if matches!(self.order.start, Start::Submit) {
+            self.order.folder.remove(Folder::REQUEST)?;
         }
-        Ok(self.earlier().map_or(Ok(()), |earlier| self.folder.write_summary(earlier))?)
+        Ok(self.earlier().map_or(Ok(()), |earlier| self.order.folder.write_summary(earlier))?)
     }
 
     fn explain(&self, failure: Error) -> String {

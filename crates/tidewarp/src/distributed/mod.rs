@@ -1,5 +1,6 @@
 //! A run by agents, on this machine or on a cluster.
 
+mod cluster;
 mod cluster_file;
 mod follower;
 mod live_page;
@@ -10,21 +11,18 @@ mod summary;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use cluster::Cluster;
 pub use cluster_file::ClusterFile;
-pub use follower::Start;
+pub use follower::{Order, Start, Tables};
 pub use summary::summarise;
-use tidewarp_client::Run;
-use tidewarp_credentials::TOKEN_FILE;
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{Summary, Writer};
 
-use self::follower::RunFollower;
-use self::local::LocalCluster;
 use crate::finish::{Stopwatch, finish};
 use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
 use crate::options::Access;
-use crate::request::{Engine, Job, Request};
+use crate::request::Request;
 
 /// Starts or resumes the run, and stays with it until the folder is as complete as it can be.
 pub fn run(
@@ -37,55 +35,43 @@ pub fn run(
     stopwatch: &Stopwatch,
 ) -> anyhow::Result<()> {
     let (folder, interrupt) = (&Arc::new(folder), &Interrupt::watch()?);
-    let attend = |agents, job: &Job, advice| {
-        let (run, settings) = (Run { agents, id: job.run }, job.settings.clone());
-        RunFollower {
-            run,
-            scenario: &request.scenario,
-            settings,
-            spec,
-            folder,
-            start,
-            stopwatch,
-            interrupt,
-            advice,
-        }
-        .attend()
+    let cluster = Cluster::reach(&request.engine, folder, access)?;
+    let order = Order {
+        scenario: &request.scenario,
+        spec,
+        folder,
+        start,
+        tables: Tables::Copied,
+        stopwatch,
+        interrupt,
     };
-    let summary = match &request.engine {
-        Engine::Local { machines, job } => {
-            let cluster = LocalCluster::start(folder, *machines, job)?;
-            let agents = access.local_agents(&cluster.run_urls(), cluster.token())?;
-            live_page::announce(
-                &agents,
-                job.run,
-                &folder.path().join(ClusterFile::NAME),
-                Some(cluster.token()),
-            );
-            let advice = format!("the agents' logs are in {}", LocalCluster::logs(folder).display());
-            block_on(async {
-                tokio::select! {
-                    summary = attend(agents, job, advice) => summary,
-                    Err(error) = cluster.keep_file_current(access) => Err(error),
-                }
-            })?
-        }
-        Engine::Cluster { urls, credentials, job } => {
-            let advice = "the run may still be going on, and `tidewarp resume` attends to it again";
-            let agents = access.cluster_agents(urls, credentials)?;
-            live_page::announce(&agents, job.run, &credentials.join(TOKEN_FILE), None);
-            block_on(attend(agents, job, advice.into()))?
-        }
-        Engine::Sequential | Engine::Salvaged => anyhow::bail!("this run has no agents"),
-    };
+    cluster.announce(cluster.job.run);
+    let summary = cluster.attend(cluster.job.run, order)?;
+    drop(cluster);
     finish(folder, spec, reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary }))
 }
 
 /// Runs a future, and leaves behind whatever it had started.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(future);
-    // A name lookup cannot be cancelled, and may take long where a machine has been lost.
-    runtime.shutdown_timeout(Duration::from_millis(200));
-    result
+    Runtime::new()?.block_on(future)
+}
+
+/// Tokio's, but it does not wait long for its tasks when it is dropped.
+struct Runtime(Option<tokio::runtime::Runtime>);
+
+impl Runtime {
+    fn new() -> std::io::Result<Self> {
+        Ok(Self(Some(tokio::runtime::Runtime::new()?)))
+    }
+
+    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.0.as_ref().expect("only dropping takes it").block_on(future)
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        // A name lookup cannot be cancelled, and may take long where a machine has been lost.
+        self.0.take().into_iter().for_each(|runtime| runtime.shutdown_timeout(Duration::from_millis(200)));
+    }
 }

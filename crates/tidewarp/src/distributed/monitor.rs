@@ -25,20 +25,27 @@ impl<'a> Monitor<'a> {
         Self { run, watch, timeline, rows_received: 0 }
     }
 
-    pub async fn show_until_the_end(&mut self) {
+    /// One of a chain's many runs is `brief`: it shows only a bar, and the incidents after its start.
+    pub async fn show_until_the_end(&mut self, is_brief: bool) {
         let watch = self.watch;
         tokio::select! {
             _ = watch.end() => {}
-            _ = self.keep_showing() => {}
+            _ = self.keep_showing(is_brief) => {}
         }
     }
 
-    async fn keep_showing(&mut self) -> Infallible {
-        let mut progress = Progress::new(&self.watch.manifest().spec);
+    async fn keep_showing(&mut self, is_brief: bool) -> Infallible {
+        let mut progress =
+            if is_brief { Progress::bar_only } else { Progress::new }(&self.watch.manifest().spec);
         let mut shown = Vec::new();
         loop {
             if let Ok(overview) = self.run.overview().await {
-                for incident in overview.incidents.iter().filter(|&incident| !shown.contains(incident)) {
+                for incident in overview
+                    .incidents
+                    .iter()
+                    .skip(is_brief.into())
+                    .filter(|&incident| !shown.contains(incident))
+                {
                     note(format_args!("at {:.1} s: {}", incident.wall_ms as f64 / 1e3, incident.text));
                 }
                 progress.show(Sample::of(&overview));

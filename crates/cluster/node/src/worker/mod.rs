@@ -4,7 +4,7 @@ mod agent_link;
 
 use std::io;
 use std::net::{IpAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
@@ -31,6 +31,7 @@ const MOST_PORTS_TRIED: usize = 1024;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
+    pub agent_url: String,
     pub credentials: PathBuf,
     pub listen: IpAddr,
     /// Where the machine's workers' ports begin, for firewalls to know. With `None` the system chooses.
@@ -49,11 +50,13 @@ impl Setup {
 }
 
 /// Serves the agent that started this process, until that kills it. Standard input is a socket to the agent.
-pub fn run_worker(catalog: Catalog) -> anyhow::Result<()> {
+///
+/// `catalog` is given the agent's URL and the folder of its credentials, with which models can read earlier runs.
+pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
     let began = Instant::now();
     // Models may panic while speculating, and the kernel catches that. Any other panic is reported below.
     std::panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
-    let serve = std::panic::AssertUnwindSafe(|| serve(&catalog, began));
+    let serve = std::panic::AssertUnwindSafe(|| serve(catalog, began));
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
 }
 
@@ -61,7 +64,7 @@ thread_local! {
     static LAST_PANIC: std::cell::Cell<String> = const { std::cell::Cell::new(String::new()) };
 }
 
-fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
+fn serve(catalog: impl FnOnce(&str, &Path) -> Catalog, began: Instant) -> anyhow::Result<()> {
     let mut poll = Poll::new()?;
     let mut agent = AgentLink::inherit()?;
     let setup: Setup = agent.wait_for()?;
@@ -82,7 +85,8 @@ fn serve(catalog: &Catalog, began: Instant) -> anyhow::Result<()> {
     let mut channels =
         PeerSockets::new(poll.registry(), listener, &credentials, assignment.epoch, assignment.worker)?;
     let mut host = Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 };
-    let mut worker = Worker::new(assignment, catalog, port).map_err(|reason| anyhow!(reason))?;
+    let catalog = catalog(&setup.agent_url, &setup.credentials);
+    let mut worker = Worker::new(assignment, &catalog, port).map_err(|reason| anyhow!(reason))?;
 
     let (mut events, mut buffer) = (Events::with_capacity(1024), vec![0; READ_BYTES]);
     let mut orders_wait = false;

@@ -1,6 +1,7 @@
 //! A scenario as data: it travels to agents whole, and they read no path that it names.
 
 mod clock;
+mod earlier_run;
 mod setting;
 mod tree;
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use clock::{format_clock, parse_clock, parse_duration};
+pub use earlier_run::{EarlierRun, EarlierRuns, RowKeys, RowSource};
 pub use setting::Setting;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,9 @@ pub struct Scenario {
     pub overrides: Vec<String>,
     /// The contents of the files that the `[files]` table names, by key.
     pub files: BTreeMap<String, Bytes>,
+    /// Where [`Setting::earlier_run`] finds rows. Each process that runs the model supplies its own.
+    #[serde(skip)]
+    pub earlier_runs: EarlierRuns,
 }
 
 impl Scenario {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 
 use super::tree::{self, Node, Origin, Value};
-use super::{Scenario, ScenarioError, parse_clock, parse_duration};
+use super::{EarlierRun, Scenario, ScenarioError, parse_clock, parse_duration};
 use crate::Time;
 
 type Result<T> = std::result::Result<T, ScenarioError>;
@@ -141,13 +141,23 @@ impl<'a> Setting<'a> {
         }
     }
 
+    /// The finished run whose name is found here, to read its tables.
+    pub fn earlier_run(&self) -> Result<EarlierRun> {
+        let is_plain =
+            |name: &str| name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '-');
+        self.expect_text("the name of a run", |name| {
+            is_plain(name).then(|| self.scenario.earlier_runs.named(name))
+        })
+    }
+
     /// An error at this key, for rules of the model's own. The problem should say what is allowed.
     pub fn error(&self, problem: impl Display) -> ScenarioError {
         let separator = if self.key.is_empty() { "" } else { ": " };
         ScenarioError(format!("{}: {}{separator}{problem}", self.origin().describe(self.scenario), self.key))
     }
 
-    pub(super) fn refuse_unknown_keys(&self) -> Result<()> {
+    /// Fails at the first key that nobody has asked for. [`Scenario::read`] does this itself.
+    pub fn refuse_unknown_keys(&self) -> Result<()> {
         let Some(node) = &self.node else { return Ok(()) };
         if !node.asked.borrow().is_empty() {
             self.check_table()?;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use tidewarp_checkpoint::RunId;
 use tidewarp_credentials::Credentials;
 use tidewarp_results::{Folder, Writer};
 use tokio::net::TcpSocket;
@@ -80,7 +81,7 @@ impl LocalCluster {
             agent.args(["--parent", &std::process::id().to_string()]);
             agent.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             let agent_process = AgentProcess::start(agent)?;
-            let (agent_pid, run_url) = (agent_process.pid(), format!("http://{name}/runs/{}", job.run));
+            let (agent_pid, run_url) = (agent_process.pid(), run_url(name, job.run));
             cluster.file.machines.push(Machine {
                 name: name.clone(),
                 data,
@@ -105,10 +106,11 @@ impl LocalCluster {
         &self.file.token
     }
 
-    pub async fn keep_file_current(&self, access: &Access) -> anyhow::Result<Infallible> {
+    pub async fn keep_file_current(&self, run: RunId, access: &Access) -> anyhow::Result<Infallible> {
         let alone = |url| access.local_agents(&[url], self.token());
         let agents = self.run_urls().into_iter().map(alone).collect::<anyhow::Result<Vec<_>>>()?;
         let (mut file, mut written) = (self.file.clone(), None);
+        file.machines.iter_mut().for_each(|machine| machine.run_url = run_url(&machine.name, run));
         loop {
             let answers = join_all(agents.iter().map(|agent| timeout(AGENT_LIMIT, agent.agent()))).await;
             for ((machine, agent_process), answer) in
@@ -143,6 +145,10 @@ impl Drop for LocalCluster {
         self.folder.remove(ClusterFile::NAME).ok();
         fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();
     }
+}
+
+fn run_url(agent: &str, run: RunId) -> String {
+    format!("http://{agent}/runs/{run}")
 }
 
 /// A socket that is bound but never listens keeps its port from everyone but the agent, which may bind it as

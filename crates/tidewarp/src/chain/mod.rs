@@ -1,0 +1,250 @@
+//! A chain of runs, in which later ones read the tables of earlier ones.
+
+mod in_process;
+mod record;
+mod running;
+
+use std::cell::OnceCell;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{ErrorKind, Write, stdout};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use record::ChainedRun;
+use record::{Entry, Place, RECORD, Record, copy_path};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tidewarp_model::{EarlierRun, Scenario, Table};
+use tidewarp_results::{Folder, Writer, part_name};
+
+use crate::Models;
+use crate::commands::report::AfterRun;
+use crate::distributed::Cluster;
+use crate::earlier_runs::{attachment_key, earlier_runs};
+use crate::exit::Exit;
+use crate::finish::Stopwatch;
+use crate::interrupt::Interrupt;
+use crate::options::Access;
+use crate::progress::note;
+use crate::request::{self, Engine, Request};
+
+/// Runs that share a folder and a set of agents. [`crate::Launcher::start_chain`] makes one.
+///
+/// Each run has a name, and the chain remembers those that have finished. So a command resumes by asking for the same
+/// runs again from its start, and only the first that is unfinished does any work. Tables stay with the agents, where
+/// later runs read them, unless the command fetches them.
+pub struct Chain<'a> {
+    /// Started or reached when a run first needs it.
+    cluster: OnceCell<Cluster>,
+    folder: Arc<Writer>,
+    request: Request,
+    record: Record,
+    /// `None` once a run has been carried out since the last stop.
+    resumption: Option<Resumption>,
+    access: Access,
+    report: AfterRun,
+    models: &'a Models,
+    interrupt: Interrupt,
+    stopwatch: Stopwatch,
+}
+
+/// The options of `resume`.
+pub(crate) struct Resumption {
+    pub recompute: bool,
+    pub dead: Vec<String>,
+}
+
+impl<'a> Chain<'a> {
+    pub(crate) fn is_in(folder: &Folder) -> bool {
+        folder.path().join(Folder::CHAIN).exists()
+    }
+
+    pub(crate) fn create(
+        out: &Path,
+        request: Request,
+        purpose: Value,
+        access: Access,
+        report: AfterRun,
+        models: &'a Models,
+    ) -> anyhow::Result<Self> {
+        let folder = Writer::create(out, &[]).map_err(Exit::BadInput.mark())?;
+        Self::open(
+            folder,
+            request,
+            Record { purpose, nonce: fresh_nonce(), wall_s: 0.0, runs: Vec::new() },
+            access,
+            report,
+            models,
+        )
+    }
+
+    pub(crate) fn reopen(
+        folder: Writer,
+        amend: impl FnOnce(&mut Engine) -> anyhow::Result<()>,
+        resumption: Resumption,
+        access: Access,
+        report: AfterRun,
+        models: &'a Models,
+    ) -> anyhow::Result<Self> {
+        let (mut request, mut record) = (Request::load_from(&folder, Folder::CHAIN)?, Record::load(&folder)?);
+        amend(&mut request.engine)?;
+        if resumption.recompute {
+            // What a lost run read has been discarded, so only the first run can be made again.
+            record = Record { nonce: fresh_nonce(), runs: Vec::new(), ..record };
+        }
+        let mut chain = Self::open(folder, request, record, access, report, models)?;
+        chain.resumption = Some(resumption);
+        Ok(chain)
+    }
+
+    fn open(
+        folder: Writer,
+        request: Request,
+        record: Record,
+        access: Access,
+        report: AfterRun,
+        models: &'a Models,
+    ) -> anyhow::Result<Self> {
+        folder.write_json(RECORD, &record)?;
+        request.save_as(&folder, Folder::CHAIN)?;
+        let (interrupt, stopwatch) = (Interrupt::watch()?, Stopwatch::after_seconds(record.wall_s));
+        Ok(Self {
+            cluster: OnceCell::new(),
+            folder: folder.into(),
+            request,
+            record,
+            resumption: None,
+            access,
+            report,
+            models,
+            interrupt,
+            stopwatch,
+        })
+    }
+
+    /// What the command that began the chain in this folder gave as its purpose.
+    pub fn purpose_in<T: DeserializeOwned>(folder: &Folder) -> anyhow::Result<T> {
+        serde_json::from_value(Record::load(folder)?.purpose).map_err(Exit::BadInput.mark())
+    }
+
+    /// The scenario that the chain in this folder was started with.
+    pub fn scenario_in(folder: &Folder) -> anyhow::Result<Scenario> {
+        Ok(Request::load_from(folder, Folder::CHAIN)?.scenario)
+    }
+
+    /// The scenario that this chain was started with.
+    pub fn scenario(&self) -> &Scenario {
+        &self.request.scenario
+    }
+
+    /// The chain's folder, for the command's own files.
+    pub fn folder(&self) -> &Writer {
+        &self.folder
+    }
+
+    /// The program's models.
+    pub fn models(&self) -> &'a Models {
+        self.models
+    }
+
+    /// The wall time of all the commands that have worked on it.
+    pub fn seconds(&self) -> f64 {
+        self.stopwatch.seconds()
+    }
+
+    /// Copies a run's tables into the folder, if they are not there, for the command to read.
+    pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
+        self.keep(id)?;
+        Ok(earlier_runs(self.record.runs[self.record.position(id)?].read(&self.folder)?, None).named(id))
+    }
+
+    /// Lets later runs read one that another chain has fetched. Its tables travel with their scenarios.
+    pub fn adopt(&mut self, other: &Folder, id: &str) -> anyhow::Result<()> {
+        if self.record.position(id).is_ok() {
+            return Ok(());
+        }
+        let record = Record::load(other)?;
+        let entry = &record.runs[record.position(id)?];
+        let (files, name) = (entry.read(other)?, format!("adopted-{}", entry.name));
+        for Table { name: table, .. } in &entry.tables {
+            for (index, part) in
+                (0..).map_while(|index| files.get(&attachment_key(id, table, index))).enumerate()
+            {
+                self.folder.write(copy_path(&name).join(table).join(part_name(index)), part)?;
+            }
+        }
+        self.enter(Entry { name, ..entry.clone() }, Some(Place::Folder))
+    }
+
+    /// Frees the copy of a run's tables that the folder has. No later run may read it.
+    pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
+        let position = self.record.position(id)?;
+        let entry = &mut self.record.runs[position];
+        (entry.place, entry.tables) = (Place::Discarded, Vec::new());
+        remove_folder(&self.folder.path().join(copy_path(&entry.name)))
+    }
+
+    /// Ends a chain whose results are all in its folder: frees what its local agents held, writes its report, and
+    /// tells the user.
+    pub fn finish(
+        mut self,
+        write_report: impl FnOnce(&Models) -> anyhow::Result<PathBuf>,
+        closing_report: &str,
+        warnings: &[String],
+    ) -> anyhow::Result<()> {
+        self.save()?;
+        self.cluster.take();
+        if matches!(self.request.engine, Engine::Local { .. }) {
+            ["machines", "local/register"]
+                .iter()
+                .try_for_each(|name| remove_folder(&self.folder.path().join(name)))?;
+        }
+        // The results are safe by now, so nothing here can fail the command.
+        writeln!(stdout(), "{closing_report}").ok();
+        match (!self.report.no_report).then(|| write_report(self.models)) {
+            Some(Ok(page)) => drop(writeln!(stdout(), "  report   {}", page.display())),
+            Some(Err(error)) => note(format_args!("warning: there is no report: {error:#}")),
+            None => {}
+        }
+        warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
+        Ok(())
+    }
+
+    /// Ends a chain that turns out to be bad input, and leaves its folder free for another.
+    pub fn abandon(mut self) -> anyhow::Result<()> {
+        self.cluster.take();
+        let own = [Folder::CHAIN, RECORD, request::FILES, "runs", "machines", "local"];
+        own.iter().try_for_each(|name| remove_folder(&self.folder.path().join(name)))
+    }
+
+    /// Records a run. If it has been copied, `place` makes its place from the hash of the copy.
+    fn enter(&mut self, mut entry: Entry, place: Option<fn(String) -> Place>) -> anyhow::Result<()> {
+        if let Some(place) = place {
+            entry.place = place(entry.read_unchecked(&self.folder)?.1);
+        }
+        match self.record.position(&entry.run.id) {
+            Ok(position) => self.record.runs[position] = entry,
+            Err(_) => self.record.runs.push(entry),
+        }
+        self.save()
+    }
+
+    fn save(&mut self) -> anyhow::Result<()> {
+        self.record.wall_s = self.seconds();
+        Ok(self.folder.write_json(RECORD, &self.record)?)
+    }
+}
+
+fn fresh_nonce() -> u64 {
+    RandomState::new().hash_one(())
+}
+
+fn remove_folder(path: &Path) -> anyhow::Result<()> {
+    match std::fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(std::fs::remove_file(path)?),
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            Err(anyhow::anyhow!("{}: {error}", path.display()))
+        }
+        _ => Ok(()),
+    }
+}

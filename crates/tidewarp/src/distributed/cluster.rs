@@ -1,0 +1,90 @@
+//! The agents that a command has its runs carried out by: its own on this machine, or a cluster's.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tidewarp_checkpoint::RunId;
+use tidewarp_client::{Agents, Run, Watch, collect};
+use tidewarp_credentials::TOKEN_FILE;
+use tidewarp_results::{Summary, Writer};
+
+use super::follower::{Order, RunFollower};
+use super::local::LocalCluster;
+use super::{ClusterFile, Runtime, live_page};
+use crate::exit::Exit;
+use crate::interrupt::{self, Interrupt};
+use crate::options::Access;
+use crate::request::{Engine, Job};
+
+pub struct Cluster {
+    pub job: Job,
+    /// One for all runs, since the connections to the agents belong to it.
+    runtime: Runtime,
+    agents: Agents,
+    access: Access,
+    /// They last as long as this does.
+    local: Option<LocalCluster>,
+    token_file: PathBuf,
+    /// What to tell a user whose command has lost touch with a run.
+    advice: String,
+}
+
+impl Cluster {
+    /// Local agents keep their data in `folder`.
+    pub fn reach(engine: &Engine, folder: &Arc<Writer>, access: &Access) -> anyhow::Result<Self> {
+        let job = engine.job().context("this run has no agents")?.clone();
+        let (agents, local, token_file, advice) = match engine {
+            Engine::Cluster { urls, credentials, .. } => {
+                let advice = "the run may still be going on, and `tidewarp resume` attends to it again";
+                (access.cluster_agents(urls, credentials)?, None, credentials.join(TOKEN_FILE), advice.into())
+            }
+            Engine::Local { machines, .. } => {
+                let local = LocalCluster::start(folder, *machines, &job)?;
+                let advice = format!("the agents' logs are in {}", LocalCluster::logs(folder).display());
+                let agents = access.local_agents(&local.run_urls(), local.token())?;
+                (agents, Some(local), folder.path().join(ClusterFile::NAME), advice)
+            }
+            Engine::Sequential | Engine::Salvaged => unreachable!("they have no job"),
+        };
+        Ok(Self { job, runtime: Runtime::new()?, agents, access: access.clone(), local, token_file, advice })
+    }
+
+    /// Tells the user where to watch a run.
+    pub fn announce(&self, run: RunId) {
+        live_page::announce(
+            &self.agents,
+            run,
+            &self.token_file,
+            self.local.as_ref().map(LocalCluster::token),
+        );
+    }
+
+    /// Starts or resumes a run, and stays with it to its end.
+    pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
+        let run = Run { agents: self.agents.clone(), id };
+        let follower = RunFollower { run, settings: &self.job.settings, order, advice: &self.advice };
+        self.work_on(id, follower.attend())
+    }
+
+    /// Copies the tables of a finished run.
+    pub fn copy(&self, id: RunId, folder: &Arc<Writer>, interrupt: &Interrupt) -> anyhow::Result<()> {
+        let run = Run { agents: self.agents.clone(), id };
+        self.work_on(id, async {
+            tokio::select! {
+                copied = async { collect(&Watch::start(&run).await?, folder).await } => copied.map_err(Exit::Stopped.mark()),
+                () = interrupt.raised() => Err(Exit::Stopped.because(interrupt::REASON)),
+            }
+        })
+    }
+
+    fn work_on<T>(&self, id: RunId, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        self.runtime.block_on(async {
+            let Some(local) = &self.local else { return work.await };
+            tokio::select! {
+                outcome = work => outcome,
+                Err(error) = local.keep_file_current(id, &self.access) => Err(error),
+            }
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! Where a model's [`tidewarp_model::EarlierRun`] finds its parts: among the scenario's own files if they came with it,
+//! and otherwise on the cluster that the worker belongs to.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use tidewarp_checkpoint::{Outcome, Part};
+use tidewarp_client::{Agents, Run, Trust};
+use tidewarp_credentials::ClientCredentials;
+use tidewarp_model::EarlierRuns;
+use tidewarp_rows::{PartReader, PartStore};
+use tokio::runtime::{Builder, Runtime};
+
+/// A worker that has waited this long says why and ends, a little before it would be ended for its silence.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+/// The key among a scenario's files of a part that travels with it.
+pub fn attachment_key(run: &str, table: &str, part: usize) -> String {
+    format!("{run}/{table}/{part}")
+}
+
+pub fn earlier_runs(files: BTreeMap<String, Bytes>, agent: Option<OwnAgent>) -> EarlierRuns {
+    EarlierRuns(Some(Arc::new(PartReader::new(Parts { files, agent, connection: None }))))
+}
+
+/// How a worker reaches the agent that started it.
+#[derive(Clone)]
+pub struct OwnAgent {
+    url: String,
+    credentials: PathBuf,
+}
+
+impl OwnAgent {
+    pub fn at(url: &str, credentials: &Path) -> Self {
+        Self { url: url.into(), credentials: credentials.into() }
+    }
+}
+
+struct Parts {
+    files: BTreeMap<String, Bytes>,
+    agent: Option<OwnAgent>,
+    /// Made when it is first needed, which for most models is never.
+    connection: Option<Connection>,
+}
+
+impl PartStore for Parts {
+    fn count(&mut self, run: &str, table: &str) -> Result<usize, String> {
+        match (0..).take_while(|&part| self.files.contains_key(&attachment_key(run, table, part))).count() {
+            0 => self.ask(|connection| Ok(connection.parts(run, table)?.len())),
+            attached => Ok(attached),
+        }
+    }
+
+    fn fetch(&mut self, run: &str, table: &str, part: usize) -> Result<Bytes, String> {
+        let attached = self.files.get(&attachment_key(run, table, part)).cloned();
+        attached.map_or_else(|| self.ask(|connection| connection.fetch(run, table, part)), Ok)
+    }
+}
+
+impl Parts {
+    fn ask<T>(&mut self, question: impl FnOnce(&mut Connection) -> anyhow::Result<T>) -> Result<T, String> {
+        let agent = self.agent.as_ref().ok_or("it did not come with the scenario")?;
+        let connection = self.connection.take().map_or_else(|| Connection::open(agent), Ok);
+        connection
+            .and_then(|connection| question(self.connection.insert(connection)))
+            .map_err(|error| format!("{error:#}"))
+    }
+}
+
+/// The worker as a client of its own cluster. Parts come straight from their holders, checked against their hashes.
+struct Connection {
+    runtime: Runtime,
+    agents: Agents,
+    /// By run, and then by table.
+    parts: HashMap<String, HashMap<String, Vec<Part>>>,
+}
+
+impl Connection {
+    fn open(OwnAgent { url, credentials }: &OwnAgent) -> anyhow::Result<Self> {
+        let credentials = ClientCredentials::load(credentials)?;
+        let trust = if url.starts_with("http://") {
+            Trust::Loopback(credentials.token().clone())
+        } else {
+            Trust::Cluster(credentials)
+        };
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { runtime, agents: Agents::new(&[url], trust, PATIENCE, |_| ())?, parts: HashMap::new() })
+    }
+
+    fn run(&self, id: &str) -> anyhow::Result<Run> {
+        Ok(Run { agents: self.agents.clone(), id: id.parse().context("that is not the id of a run")? })
+    }
+
+    fn parts(&mut self, run: &str, table: &str) -> anyhow::Result<&[Part]> {
+        if !self.parts.contains_key(run) {
+            let manifest = self.runtime.block_on(self.run(run)?.manifest())?;
+            ensure!(manifest.outcome == Outcome::Finished, "it is {}", manifest.outcome.state_and_reason().0);
+            let names = manifest.spec.tables.into_iter().map(|table| table.name);
+            self.parts.insert(run.into(), names.zip(manifest.parts).collect());
+        }
+        self.parts[run].get(table).map(Vec::as_slice).context("it has no such table")
+    }
+
+    fn fetch(&mut self, run: &str, table: &str, part: usize) -> anyhow::Result<Bytes> {
+        let piece = self.parts(run, table)?[part].piece.clone();
+        Ok(self.runtime.block_on(self.run(run)?.piece(&piece, PATIENCE))?)
+    }
+}
