@@ -5,11 +5,21 @@ mod traffic;
 
 use std::process::ExitCode;
 
+use tidewarp_assign::{FirstPlans, Loading, Replanning};
+use tidewarp_import::Imported;
+use tidewarp_traffic::City;
 use traffic::TrafficHooks;
 
 fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
+        // The runs of a study come first, since the plain models would take their scenarios too.
+        .with::<FirstPlans<City>>()
+        .with::<FirstPlans<Imported>>()
+        .with::<Replanning<City>>()
+        .with::<Replanning<Imported>>()
+        .with_hooks::<Loading<City>>(&TrafficHooks)
+        .with_hooks::<Loading<Imported>>(&TrafficHooks)
         .with_hooks::<tidewarp_traffic::SyntheticTraffic>(&TrafficHooks)
         .with_hooks::<tidewarp_import::ImportedTraffic>(&TrafficHooks)
         .main_with::<commands::TrafficCommand>()

@@ -1,19 +1,38 @@
 //! The subcommands that only road traffic has. Each has a file of its own.
 
+mod assign;
+mod compare;
 mod import;
 
-use tidewarp::{Commands, Models};
+use std::path::PathBuf;
+
+use tidewarp::{Chain, Commands, Folder, Models};
+use tidewarp_study::Purpose;
 
 #[derive(clap::Subcommand)]
 pub enum TrafficCommand {
     /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
     Import(import::Options),
+    /// Lets drivers choose their routes, until hardly any could arrive sooner by another
+    Assign(Box<assign::Options>),
+    /// Shows what a road project changes, against a study that `assign` made
+    Compare(Box<compare::Options>),
 }
 
 impl Commands for TrafficCommand {
-    fn carry_out(self, _models: &Models) -> anyhow::Result<()> {
+    fn carry_out(self, models: &Models) -> anyhow::Result<()> {
         match self {
             Self::Import(options) => import::import(&options),
+            Self::Assign(options) => assign::assign(&options, models),
+            Self::Compare(options) => compare::compare(&options, models),
         }
+    }
+
+    fn resume_chain(chain: Chain) -> anyhow::Result<()> {
+        Chain::purpose_in::<Purpose>(chain.folder())?.carry_out(chain)
+    }
+
+    fn report_chain(folder: &Folder, models: &Models) -> anyhow::Result<PathBuf> {
+        Chain::purpose_in::<Purpose>(folder)?.report(folder, models)
     }
 }

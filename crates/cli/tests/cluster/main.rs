@@ -12,4 +12,5 @@ mod object_store;
 mod rig;
 #[path = "../samples/mod.rs"]
 mod samples;
+mod studies;
 mod upgrades;

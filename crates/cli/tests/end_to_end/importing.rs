@@ -11,7 +11,7 @@ use crate::rig::Rig;
 const SIDE: u32 = 16;
 
 /// Imports a congested grid of two-way streets into `town`, and closes one of them for a while.
-fn import_town(rig: &Rig) {
+pub fn import_town(rig: &Rig) {
     let mut nodes = String::from("node_id,x_coord,y_coord\n");
     let mut links =
         String::from("link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes\n");

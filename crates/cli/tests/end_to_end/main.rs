@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cluster;
+mod comparing;
 mod equality;
 mod following;
 mod formats;
@@ -15,4 +16,5 @@ mod rig;
 mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
+mod studies;
 mod verifying;

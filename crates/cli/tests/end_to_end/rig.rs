@@ -70,6 +70,11 @@ impl Rig {
         Folder::at(self.path(out)).summary().unwrap().unwrap()
     }
 
+    /// A JSON file, or null if it is not there.
+    pub fn json(&self, name: &str) -> Value {
+        fs::read(self.path(name)).map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
+    }
+
     /// One of the engine's counters in a run's summary.
     pub fn counter(&self, out: &str, name: &str) -> u64 {
         self.summary(out).statistics["counters"][name].as_u64().unwrap()

@@ -154,6 +154,7 @@ impl Imported {
                 _ => RoadClass::Local,
             },
             length_m,
+            lanes,
             free_flow_ms,
             wave_ms: Link::wave_ms_for(length_m).max(self.least_travel_ms),
             headway_ms: headway_ms.clamp(1, 24 * HOUR as u32),

@@ -12,7 +12,7 @@ mod warnings;
 
 pub use incident::{Circle, Incident};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
-pub use queues::{Traffic, delay_tables};
+pub use queues::{Traffic, delay_tables, link_stats_table};
 pub use settings::Settings;
 pub use synthetic_city::City;
 pub use warnings::warnings;

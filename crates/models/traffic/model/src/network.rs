@@ -97,14 +97,14 @@ pub struct Link {
     pub approach: u16,
     pub class: RoadClass,
     pub length_m: f32,
+    pub lanes: f32,
     /// The time to drive it when empty. At least 1.
     pub free_flow_ms: u32,
     /// The time for a freed place to reach the upstream end; see [`Link::wave_ms_for`]. At least 1.
     pub wave_ms: u32,
     /// The least time between two vehicles that leave it, over all lanes: one over its capacity.
     pub headway_ms: u32,
-    /// The vehicles that it holds; see [`Link::storage_for`]. The model raises this where it is too few
-    /// to carry the link's capacity.
+    /// The vehicles that it holds; see [`Link::storage_for`]. The model uses [`Link::places`].
     pub storage: u32,
     pub signal: Option<Signal>,
 }
@@ -113,6 +113,13 @@ impl Link {
     /// The mean time to drive it alone, with the wait at its signal.
     pub fn empty_ms(&self) -> u32 {
         self.free_flow_ms.saturating_add(self.signal.map_or(0, Signal::mean_wait_ms))
+    }
+
+    /// Its storage, raised where that is too little for vehicles to follow each other at its headway: a place
+    /// is away for the drive down the link and for the wave back up it.
+    pub fn places(&self) -> u32 {
+        let in_motion = self.free_flow_ms.saturating_add(self.wave_ms).div_ceil(self.headway_ms.max(1));
+        self.storage.max(in_motion.saturating_add(1)).min(i32::MAX as u32 / 2)
     }
 
     /// The usual backward wave, of 18 km/h.

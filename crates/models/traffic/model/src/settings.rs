@@ -50,22 +50,9 @@ impl Settings {
             trips_table,
             link_stats_table,
             events_table,
-            delay_tables: None,
+            delay_tables: output.get("delays").or(false).flag()?.then(|| tables.iter().flatten().count()),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
         })
-    }
-
-    /// Writes what drivers learn from, the [`crate::delay_tables`], in place of the scenario's own tables.
-    #[must_use]
-    pub fn with_only_delays(self, bin_ms: Time) -> Self {
-        Self {
-            bin_ms,
-            trips_table: None,
-            link_stats_table: None,
-            events_table: None,
-            delay_tables: Some(0),
-            ..self
-        }
     }
 }

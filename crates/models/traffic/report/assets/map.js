@@ -5,6 +5,8 @@ const SLOWNESS = new Ramp("#376190", "#3a7ea8", "#4fa5a6", "#e9d85f", "#f58a3c",
 const CHANGE = new Ramp("#4fd1ff", "#3083b8", "#33435a", "#cf6a3c", "#ffb04a");
 /** The change in speed, in points of the free-flow speed, that gets the strongest colour. */
 const STRONG_CHANGE = 40;
+const WITHIN_NOISE = "#55606e";
+const LONGEST_SCALE_BAR = 140;
 const FRAME_MS = 600;
 
 /** Which part of the map the canvas shows. */
@@ -49,9 +51,9 @@ class Camera {
 class CongestionMap {
   view = 0;
 
-  /** `mornings` are the run's and then any baseline's. `pins` are places to number. */
-  constructor({ map, periods, mornings }, pins) {
-    Object.assign(this, { periods, pins, canvas: byId("map"), slider: byId("period") });
+  /** `mornings` are the run's and then any baseline's. `pins` are places to number. A comparison gives `effects`. */
+  constructor({ map, periods, mornings, effects }, pins) {
+    Object.assign(this, { map, effects, periods, pins, canvas: byId("map"), slider: byId("period") });
     this.marks = map.ids ? new Lines(map) : new Cells(map);
     this.camera = new Camera(this.canvas, this.marks.extent());
     this.frames = mornings.map(({ flows }) => flows.map((flow) => this.decode(flow)));
@@ -116,7 +118,33 @@ class CongestionMap {
         urgency: (value) => value,
       }),
     };
-    return [...(this.frames.length > 1 ? this.changeViews(weight) : []), speed, traffic];
+    const changes = this.effects ? [this.effectView()] : this.frames.length > 1 ? this.changeViews(weight) : [];
+    return [...changes, speed, traffic];
+  }
+
+  /** The mean change in each mark's vehicles over the seeds, unless the seeds differ by as much. */
+  effectView() {
+    const { changes, margins } = this.effects;
+    const isClear = (mark) => Math.abs(changes[mark]) > margins[mark];
+    const large = changes.reduce((most, change, mark) => (isClear(mark) ? Math.max(most, Math.abs(change)) : most), 1);
+    const strength = (mark) => Math.sqrt(Math.abs(changes[mark]) / large);
+    return {
+      label: "Effect of the project",
+      title: "Traffic with the project, against the base",
+      ramp: CHANGE,
+      ends: [`${format.short(large)} fewer`, `${format.short(large)} more vehicles`],
+      note: "Grey is within the noise.",
+      isForWholeRun: true,
+      describe: (mark) =>
+        `${format.signed(changes[mark], format.count)} ± ${format.count(margins[mark])} vehicles` +
+        (isClear(mark) ? "" : ", within the noise"),
+      look: () => ({
+        value: (mark) => (isClear(mark) ? 0.5 + Math.sign(changes[mark]) * (0.2 + 0.3 * strength(mark)) : null),
+        weight: strength,
+        urgency: (value) => 2 * Math.abs(value - 0.5),
+        blank: WITHIN_NOISE,
+      }),
+    };
   }
 
   changeViews(weight) {
@@ -202,6 +230,8 @@ class CongestionMap {
   describe(point) {
     const mark = this.marks.markAt(point, 8 / this.camera.scale);
     if (mark == null) return null;
+    const { describe } = this.views[this.view];
+    if (describe) return `${this.marks.name(mark)}\n${describe(mark)}`;
     const [now, then] = this.shownFrames().map(({ vehicles, speeds }) =>
       vehicles[mark]
         ? `${format.count(vehicles[mark])} left, at ${speeds[mark]}% of free-flow speed`
@@ -216,17 +246,32 @@ class CongestionMap {
 
   draw() {
     this.pending = null;
-    const { title, ramp, ends, look } = this.views[this.view];
+    const { title, ramp, ends, look, note, isForWholeRun = false } = this.views[this.view];
     const from = this.periods.start + this.slider.value * this.periods.length;
     const to = Math.min(from + this.periods.length, this.periods.end);
-    byId("period-label").textContent = `${format.clock(from)}–${format.clock(to)}`;
+    const span = isForWholeRun ? [this.periods.start, this.periods.end] : [from, to];
+    byId("period-label").textContent = span.map((time) => format.clock(time)).join("–");
+    this.slider.disabled = byId("play").disabled = isForWholeRun;
     byId("map-title").textContent = title;
-    byId("map-note").textContent = this.marks.note;
+    byId("map-note").textContent = note ?? this.marks.note;
     ramp.showLegend(byId("map-legend"), ...ends);
     const context = freshContext(this.canvas);
     this.camera.measure();
     this.marks.draw(context, this.camera, { ramp, ...look(...this.shownFrames()) });
-    this.drawPins(context);
+    if (!isForWholeRun) this.drawPins(context);
+    this.showScale();
+  }
+
+  showScale() {
+    const [bar, { kind, metres }] = [byId("map-scale"), this.map.unit];
+    bar.className = `scale ${kind}`;
+    if (kind === "diagram") return bar.replaceChildren("A diagram, not a map: the network has no coordinates.");
+    const pixelsInAMetre = (this.camera.scale * this.map.steps_in_a_unit) / metres;
+    const power = 10 ** Math.floor(Math.log10(LONGEST_SCALE_BAR / pixelsInAMetre));
+    const length = power * ([5, 2].find((step) => step * power * pixelsInAMetre <= LONGEST_SCALE_BAR) ?? 1);
+    const text = length >= 1000 ? `${format.count(length / 1000)} km` : `${Number(length.toPrecision(1))} m`;
+    bar.replaceChildren(kind === "estimated" ? `about ${text}` : text);
+    bar.style.width = `${length * pixelsInAMetre}px`;
   }
 
   /** A number stands beside its place. One that would cover a worse one is left out. */

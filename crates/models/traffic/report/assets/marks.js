@@ -1,5 +1,6 @@
 // The two ways to draw a network: a line for each link, or a grid of cells. A view says how each mark looks:
 // `{ramp, value(mark), weight(mark), urgency(value)}`, with values and weights from 0 to 1, and null for no traffic.
+// A view may give the colour of that as `blank`.
 "use strict";
 
 /** The inverse of `packed` in map.rs. */
@@ -67,7 +68,7 @@ class Lines {
     for (const { path, width, value } of [...groups.values()].sort(
       (one, other) => order(one) - order(other),
     )) {
-      context.strokeStyle = value == null ? "#243143" : `rgb(${view.ramp.at(value)})`;
+      context.strokeStyle = value == null ? (view.blank ?? "#243143") : `rgb(${view.ramp.at(value)})`;
       context.lineWidth = width;
       context.stroke(path);
     }
@@ -131,6 +132,8 @@ class Cells {
     picture.getContext("2d").putImageData(image, 0, 0);
     context.imageSmoothingEnabled = side * camera.scale < 4;
     const [width, height] = [columns, rows].map((cells) => cells * side * camera.scale);
+    context.fillStyle = view.blank ?? "transparent";
+    context.fillRect(camera.x(0), camera.y(rows * side), width, height);
     context.drawImage(picture, camera.x(0), camera.y(rows * side), width, height);
   }
 

@@ -10,14 +10,17 @@ mod map;
 mod parts;
 mod periods;
 mod roads;
+mod scale;
 mod tallies;
 mod trip_tally;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+pub use roads::{LinkName, Roads};
 use tallies::{Tallies, cores};
 use tidewarp_results::Folder;
+use tidewarp_traffic::Link;
 use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 
 const SCRIPTS: [&str; 3] = [
@@ -25,6 +28,44 @@ const SCRIPTS: [&str; 3] = [
     include_str!("../assets/map.js"),
     include_str!("../assets/traffic.js"),
 ];
+
+/// The traffic section of another page, with every row of the run summed.
+pub struct Summed(Tallies);
+
+impl Summed {
+    pub fn read(run: &Run, baseline: Option<&Run>) -> Result<Self> {
+        let tallies = Tallies::plan(run, baseline)?.context("it is not a run of road traffic")?;
+        tallies.read_the_rest()?;
+        Ok(Self(tallies))
+    }
+
+    pub fn roads(&self) -> &Roads {
+        &self.0.subject.roads
+    }
+
+    /// How many lines or cells the map has.
+    pub fn marks(&self) -> usize {
+        self.0.map.marks()
+    }
+
+    /// The line or cell that shows a link of [`Self::roads`].
+    pub fn mark(&self, link: &Link) -> usize {
+        self.0.map.mark(self.roads(), link) as usize
+    }
+
+    pub fn section(&self) -> Section {
+        section(&self.0)
+    }
+}
+
+fn section(tallies: &Tallies) -> Section {
+    Section {
+        html: include_str!("../assets/traffic.html"),
+        scripts: &SCRIPTS,
+        data: tallies.to_json(),
+        lp_noun: "intersections",
+    }
+}
 
 /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
 pub fn plan(run: &Run, options: &Options) -> Result<Option<Box<dyn ModelReport>>> {
@@ -47,12 +88,7 @@ impl ModelReport for TrafficReport {
 
     fn section(&self) -> Result<Section> {
         self.tallies.read_the_rest()?;
-        Ok(Section {
-            html: include_str!("../assets/traffic.html"),
-            scripts: &SCRIPTS,
-            data: self.tallies.to_json(),
-            lp_noun: "intersections",
-        })
+        Ok(section(&self.tallies))
     }
 
     fn write_files(self: Box<Self>, folder: &Folder) -> Result<Vec<PathBuf>> {

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tidewarp_traffic::Link;
 
 use crate::roads::{LinkName, Point, Roads};
+use crate::scale::Scale;
 
 /// With more, lines are too thin to see, and the page too large.
 const MOST_LINES: usize = 100_000;
@@ -19,6 +20,7 @@ pub struct Map {
     corner: Point,
     /// The page's units for one of the network's.
     scale: f64,
+    unit: Scale,
     size: Point,
     marks: Marks,
 }
@@ -50,7 +52,7 @@ impl Map {
         let [columns, rows] =
             size.map(|side| (side / RESOLUTION * CELLS_ON_A_SIDE).ceil().clamp(1.0, CELLS_ON_A_SIDE) as u32);
         let marks = if is_small { Marks::Lines(Lines::default()) } else { Marks::Cells { columns, rows } };
-        let mut map = Self { corner: low, scale, size, marks };
+        let mut map = Self { corner: low, scale, unit: Scale::of(networks[0]), size, marks };
         if is_small {
             map.marks = Marks::Lines(map.lines(networks));
         }
@@ -84,14 +86,17 @@ impl Map {
     }
 
     pub fn to_json(&self) -> Value {
-        match &self.marks {
+        let mut json = match &self.marks {
             Marks::Lines(lines) => {
                 json!({ "size": self.size, "ids": lines.ids, "points": packed(&lines.points) })
             }
             Marks::Cells { columns, rows } => {
                 json!({ "size": self.size, "columns": columns, "rows": rows, "side": RESOLUTION / CELLS_ON_A_SIDE })
             }
-        }
+        };
+        json["unit"] = json!(self.unit);
+        json["steps_in_a_unit"] = self.scale.into();
+        json
     }
 
     fn lines(&self, networks: &[&Roads]) -> Lines {

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use anyhow::Result;
 use serde::Serialize;
-use tidewarp_import::{ImportedTraffic, Labels};
+use tidewarp_assign::{BaseNetwork, Loading};
+use tidewarp_import::{Imported, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
-use tidewarp_traffic::{Link, Network, SyntheticTraffic, Traffic};
+use tidewarp_traffic::{City, Link, Network, Traffic};
 use tidewarp_web::report::Incomparable;
 
 pub type Point = [f64; 2];
@@ -19,6 +20,8 @@ pub struct Roads {
     network: Box<dyn AnyNetwork>,
     /// Only an imported network has them.
     labels: Option<Labels>,
+    /// The user's ids for the links that a project adds.
+    added: HashMap<u32, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -31,10 +34,21 @@ pub struct LinkName {
 impl Roads {
     /// `None` for a model other than traffic.
     pub fn of(scenario: &Scenario) -> Result<Option<Self>> {
-        Ok(if SyntheticTraffic::accepts(scenario) {
-            Some(Self::new(SyntheticTraffic::from_scenario(scenario)?, None))
-        } else if ImportedTraffic::accepts(scenario) {
-            Some(Self::new(ImportedTraffic::from_scenario(scenario)?, Labels::of(scenario)?))
+        Self::on::<City>(scenario)
+            .transpose()
+            .or_else(|| Self::on::<Imported>(scenario).transpose())
+            .transpose()
+    }
+
+    fn on<N: BaseNetwork>(scenario: &Scenario) -> Result<Option<Self>> {
+        Ok(if Loading::<N>::accepts(scenario) {
+            let loading = Loading::<N>::from_scenario(scenario)?;
+            let changes = loading.network.roads.changes.iter();
+            let added =
+                changes.filter_map(|(&link, change)| Some((link, change.added_as.clone()?))).collect();
+            Some(Self { added, ..Self::new(loading, Labels::of(scenario)?) })
+        } else if Traffic::<N>::accepts(scenario) {
+            Some(Self::new(Traffic::<N>::from_scenario(scenario)?, Labels::of(scenario)?))
         } else {
             None
         })
@@ -42,11 +56,22 @@ impl Roads {
 
     fn new<N: Network>(Traffic { network, settings }: Traffic<N>, labels: Option<Labels>) -> Self {
         let (span, intersections) = (settings.start..settings.end, network.intersections());
-        Self { span, bin_ms: settings.bin_ms, intersections, network: Box::new(network), labels }
+        Self {
+            span,
+            bin_ms: settings.bin_ms,
+            intersections,
+            network: Box::new(network),
+            labels,
+            added: HashMap::new(),
+        }
     }
 
     pub fn is_imported(&self) -> bool {
         self.labels.is_some()
+    }
+
+    pub fn labels(&self) -> Option<&Labels> {
+        self.labels.as_ref()
     }
 
     pub fn links(&self) -> impl Iterator<Item = Link> {
@@ -75,6 +100,11 @@ impl Roads {
     /// In the user's coordinates, or metres for a generated city. Empty if the user gave none.
     pub fn shape(&self, link: &Link) -> Vec<Point> {
         match &self.labels {
+            Some(_) if self.added.contains_key(&link.id) => [link.from, link.to]
+                .map(|end| self.position(end))
+                .into_iter()
+                .collect::<Option<_>>()
+                .unwrap_or_default(),
             Some(labels) => labels.links[link.id as usize].shape.clone(),
             None => vec![self.location(link.from), self.location(link.to)],
         }
@@ -90,10 +120,15 @@ impl Roads {
         label.map_or_else(|| intersection.to_string(), |label| label.id.clone())
     }
 
+    /// The user's id for a link's number. Both directions of a road may have the same.
+    pub fn link_id(&self, link: u32) -> String {
+        let imported = || Some(&self.labels.as_ref()?.links.get(link as usize)?.id);
+        self.added.get(&link).or_else(imported).cloned().unwrap_or_else(|| link.to_string())
+    }
+
     pub fn link_name(&self, link: &Link) -> LinkName {
-        let id = self.labels.as_ref().map(|labels| labels.links[link.id as usize].id.clone());
         let [from, to] = [link.from, link.to].map(|end| self.intersection_name(end));
-        LinkName { id: id.unwrap_or_else(|| link.id.to_string()), from, to }
+        LinkName { id: self.link_id(link.id), from, to }
     }
 
     pub fn trip_name(&self, trip: u32) -> String {

@@ -80,7 +80,7 @@ impl<Guide> TileConstants<Guide> {
             if let Some(index) = index(link.from) {
                 let Link { to, free_flow_ms, approach, .. } = *link;
                 exits[starts[index][1] as usize + usize::from(link.exit)] =
-                    Exit { to, free_flow_ms, storage: storage(link), approach, incidents };
+                    Exit { to, free_flow_ms, storage: link.places() as i32, approach, incidents };
             }
         }
         Self { first: lps.start, starts, approaches, exits, incident_lists, guide: network.guide(lps) }
@@ -117,13 +117,6 @@ impl IncidentList {
     }
 }
 
-/// A place is away for the drive down the link and the wave back up it, so a link needs this many at least
-/// for vehicles to follow each other at its headway.
-fn storage(link: &Link) -> i32 {
-    let in_motion = link.free_flow_ms.saturating_add(link.wave_ms).div_ceil(link.headway_ms.max(1));
-    link.storage.max(in_motion.saturating_add(1)).min(i32::MAX as u32 / 2) as i32
-}
-
 impl Approach {
     fn new(link: &Link, incidents: IncidentList, settings: &Settings) -> Self {
         Self {
@@ -136,7 +129,7 @@ impl Approach {
             exit: link.exit,
             incidents,
             signal: link.signal.unwrap_or_default(),
-            batch: if settings.batch_credits { (storage(link) / 4).clamp(1, 64) as u8 } else { 1 },
+            batch: if settings.batch_credits { (link.places() / 4).clamp(1, 64) as u8 } else { 1 },
         }
     }
 

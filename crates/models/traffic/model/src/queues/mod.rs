@@ -21,6 +21,7 @@ use constants::TileConstants;
 pub use delays::delay_tables;
 use event::{Event, Message, Waiting};
 use intersection::Intersection;
+pub use tables::link_stats_table;
 
 /// About the time to drive a city block.
 const TYPICAL_DELAY_MS: Time = 15_000;

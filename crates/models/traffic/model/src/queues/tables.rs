@@ -19,15 +19,18 @@ pub fn tables(settings: &Settings) -> Vec<Table> {
         ("delay_ms", U32),
         ("finished", Bool),
     ];
-    let link_stats = [("link", U32), ("volume", U32), ("mean_travel_ms", U32), ("max_queue", U32)];
     let mut tables = [
         (settings.trips_table, Table::new("trips", &trips)),
-        (settings.link_stats_table, Table::new("link_stats", &link_stats)),
+        (settings.link_stats_table, link_stats_table()),
         (settings.events_table, Table::new("events", &[("link", U32), ("trip", U32)])),
     ];
     tables.sort_by_key(|(position, _)| *position);
     let chosen = tables.into_iter().filter_map(|(position, table)| position.and(Some(table)));
     chosen.chain(settings.delay_tables.iter().flat_map(|_| delay_tables())).collect()
+}
+
+pub fn link_stats_table() -> Table {
+    Table::new("link_stats", &[("link", U32), ("volume", U32), ("mean_travel_ms", U32), ("max_queue", U32)])
 }
 
 pub fn totals(settings: &Settings) -> Vec<Total> {

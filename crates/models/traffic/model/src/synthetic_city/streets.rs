@@ -172,6 +172,7 @@ impl Streets {
             approach: heading.0.into(),
             class: road.class,
             length_m,
+            lanes: road.lanes as f32,
             free_flow_ms: road.free_flow_ms(length_m),
             wave_ms: Link::wave_ms_for(length_m),
             headway_ms: 3_600_000 / (road.lanes * road.lane_capacity),

@@ -37,6 +37,7 @@ impl Roads {
             approach: self.links.iter().filter(|link| link.to == to).count() as u16,
             class: RoadClass::Local,
             length_m: 150.0,
+            lanes: 1.0,
             free_flow_ms: DRIVE_MS as u32,
             wave_ms: WAVE_MS as u32,
             headway_ms,

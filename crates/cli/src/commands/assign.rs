@@ -1,0 +1,66 @@
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tidewarp::{Exit, Models, RunOptions, Time};
+use tidewarp_assign::Rule;
+use tidewarp_study::{Counts, Purpose, Study, roads_of};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// Stops once drivers could save less than this share of their time, such as 1% or 0.01
+    #[arg(long, value_name = "SHARE", default_value = "1%", value_parser = share)]
+    gap: f64,
+    /// Stops after this many iterations in any case
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=999))]
+    iterations: u32,
+    /// Which trips switch routes: those that would save most, or an equal share of all
+    #[arg(long, default_value = "saving", value_parser = rule())]
+    rule: Rule,
+    /// Keeps the plans and delays of every iteration in DIR/runs, and not only those of the last
+    #[arg(long)]
+    keep_iterations: bool,
+    /// Counts for the report to check against: a CSV file with link_id and count, and perhaps from and to
+    #[arg(long, value_name = "FILE")]
+    counts: Option<PathBuf>,
+    /// The minutes in each period of the skims; 0 writes none
+    #[arg(long, value_name = "N", default_value_t = 30)]
+    skim_minutes: u32,
+    #[command(flatten)]
+    run: RunOptions,
+}
+
+pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
+    let scenario = options.run.load_scenario()?;
+    roads_of(&scenario).map_err(Exit::BadInput.mark())?;
+    let read_counts = |path: &PathBuf| {
+        let text =
+            std::fs::read(path).with_context(|| format!("{}: cannot read the counts", path.display()))?;
+        Counts::read(&path.display().to_string(), &text, &scenario).and(Ok(text))
+    };
+    let counts = options.counts.as_ref().map(read_counts).transpose().map_err(Exit::BadInput.mark())?;
+    let purpose = Purpose::Study(Study {
+        goal: options.gap,
+        most_iterations: options.iterations as usize,
+        rule: options.rule,
+        keeps_iterations: options.keep_iterations,
+        skim_period_ms: Some(Time::from(options.skim_minutes) * 60_000).filter(|&ms| ms > 0),
+    });
+    let chain = options.run.launcher.start_chain(scenario, &purpose, &options.run.out, models)?;
+    counts.map(|text| chain.folder().write(Counts::NAME, &text)).transpose()?;
+    purpose.carry_out(chain)
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
+    let share = number.trim().parse::<f64>().ok().map(|number| number / whole);
+    share.filter(|share| (0.0..1.0).contains(share)).ok_or("expected a share under 100%, such as 1% or 0.01")
+}
+
+fn rule() -> impl TypedValueParser<Value = Rule> {
+    let named =
+        |name: String| Rule::NAMES.into_iter().find(|(known, _)| *known == name).map(|(_, rule)| rule);
+    PossibleValuesParser::new(Rule::NAMES.map(|(name, _)| name))
+        .try_map(move |name| named(name).ok_or("no such rule"))
+}

@@ -1,0 +1,42 @@
+use std::path::PathBuf;
+
+use tidewarp::{Chain, Exit, Folder, Launcher, Models};
+use tidewarp_study::{Comparison, Project, Purpose, StudyRecord};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// The folder of a finished study
+    dir: PathBuf,
+    /// The project's TOML file: links to close, widen, change or add
+    #[arg(long, value_name = "FILE")]
+    project: PathBuf,
+    /// The folder for the results
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// How many times the comparison is made, with other draws. More give a narrower interval
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=1000))]
+    seeds: u32,
+    /// Further iterations of both the base and the project, under each seed. The later half are averaged
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=999))]
+    iterations: u32,
+    /// Keeps the plans and delays of every iteration in DIR/runs
+    #[arg(long)]
+    keep_iterations: bool,
+    #[command(flatten)]
+    launcher: Launcher,
+}
+
+pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
+    let folder = Folder::at(std::path::absolute(&options.dir)?);
+    let (study, scenario) = (StudyRecord::of_finished(&folder)?, Chain::scenario_in(&folder)?);
+    let purpose = Purpose::Comparison(Box::new(Comparison {
+        project: Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?,
+        seeds: options.seeds,
+        iterations: options.iterations as usize,
+        keeps_iterations: options.keep_iterations,
+        study_folder: folder.path().into(),
+        study,
+    }));
+    purpose.carry_out(options.launcher.start_chain(scenario, &purpose, &options.out, models)?)
+}

@@ -1,0 +1,70 @@
+//! A study on a cluster that loses a machine, and its disk, in either phase.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use crate::rig::{Cluster, eventually};
+
+fn assign(cluster: &Cluster, out: &str) -> Command {
+    let mut command = cluster.command("assign");
+    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small.toml"));
+    command.args(
+        "--set city.intersections=4000 --set demand.trips=30000 --gap 0 --iterations 7 --no-report"
+            .split(' '),
+    );
+    command.arg("--out").arg(cluster.path(out)).stdout(Stdio::null());
+    command
+}
+
+fn json(path: &Path) -> Value {
+    fs::read(path).map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
+}
+
+fn lose_a_machine_during(phase: &str, choose: fn(&Cluster) -> usize) {
+    let mut cluster = Cluster::start(3);
+    assert!(assign(&cluster, "sequential").arg("--sequential").status().unwrap().success());
+    let (victim, out) = (choose(&cluster), cluster.path("out"));
+    let url = format!("https://{}", cluster.api.addresses[victim]);
+    let mut study = assign(&cluster, "out").args(["--cluster", &url]).spawn().unwrap();
+    let recoveries = |name: &str| {
+        let record = json(&out.join("chain-record.json"));
+        record["runs"].as_array()?.iter().find(|run| run["name"] == name)?["recoveries"].as_u64()
+    };
+    // A run may end just before the blow falls, and then the next of its phase gets another.
+    let was_hit = (2..=6).map(|iteration| format!("{iteration:03}-{phase}")).any(|name| {
+        let is_under_way = || out.join("runs").join(&name).exists() && !cluster.workers(victim).is_empty();
+        eventually("the run to be under way", || {
+            (is_under_way() || recoveries(&name).is_some()).then_some(())
+        });
+        cluster.kill(victim);
+        fs::remove_dir_all(cluster.data(victim)).unwrap();
+        let was_hit = eventually("the run to finish without it", || recoveries(&name)) > 0;
+        let is_copied = |table| out.join("runs").join(&name).join(table).exists();
+        assert!(!is_copied("plans") && !is_copied("link_delays"), "the client fetched the tables of {name}");
+        cluster.boot(victim);
+        was_hit
+    });
+    assert!(study.wait().unwrap().success() && was_hit);
+    assert_eq!(
+        json(&out.join("study.json"))["digest"],
+        json(&cluster.path("sequential/study.json"))["digest"]
+    );
+}
+
+#[test]
+fn a_machine_is_lost_while_loading() {
+    lose_a_machine_during("loading", Cluster::follower);
+}
+
+#[test]
+fn a_machine_is_lost_while_replanning() {
+    lose_a_machine_during("replanning", Cluster::follower);
+}
+
+#[test]
+fn the_coordinator_is_lost_while_replanning() {
+    lose_a_machine_during("replanning", Cluster::coordinator);
+}

@@ -1,0 +1,144 @@
+//! `assign`: one digest however a study is carried out, and a true word on how it ended.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::importing::import_town;
+use crate::rig::{Rig, Running, TOWN};
+
+/// The gap is out of reach, so there are always this many iterations.
+const SIX: &str = "--gap 0 --iterations 6";
+
+fn digest(rig: &Rig, out: &str) -> String {
+    let study = rig.json(&format!("{out}/study.json"));
+    assert_eq!(study["state"], "finished");
+    study["digest"].as_str().unwrap().into()
+}
+
+fn wait_for_iterations(rig: &Rig, study: &mut Running, count: u64) {
+    study.wait_until("iterations are done", || {
+        (rig.json("out/study.json")["iterations"].as_u64() >= Some(count)).then_some(())
+    });
+}
+
+/// The runs whose tables the folder holds.
+fn kept(rig: &Rig, out: &str) -> Vec<String> {
+    let runs = fs::read_dir(rig.path(out).join("runs")).unwrap();
+    let mut names: Vec<String> = runs.map(|run| run.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn a_study_is_the_same_on_any_number_of_workers() {
+    for scenario in [TOWN, "town/scenario.toml"] {
+        let rig = Rig::new();
+        import_town(&rig);
+        rig.ok(&format!("assign {scenario} {SIX} --sequential --out sequential"));
+        rig.ok(&format!("assign {scenario} {SIX} --workers 1 --out one"));
+        rig.ok(&format!(
+            "assign {scenario} {SIX} --workers 5 --machines 3 --churn 0.2 --keep-iterations --out five"
+        ));
+        for out in ["one", "five"] {
+            assert_eq!(digest(&rig, out), digest(&rig, "sequential"));
+            for file in
+                ["iterations.parquet", "routes/part-000000.parquet", "link_times.parquet", "skims.parquet"]
+            {
+                let read = |out| fs::read(rig.path(out).join(file)).unwrap();
+                assert!(read(out) == read("sequential"), "{out}/{file} differs");
+            }
+        }
+        assert_eq!(kept(&rig, "one"), ["005-replanning", "006-loading", "006-replanning"]);
+        assert_eq!(kept(&rig, "five").len(), 13);
+        rig.ok(&format!("assign {scenario} {SIX} --set seed=99 --sequential --out other"));
+        assert_ne!(digest(&rig, "other"), digest(&rig, "sequential"));
+
+        // The last loading stands alone, as any run does.
+        fs::rename(rig.path("five/final"), rig.path("alone")).unwrap();
+        rig.ok("verify alone");
+        rig.ok("report alone");
+    }
+}
+
+#[test]
+fn a_study_that_is_interrupted_and_then_killed_is_resumed() {
+    let rig = Rig::new();
+    let study = format!("assign {TOWN} --set demand.trips=15000 --gap 0 --iterations 12");
+    rig.ok(&format!("{study} --sequential --out whole"));
+    for engine in ["--sequential", "--workers 2"] {
+        let mut running = rig.start(&format!("{study} {engine} --out out"));
+        wait_for_iterations(&rig, &mut running, 2);
+        running.interrupt();
+        let stopped = rig.json("out/study.json");
+        assert_eq!(stopped["state"], "stopped");
+        rig.start(&format!("{study} --out out")).exits_with(2).says("never overwritten");
+
+        let mut running = rig.start("resume out");
+        wait_for_iterations(&rig, &mut running, stopped["iterations"].as_u64().unwrap() + 2);
+        running.process().signal(Signal::KILL);
+        running.wait();
+        assert_eq!(rig.json("out/study.json")["state"], "running");
+        for _ in 0..2 {
+            rig.ok("resume out");
+            assert_eq!(digest(&rig, "out"), digest(&rig, "whole"));
+        }
+        fs::remove_dir_all(rig.path("out")).unwrap();
+    }
+}
+
+#[test]
+fn damaged_plans_stop_a_study_until_it_is_told_to_recompute() {
+    let rig = Rig::new();
+    rig.ok(&format!("assign {TOWN} {SIX} --sequential --out out"));
+    let expected = digest(&rig, "out");
+    fs::copy(
+        rig.path("out/runs/006-replanning/plans/part-000000.parquet"),
+        rig.path("out/runs/005-replanning/plans/part-000000.parquet"),
+    )
+    .unwrap();
+    rig.start("resume out").exits_with(3).says("005-replanning is missing or damaged");
+    rig.ok("resume out --recompute");
+    assert_eq!(digest(&rig, "out"), expected);
+}
+
+#[test]
+fn it_says_whether_it_converged_and_never_calls_gridlock_an_equilibrium() {
+    let rig = Rig::new();
+    let assign = |options: &str, out: &str| {
+        let ended = rig.start(&format!("assign {TOWN} {options} --sequential --out {out}")).exits_with(0);
+        (ended, rig.json(&format!("{out}/study.json")))
+    };
+    let (ended, study) = assign("--gap 3%", "enough");
+    assert!(
+        study["converged"] == true && study["gap"].as_f64() < Some(0.03) && !ended.stderr.contains("warning"),
+        "{study}"
+    );
+
+    let (ended, study) = assign("--iterations 2", "too-few");
+    ended.says("did not converge");
+    assert!(study["converged"] == false && study["iterations"] == 2 && study["gap"].as_f64() > Some(0.01));
+
+    let crush = "--set city.intersections=100 --set demand.trips=80000 --gap 99% --iterations 8";
+    let (ended, study) = assign(crush, "locked");
+    ended.says("locks up").says("against gridlock");
+    assert!(study["converged"] == false && study["locked_up"] == true);
+    assert_eq!(study["history"][7]["storage_percent"], 100);
+}
+
+#[test]
+fn bad_input_starts_nothing() {
+    let rig = Rig::new();
+    rig.write("unknown.csv", "link_id,count\n6,10\nnowhere,20\n");
+    rig.write("period.csv", "link_id,count,from,to\n6,10,07:05,08:00\n");
+    for (arguments, complaint) in [
+        ("phold.toml", "traffic"),
+        ("small.toml --gap 5", "such as 1%"),
+        ("small.toml --set city.rivres=1", "unknown key"),
+        ("small.toml --counts unknown.csv", "unknown.csv:3: no link has the id"),
+        ("small.toml --counts period.csv", "multiples of output.bin"),
+    ] {
+        rig.start(&format!("assign {arguments} --out out")).exits_with(2).says(complaint);
+        assert!(!rig.path("out").exists());
+    }
+}

@@ -1,0 +1,234 @@
+//! The loop of a study: load, replan, and again.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tidewarp_model::Scenario;
+
+use crate::roads::{Changes, seed_draws_only_departures};
+use crate::router::BIN_MS;
+use crate::schedule::{self, TRUE_STORAGE};
+use crate::switching::Rule;
+
+/// The gap is measured on between this many trips and twice as many, or on all if there are fewer.
+const SAMPLED_TRIPS: u64 = 20_000;
+
+/// A loading is cut short if more than this share of its trips are unfinished. It is locked up if, as well, more
+/// than that share of its traversals were forced.
+const MOST_UNFINISHED: f64 = 0.01;
+const MOST_FORCED: f64 = 0.001;
+
+/// Carries out the runs of a study.
+pub trait Runner {
+    /// Runs a scenario to its end. `name` is the same each time the study is gone through, and `inputs` are
+    /// the runs that the scenario reads.
+    fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun>;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FinishedRun {
+    /// What later scenarios call it.
+    pub id: String,
+    /// Of its rows.
+    pub digest: String,
+    pub totals: BTreeMap<String, u64>,
+}
+
+impl FinishedRun {
+    fn total(&self, name: &str) -> Result<u64> {
+        self.totals.get(name).copied().with_context(|| format!("run {} has no total `{name}`", self.id))
+    }
+}
+
+/// One loading, and the replanning that judged it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Iteration {
+    pub plans: FinishedRun,
+    pub loading: FinishedRun,
+    pub replanning: FinishedRun,
+    pub trips: u64,
+    pub unfinished: u64,
+    pub traversals: u64,
+    pub forced_releases: u64,
+    /// The time that all trips really took, counted to the end of the run for the unfinished.
+    pub travel_ms: u64,
+    /// The time that the router takes them to have taken.
+    pub expected_ms: u64,
+    /// The time that the sample could have saved, over the time that it would then have taken.
+    pub gap: f64,
+    pub storage_percent: u32,
+    pub step: u32,
+    pub switched: u64,
+}
+
+impl Iteration {
+    /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough.
+    pub fn has_converged(&self, goal: f64) -> bool {
+        self.gap < goal && !self.has_extra_storage() && !self.is_locked_up()
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.unfinished as f64 > MOST_UNFINISHED * self.trips as f64
+    }
+
+    pub fn is_locked_up(&self) -> bool {
+        self.is_cut_short() && self.forced_releases as f64 > MOST_FORCED * self.traversals as f64
+    }
+
+    pub fn has_extra_storage(&self) -> bool {
+        self.storage_percent > TRUE_STORAGE
+    }
+
+    pub fn vehicle_hours(&self) -> f64 {
+        self.travel_ms as f64 / 3.6e6
+    }
+
+    /// The gap with the times really driven in place of the router's. Where the two differ much, travel
+    /// times by link and bin describe the loading badly.
+    pub fn driven_gap(&self) -> f64 {
+        (1.0 + self.gap) * self.travel_ms.max(1) as f64 / self.expected_ms.max(1) as f64 - 1.0
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the project leaves {0} trips with no way to their destinations")]
+pub struct CutOff(pub u64);
+
+/// A search for equilibrium, as far as it has come. What it does next follows from that alone.
+#[derive(Clone)]
+pub struct Equilibrium {
+    scenario: Scenario,
+    rule: Rule,
+    /// Begins the names of its runs.
+    prefix: String,
+    /// Sets its draws apart from those of other branches.
+    seed: u32,
+    /// A branch carries on the iterations of its study.
+    pub iterations: Vec<Iteration>,
+    /// What the next loading will drive.
+    plans: FinishedRun,
+    trips: u64,
+}
+
+impl Equilibrium {
+    /// Starts from the routes that the scenario's network gives.
+    pub fn start(runner: &mut dyn Runner, scenario: &Scenario, rule: Rule) -> Result<Self> {
+        let plans = runner.run("first-plans", with(scenario, ["first_plans={}".into()]), &[])?;
+        let (scenario, trips) = (scenario.clone(), plans.total("trips")?);
+        Ok(Self { scenario, rule, prefix: String::new(), seed: 0, iterations: Vec::new(), plans, trips })
+    }
+
+    /// Starts from a study's last iteration, with draws of its own: other rolls for switching and, where the
+    /// network allows, other departure times. Seed 0 keeps the study's times.
+    pub fn reseed(
+        runner: &mut dyn Runner,
+        scenario: &Scenario,
+        rule: Rule,
+        study: &[Iteration],
+        seed: u32,
+    ) -> Result<Self> {
+        let last = study.last().context("the study has no iteration")?;
+        let own_seed = scenario.root()?.get("seed").integer(0..=u64::MAX)?.wrapping_add(seed.into());
+        let scenario =
+            with(scenario, seed_draws_only_departures(scenario).then(|| format!("seed={own_seed}")));
+        let redrawn = with(&scenario, [format!("first_plans.routes='{}'", last.plans.id)]);
+        let prefix = format!("seed-{}-", seed + 1);
+        let plans = runner.run(&format!("{prefix}first-plans"), redrawn, &[&last.plans])?;
+        Ok(Self {
+            scenario,
+            rule,
+            prefix,
+            seed,
+            iterations: study.into(),
+            trips: plans.total("trips")?,
+            plans,
+        })
+    }
+
+    /// Goes on from here on changed roads, with the same draws. Before the first loading, only the trips whose
+    /// routes the changes close are moved.
+    pub fn branch(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
+        let project = format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?);
+        let (scenario, prefix) = (with(&self.scenario, [project]), format!("{}{name}-", self.prefix));
+        let mut branch = Self { scenario, prefix, ..self.clone() };
+        let last = self.iterations.last().context("there is no iteration to branch from")?;
+        branch.plans = branch.replan(runner, &format!("{}diversions", branch.prefix), &last.loading, 0)?;
+        match branch.plans.total("cut_off")? {
+            0 => Ok(branch),
+            trips => Err(CutOff(trips).into()),
+        }
+    }
+
+    /// The run that holds what the next loading will drive.
+    pub fn plans(&self) -> &FinishedRun {
+        &self.plans
+    }
+
+    /// `left` is how many iterations may follow this one.
+    pub fn iterate(&mut self, runner: &mut dyn Runner, left: usize) -> Result<&Iteration> {
+        let name = format!("{}{:03}", self.prefix, self.iterations.len() + 1);
+        let storage_percent =
+            if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(&self.iterations) };
+        let step = schedule::step(self.rule, &self.iterations);
+        let only_delays =
+            ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
+        let scenario = with(&self.loading(&self.plans, storage_percent), only_delays);
+        let loading = runner.run(&format!("{name}-loading"), scenario, &[&self.plans])?;
+        let replanning = self.replan(runner, &format!("{name}-replanning"), &loading, step)?;
+        let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
+        self.iterations.push(Iteration {
+            trips: self.trips,
+            unfinished: self.trips - loading.total("trips_finished")?,
+            traversals: loading.total("traversals")?,
+            forced_releases: loading.total("forced_releases")?,
+            travel_ms: loading.total("travel_ms")?,
+            expected_ms: replanning.total("expected_ms")?,
+            gap: (own_ms - best_ms) as f64 / best_ms.max(1) as f64,
+            storage_percent,
+            step,
+            switched: replanning.total("switched")?,
+            plans: std::mem::replace(&mut self.plans, replanning.clone()),
+            loading,
+            replanning,
+        });
+        Ok(&self.iterations[self.iterations.len() - 1])
+    }
+
+    /// The scenario that drives an iteration's loading again, with the tables that the user asked for.
+    pub fn full_loading(&self, iteration: &Iteration) -> Scenario {
+        self.loading(&iteration.plans, iteration.storage_percent)
+    }
+
+    fn loading(&self, plans: &FinishedRun, storage_percent: u32) -> Scenario {
+        with(&self.scenario, [format!("loading={{plans='{}',storage_percent={storage_percent}}}", plans.id)])
+    }
+
+    fn replan(
+        &self,
+        runner: &mut dyn Runner,
+        name: &str,
+        loading: &FinishedRun,
+        step: u32,
+    ) -> Result<FinishedRun> {
+        let keys = [
+            format!("plans='{}'", self.plans.id),
+            format!("loading='{}'", loading.id),
+            format!("rule='{}'", self.rule.name()),
+            format!("step={step}"),
+            format!("draw={}", u64::from(self.seed) << 32 | self.iterations.len() as u64),
+            format!("sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1)),
+        ];
+        runner.run(
+            name,
+            with(&self.scenario, keys.map(|key| format!("replanning.{key}"))),
+            &[&self.plans, loading],
+        )
+    }
+}
+
+fn with(scenario: &Scenario, overrides: impl IntoIterator<Item = String>) -> Scenario {
+    let mut scenario = scenario.clone();
+    scenario.overrides.extend(overrides);
+    scenario
+}

@@ -1,0 +1,104 @@
+//! The first run of a study: it writes down each trip with the route that its network gives it. A comparison
+//! uses it too, to give a study's routes the departure times of another seed.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use tidewarp_model::{
+    Context, EarlierRun, LpId, Model, ModelSpec, Scenario, ScenarioError, Time, Total, TotalFormat,
+};
+use tidewarp_traffic::{Departure, Settings};
+
+use crate::loading::is_study_run;
+use crate::plans::{Plan, Plans, emit_route, planning_spec};
+use crate::roads::{BaseNetwork, Roads};
+use crate::router::Graph;
+
+/// The model for a traffic scenario that has `first_plans`. Each origin has one event.
+pub struct FirstPlans<N> {
+    roads: Roads<N>,
+    span: Range<Time>,
+    /// Plans whose routes replace the network's.
+    routes: Option<EarlierRun>,
+    graph: OnceLock<Graph>,
+}
+
+impl<N: BaseNetwork> Model for FirstPlans<N> {
+    const NAME: &'static str = "traffic";
+
+    /// The trips that start here.
+    type State = u32;
+    type Event = u8;
+    type Cell = ();
+    type Item = ();
+    type TileConstants = (N::Guide, Option<Plans>);
+
+    fn accepts(scenario: &Scenario) -> bool {
+        is_study_run::<N>(scenario, "first_plans")
+    }
+
+    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        scenario.read(|root| {
+            let routes = root
+                .get("first_plans")
+                .get("routes")
+                .optional()
+                .map(|name| name.earlier_run())
+                .transpose()?;
+            let settings = Settings::read(root)?;
+            Ok(Self {
+                roads: Roads::read(root, &settings)?,
+                span: settings.start..settings.end,
+                routes,
+                graph: OnceLock::new(),
+            })
+        })
+    }
+
+    fn spec(&self) -> ModelSpec {
+        ModelSpec {
+            totals: vec![Total::new("trips", TotalFormat::Count)],
+            ..planning_spec(self.roads.base.intersections())
+        }
+    }
+
+    fn constants(&self, lps: Range<LpId>) -> Self::TileConstants {
+        self.graph.get_or_init(|| Graph::new(&self.roads));
+        (self.roads.base.guide(lps.clone()), self.routes.as_ref().map(|run| Plans::read(run, lps)))
+    }
+
+    fn constants_bytes((guide, plans): &Self::TileConstants) -> usize {
+        N::guide_bytes(guide) + plans.as_ref().map_or(0, Plans::bytes)
+    }
+
+    fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        self.roads.base.tile_position(lps)
+    }
+
+    fn start(&self, lp: &mut Context<Self>) {
+        lp.send(lp.id(), 0, 0);
+    }
+
+    fn handle(&self, lp: &mut Context<Self>, _: &u8) {
+        let (network, (guide, earlier), origin) = (&self.roads.base, lp.constants, lp.id());
+        let graph = self.graph.get().expect("the first tile builds it");
+        let routes = earlier.iter().flat_map(|plans| plans.from(origin));
+        let routes: HashMap<_, _> = routes.map(|plan| (plan.trip, plan.route)).collect();
+        let departures = (0..).map_while(|index| network.departure(guide, origin, index));
+        for Departure { time, trip, mut route } in departures.take_while(|next| next.time < self.span.end) {
+            let (time, destination) = (time.max(self.span.start), network.destination(route));
+            if let Some((plans, &route)) = earlier.as_ref().zip(routes.get(&trip)) {
+                plans.emit(lp, &Plan { time, trip, route });
+            } else {
+                let arcs = graph.walk(origin, |at, _| network.next_exit(guide, at, None, &mut route));
+                emit_route(lp, trip, time, destination, &graph.encode(origin, arcs));
+            }
+            *lp.state += 1;
+        }
+    }
+
+    fn close(&self, lp: &mut Context<Self>, _: &[(Time, u8)]) {
+        lp.add_to_total(0, (*lp.state).into());
+    }
+}

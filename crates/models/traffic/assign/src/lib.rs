@@ -1,0 +1,29 @@
+//! Route choice, iterated to a dynamic user equilibrium: no driver could arrive much sooner by another route.
+//!
+//! A study is a chain of ordinary runs, each of which reads the tables of those before it:
+//!
+//! 1. [`FirstPlans`] writes down each trip with the route that its network gives it.
+//! 2. A [`Loading`] drives the plans through the queue model, and writes down the delays.
+//! 3. [`Replanning`] measures the gap under those delays, and moves some trips to their fastest routes.
+//!
+//! [`Equilibrium`] alternates the last two. Nothing here does any I/O. `docs/guide/studies.md` is the user's guide.
+
+mod equilibrium;
+mod first_plans;
+mod loading;
+mod plans;
+mod replanning;
+mod roads;
+mod route;
+mod router;
+mod schedule;
+mod switching;
+
+pub use equilibrium::{CutOff, Equilibrium, FinishedRun, Iteration, Runner};
+pub use first_plans::FirstPlans;
+pub use loading::{Loading, Routed};
+pub use plans::{Plan, Plans};
+pub use replanning::{Replanning, gap_sample_table};
+pub use roads::{BaseNetwork, Changes, LinkChange, Roads, seed_draws_only_departures};
+pub use router::{ArcId, BIN_MS, Graph, Landmarks, Router, Search, TravelTimes};
+pub use switching::{Rule, WHOLE_STEP};

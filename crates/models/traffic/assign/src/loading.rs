@@ -1,0 +1,133 @@
+//! A loading: the queue model, with every trip on the route that an earlier run planned for it.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use tidewarp_model::{EarlierRun, LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_traffic::{Incident, Link, Network, Settings, Traffic};
+
+use crate::plans::{LongRoutes, Plan, Timetable};
+use crate::roads::{BaseNetwork, Roads};
+use crate::route::Route;
+use crate::schedule::TRUE_STORAGE;
+
+/// The model for a traffic scenario that has `loading.plans`.
+pub type Loading<N> = Traffic<Routed<N>>;
+
+pub struct Routed<N> {
+    pub roads: Roads<N>,
+    plans: EarlierRun,
+    /// Of each link's true storage. More keeps a network from locking up.
+    storage_percent: u32,
+    /// Those of all trips, since any vehicle may come by.
+    long_routes: OnceLock<LongRoutes>,
+}
+
+#[derive(Default)]
+pub struct Guide {
+    timetable: Timetable,
+    first: LpId,
+    /// For each intersection, the exit straight on from each approach.
+    straight_on: Vec<Vec<u16>>,
+}
+
+/// Whether a scenario is for a network of this kind, and has the table that marks one of a study's runs.
+pub fn is_study_run<N: Network>(scenario: &Scenario, table: &str) -> bool {
+    scenario.model == "traffic"
+        && N::accepts(scenario)
+        && scenario.root().is_ok_and(|root| root.get(table).optional().is_some())
+}
+
+impl<N: BaseNetwork> Network for Routed<N> {
+    type Guide = Guide;
+    type Route = Route;
+
+    fn accepts(scenario: &Scenario) -> bool {
+        is_study_run::<N>(scenario, "loading")
+    }
+
+    fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
+        let loading = root.get("loading");
+        Ok(Self {
+            roads: Roads::read(root, settings)?,
+            plans: loading.get("plans").earlier_run()?,
+            storage_percent: loading
+                .get("storage_percent")
+                .or(TRUE_STORAGE)
+                .integer(TRUE_STORAGE..=100_000)?,
+            long_routes: OnceLock::new(),
+        })
+    }
+
+    fn intersections(&self) -> u32 {
+        self.roads.base.intersections()
+    }
+
+    fn location(&self, intersection: LpId) -> [f64; 2] {
+        self.roads.base.location(intersection)
+    }
+
+    fn is_centroid(&self, intersection: LpId) -> bool {
+        self.roads.base.is_centroid(intersection)
+    }
+
+    fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        self.roads.base.tile_position(lps)
+    }
+
+    fn least_delay_ms(&self) -> Time {
+        let changed = self
+            .roads
+            .changes
+            .values()
+            .map(|change| change.free_flow_ms.min(Link::wave_ms_for(change.length_m)));
+        changed.map(Time::from).fold(self.roads.base.least_delay_ms(), Time::min)
+    }
+
+    fn links(&self, lps: Range<LpId>) -> Vec<Link> {
+        let mut links = self.roads.links(lps);
+        if self.storage_percent > TRUE_STORAGE {
+            links.iter_mut().for_each(|link| {
+                link.storage = link.places().saturating_mul(self.storage_percent) / TRUE_STORAGE
+            });
+        }
+        links
+    }
+
+    fn incidents(&self, link: &Link) -> Vec<Incident> {
+        self.roads.base.incidents(link)
+    }
+
+    fn guide(&self, lps: Range<LpId>) -> Guide {
+        let long_routes =
+            self.long_routes.get_or_init(|| LongRoutes::read(&self.plans, 0..self.intersections()));
+        let mut straight_on = vec![Vec::new(); lps.len()];
+        for (link, exit) in self.roads.entering(lps.clone()) {
+            let (exits, approach) =
+                (&mut straight_on[(link.to - lps.start) as usize], usize::from(link.approach));
+            exits.resize(exits.len().max(approach + 1), 0);
+            exits[approach] = exit;
+        }
+        Guide { first: lps.start, straight_on, timetable: Timetable::read(&self.plans, lps, long_routes) }
+    }
+
+    fn guide_bytes(guide: &Guide) -> usize {
+        let exits = guide.straight_on.iter().map(|exits| size_of_val(exits) + size_of_val(&**exits));
+        guide.timetable.bytes() + exits.sum::<usize>()
+    }
+
+    fn departure(&self, guide: &Guide, origin: LpId, index: u32) -> Option<Plan> {
+        guide.timetable.from(origin).get(index as usize).copied()
+    }
+
+    #[inline]
+    fn next_exit(&self, guide: &Guide, at: LpId, approach: Option<u16>, route: &mut Route) -> Option<u16> {
+        let straight = approach
+            .map_or(0, |approach| guide.straight_on[(at - guide.first) as usize][usize::from(approach)]);
+        route.next_exit(straight, &self.long_routes.get().expect("the first guide reads them").words)
+    }
+
+    fn destination(&self, route: Route) -> LpId {
+        route.destination
+    }
+}

@@ -1,0 +1,190 @@
+//! Replanning: a run that measures the gap of a loading, and writes the plans for the next.
+//!
+//! It is a model like any other, so it is spread over workers, saved and recovered as any other is. Each origin
+//! is an LP, each event is a batch of its trips, and nothing is sent, so nothing is ever rolled back.
+
+use std::ops::Range;
+use std::sync::{Mutex, OnceLock, PoisonError};
+
+use bytemuck::{Pod, Zeroable, cast};
+use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::hash::mix;
+use tidewarp_model::{
+    Context, EarlierRun, LpId, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total, TotalFormat,
+};
+use tidewarp_traffic::Settings;
+
+use crate::loading::is_study_run;
+use crate::plans::{Plan, Plans, emit_route, planning_spec};
+use crate::roads::{BaseNetwork, Roads};
+use crate::router::{Graph, Landmarks, NEVER, Router, Search, TravelTimes};
+use crate::switching::{Rule, WHOLE_STEP};
+
+/// A worker can attend to its agent only between events.
+const TRIPS_IN_AN_EVENT: usize = 256;
+const GAP_SAMPLE: usize = 2;
+
+/// The trips on which the gap is measured, with the times of their own routes and of the fastest.
+pub fn gap_sample_table() -> Table {
+    Table::new("gap_sample", &[("trip", U32), ("depart", U64), ("own_ms", U32), ("best_ms", U32)])
+}
+
+/// The model for a traffic scenario that has `replanning`.
+pub struct Replanning<N> {
+    roads: Roads<N>,
+    plans: EarlierRun,
+    loading: EarlierRun,
+    rule: Rule,
+    step: u32,
+    /// Decides, with a trip's number, its roll.
+    draw: u64,
+    /// One trip in this many is in the sample.
+    sample_one_in: u64,
+    router: OnceLock<(Router, Landmarks)>,
+    search: Mutex<Search>,
+}
+
+/// The totals of an origin, and so of the run.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Tally {
+    /// Over the sample.
+    own_ms: u64,
+    best_ms: u64,
+    /// Over all trips.
+    expected_ms: u64,
+    switched: u64,
+    /// The trips whose routes are closed, and that have no other.
+    cut_off: u64,
+}
+
+impl Tally {
+    const NAMES: [&str; 5] = ["own_ms", "best_ms", "expected_ms", "switched", "cut_off"];
+}
+
+impl<N: BaseNetwork> Model for Replanning<N> {
+    const NAME: &'static str = "traffic";
+
+    type State = Tally;
+    /// The number of a batch among its origin's.
+    type Event = u32;
+    type Cell = ();
+    type Item = ();
+    type TileConstants = Plans;
+
+    fn accepts(scenario: &Scenario) -> bool {
+        is_study_run::<N>(scenario, "replanning")
+    }
+
+    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        scenario.read(|root| {
+            let (settings, keys) = (Settings::read(root)?, root.get("replanning"));
+            Ok(Self {
+                roads: Roads::read(root, &settings)?,
+                plans: keys.get("plans").earlier_run()?,
+                loading: keys.get("loading").earlier_run()?,
+                rule: keys.get("rule").choice(&Rule::NAMES)?,
+                step: keys.get("step").integer(0..=2 * WHOLE_STEP)?,
+                draw: mix(mix(settings.seed) ^ keys.get("draw").integer(0..=u64::MAX)?),
+                sample_one_in: keys.get("sample_one_in").integer(1..=u64::MAX)?,
+                router: OnceLock::new(),
+                search: Mutex::default(),
+            })
+        })
+    }
+
+    fn spec(&self) -> ModelSpec {
+        let mut spec = planning_spec(self.roads.base.intersections());
+        spec.tables.push(gap_sample_table());
+        ModelSpec { totals: Tally::NAMES.map(|name| Total::new(name, TotalFormat::Count)).into(), ..spec }
+    }
+
+    fn constants(&self, lps: Range<LpId>) -> Plans {
+        self.router();
+        Plans::read(&self.plans, lps)
+    }
+
+    fn constants_bytes(plans: &Plans) -> usize {
+        plans.bytes()
+    }
+
+    fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        self.roads.base.tile_position(lps)
+    }
+
+    fn start(&self, lp: &mut Context<Self>) {
+        for batch in 0..lp.constants.from(lp.id()).len().div_ceil(TRIPS_IN_AN_EVENT) {
+            lp.send(lp.id(), 0, batch as u32);
+        }
+    }
+
+    fn handle(&self, lp: &mut Context<Self>, batch: &u32) {
+        // Each search starts afresh, so one that a panic cut short does no harm.
+        let mut search = self.search.lock().unwrap_or_else(PoisonError::into_inner);
+        for plan in lp
+            .constants
+            .from(lp.id())
+            .iter()
+            .skip(*batch as usize * TRIPS_IN_AN_EVENT)
+            .take(TRIPS_IN_AN_EVENT)
+        {
+            self.replan(lp, plan, &mut search);
+        }
+    }
+
+    fn close(&self, lp: &mut Context<Self>, _: &[(Time, u32)]) {
+        let totals: [u64; Tally::NAMES.len()] = cast(*lp.state);
+        totals.into_iter().enumerate().for_each(|(total, amount)| lp.add_to_total(total, amount));
+    }
+}
+
+impl<N: BaseNetwork> Replanning<N> {
+    fn router(&self) -> &(Router, Landmarks) {
+        self.router.get_or_init(|| {
+            let graph = Graph::new(&self.roads);
+            let (landmarks, times) = (Landmarks::new(&graph), TravelTimes::read(&self.loading, &graph));
+            (Router { graph, times }, landmarks)
+        })
+    }
+
+    fn replan(&self, lp: &mut Context<Self>, plan: &Plan, search: &mut Search) {
+        let ((router, landmarks), plans) = (self.router(), lp.constants);
+        let (origin, destination, trip) = (lp.id(), plan.route.destination, u64::from(plan.trip));
+        let own_ms = router.route_ms(plan.time, router.graph.follow(origin, plan, plans));
+        let least_saving = self.rule.least_saving(self.step, mix(self.draw ^ trip) as u32);
+        let to_beat_ms = match (own_ms, least_saving) {
+            (None, _) => NEVER,
+            (Some(own_ms), Some(share)) => own_ms - ((u64::from(own_ms) * u64::from(share)) >> 32) as u32,
+            (Some(_), None) => 0,
+        };
+        let sampled_ms = own_ms.filter(|_| mix(trip).is_multiple_of(self.sample_one_in));
+        let best_ms = router.fastest(
+            search,
+            landmarks,
+            [origin, destination],
+            plan.time,
+            sampled_ms.unwrap_or(to_beat_ms),
+        );
+
+        lp.state.expected_ms += own_ms.map_or(0, u64::from);
+        if let Some(own_ms) = sampled_ms {
+            let [own_ms, best_ms] = [own_ms, best_ms.unwrap_or(own_ms)].map(u64::from);
+            lp.state.own_ms += own_ms;
+            lp.state.best_ms += best_ms;
+            lp.emit(GAP_SAMPLE, &[trip, plan.time, own_ms, best_ms]);
+        }
+        if best_ms.is_some_and(|best_ms| best_ms < to_beat_ms) {
+            lp.state.switched += 1;
+            emit_route(
+                lp,
+                plan.trip,
+                plan.time,
+                destination,
+                &router.graph.encode(origin, search.route(destination)),
+            );
+        } else {
+            lp.state.cut_off += u64::from(own_ms.is_none());
+            plans.emit(lp, plan);
+        }
+    }
+}

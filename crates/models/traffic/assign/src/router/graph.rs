@@ -1,0 +1,105 @@
+//! The whole network in the form that searches want.
+
+use std::ops::Range;
+
+use tidewarp_model::LpId;
+use tidewarp_traffic::Network;
+
+use crate::plans::{Plan, Plans};
+use crate::roads::Roads;
+use crate::route::Encoded;
+
+/// A link's place in the graph: its exit, counted on from those of the intersections before.
+pub type ArcId = u32;
+
+/// The time of a closed link, and of a route that uses one.
+pub const NEVER: u32 = u32::MAX;
+
+pub struct Graph {
+    /// Where each intersection's arcs begin, and then where the last one's end.
+    starts: Vec<ArcId>,
+    arcs: Vec<Arc>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Arc {
+    pub to: LpId,
+    /// [`NEVER`] if it is closed, or only fills a gap in the numbering of exits.
+    pub empty_ms: u32,
+    straight_on: u16,
+    pub enters_centroid: bool,
+}
+
+impl Graph {
+    pub fn new<N: Network>(roads: &Roads<N>) -> Self {
+        let mut starts = vec![0; roads.base.intersections() as usize + 1];
+        let mut links = Vec::new();
+        for (link, straight_on) in roads.all_entering() {
+            let exits = &mut starts[link.from as usize + 1];
+            *exits = (*exits).max(u32::from(link.exit) + 1);
+            let empty_ms = if roads.is_closed(&link) { NEVER } else { link.empty_ms().min(NEVER - 1) };
+            let enters_centroid = roads.base.is_centroid(link.to);
+            links.push((link.from, link.exit, Arc { to: link.to, empty_ms, straight_on, enters_centroid }));
+        }
+        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+        let gap = Arc { to: 0, empty_ms: NEVER, straight_on: 0, enters_centroid: false };
+        let mut graph = Self { arcs: vec![gap; starts[starts.len() - 1] as usize], starts };
+        for (from, exit, arc) in links {
+            let id = graph.arc_id(from, exit);
+            graph.arcs[id as usize] = arc;
+        }
+        graph
+    }
+
+    pub fn intersections(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    pub fn arcs(&self) -> usize {
+        self.arcs.len()
+    }
+
+    #[inline]
+    pub fn arc(&self, id: ArcId) -> &Arc {
+        &self.arcs[id as usize]
+    }
+
+    #[inline]
+    pub fn arc_id(&self, from: LpId, exit: u16) -> ArcId {
+        self.starts[from as usize] + u32::from(exit)
+    }
+
+    #[inline]
+    pub fn leaving(&self, from: LpId) -> Range<ArcId> {
+        self.starts[from as usize]..self.starts[from as usize + 1]
+    }
+
+    /// The arcs of a plan's route.
+    pub fn follow(&self, origin: LpId, plan: &Plan, plans: &Plans) -> impl Iterator<Item = ArcId> {
+        let mut route = plan.route;
+        self.walk(origin, move |_, straight| route.next_exit(straight, &plans.long_routes.words))
+    }
+
+    /// Goes wherever `next_exit` says, which is told each intersection and the exit straight on there.
+    pub(crate) fn walk(
+        &self,
+        origin: LpId,
+        mut next_exit: impl FnMut(LpId, u16) -> Option<u16>,
+    ) -> impl Iterator<Item = ArcId> {
+        let (mut at, mut straight) = (origin, 0);
+        std::iter::from_fn(move || {
+            let id = self.arc_id(at, next_exit(at, straight)?);
+            Arc { to: at, straight_on: straight, .. } = *self.arc(id);
+            Some(id)
+        })
+    }
+
+    pub(crate) fn encode(&self, origin: LpId, arcs: impl IntoIterator<Item = ArcId>) -> Encoded {
+        let (mut at, mut straight) = (origin, 0);
+        Encoded::new(arcs.into_iter().map(|id| {
+            let step = ((id - self.arc_id(at, 0)) as u16, straight);
+            Arc { to: at, straight_on: straight, .. } = *self.arc(id);
+            step
+        }))
+    }
+}

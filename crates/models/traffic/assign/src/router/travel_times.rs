@@ -1,0 +1,142 @@
+//! How long each link took in a loading, by the moment of entering it.
+//!
+//! Entering later never means leaving earlier, which is what lets a search settle each intersection once.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewarp_model::{EarlierRun, LpId, Time};
+use tidewarp_traffic::delay_tables;
+
+use super::graph::{ArcId, Graph, NEVER};
+
+/// The bins in which loadings report delays. At 15 minutes the gap stalls twice as high.
+pub const BIN_MS: Time = 300_000;
+
+pub struct TravelTimes {
+    /// By arc. Most links are never delayed, and have an empty one.
+    profiles: Vec<Profile>,
+    marks_ms: Vec<u32>,
+    /// For each first link, the departures that had to wait for it and when they got on, in order.
+    origin_waits: HashMap<ArcId, Vec<[Time; 2]>>,
+}
+
+/// A link's times at some consecutive multiples of [`BIN_MS`]. The first and the last are the empty link's.
+#[derive(Clone, Copy, Default)]
+struct Profile {
+    first_mark: u32,
+    /// How many, less one.
+    spans: u32,
+    position: u32,
+}
+
+/// A moment of entering a link, and the time that it then took.
+#[derive(Clone, Copy)]
+struct Passage {
+    entered: Time,
+    travel_ms: u32,
+}
+
+impl TravelTimes {
+    pub fn read(loading: &EarlierRun, graph: &Graph) -> Self {
+        let [link_delays, origin_waits] = delay_tables();
+        let mut times = Self {
+            profiles: vec![Profile::default(); graph.arcs()],
+            marks_ms: Vec::new(),
+            origin_waits: HashMap::new(),
+        };
+        let mut passages = BTreeMap::<ArcId, Vec<Passage>>::new();
+        loading.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
+            let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
+            let passage = Passage { entered, travel_ms: travel_ms as u32 };
+            passages.entry(graph.arc_id(from as LpId, exit as u16)).or_default().push(passage);
+        });
+        for (arc, passages) in passages.into_iter().filter(|(arc, _)| graph.arc(*arc).empty_ms != NEVER) {
+            times.profiles[arc as usize] = times.add_profile(&passages, graph.arc(arc).empty_ms);
+        }
+        loading.read(&origin_waits, EarlierRun::ALL_ROWS, |row| {
+            let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
+            let waits = times.origin_waits.entry(graph.arc_id(origin as LpId, exit as u16)).or_default();
+            waits.push([got_on - wait_ms, got_on]);
+        });
+        times
+    }
+
+    /// `None` if it is as fast as the empty link.
+    #[inline]
+    pub fn delayed_ms(&self, arc: ArcId, entered: Time) -> Option<u32> {
+        let Profile { first_mark, spans, position } = self.profiles[arc as usize];
+        let span = ((entered / BIN_MS) as u32).wrapping_sub(first_mark);
+        (span < spans).then(|| {
+            let (mark, past) = ((position + span) as usize, entered % BIN_MS);
+            let [before, after] = [mark, mark + 1].map(|mark| Time::from(self.marks_ms[mark]));
+            ((before * (BIN_MS - past) + after * past) / BIN_MS) as u32
+        })
+    }
+
+    /// A trip gets on its first link no sooner than the one that was in line before it.
+    pub fn origin_wait_ms(&self, arc: ArcId, depart: Time) -> u32 {
+        let waits = self.origin_waits(arc);
+        let ahead = &waits[..waits.partition_point(|&[departed, _]| departed <= depart)];
+        ahead.last().map_or(0, |&[_, got_on]| got_on.saturating_sub(depart) as u32)
+    }
+
+    pub fn origin_waits(&self, arc: ArcId) -> &[[Time; 2]] {
+        self.origin_waits.get(&arc).map_or(&[], Vec::as_slice)
+    }
+
+    /// The moments between which a delayed link's time runs straight, with its time at each.
+    pub fn marks(&self, arc: ArcId) -> impl Iterator<Item = (Time, u32)> {
+        let Profile { first_mark, spans, position } = self.profiles[arc as usize];
+        let marks = (0..=spans).filter(move |_| spans > 0);
+        marks.map(move |mark| {
+            (Time::from(first_mark + mark) * BIN_MS, self.marks_ms[(position + mark) as usize])
+        })
+    }
+
+    fn add_profile(&mut self, delayed: &[Passage], empty_ms: u32) -> Profile {
+        let curve = with_empty_bins(delayed, empty_ms);
+        let (first_mark, position) = (curve[0].entered / BIN_MS, self.marks_ms.len());
+        let mut travel_ms = empty_ms;
+        self.marks_ms.push(travel_ms);
+        for entered in (first_mark + 1..).map(|mark| mark * BIN_MS) {
+            let next = curve.partition_point(|passage| passage.entered <= entered);
+            let seen_ms =
+                curve.get(next).map_or(empty_ms, |after| interpolate(curve[next - 1], *after, entered));
+            travel_ms = seen_ms.max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
+            self.marks_ms.push(travel_ms);
+            if next == curve.len() && travel_ms == empty_ms {
+                break;
+            }
+        }
+        Profile {
+            first_mark: first_mark as u32,
+            spans: (self.marks_ms.len() - position - 1) as u32,
+            position: position as u32,
+        }
+    }
+}
+
+/// Adds a passage with no delay on each side of every stretch of delayed bins. Entries rise strictly.
+fn with_empty_bins(delayed: &[Passage], empty_ms: u32) -> Vec<Passage> {
+    let left = |passage: &Passage| passage.entered + Time::from(passage.travel_ms);
+    let empty = |entered| Passage { entered, travel_ms: empty_ms };
+    let mut curve: Vec<Passage> = Vec::new();
+    for stretch in delayed.chunk_by(|one, next| left(next) < left(one) + 2 * BIN_MS) {
+        let before = empty(stretch[0].entered.saturating_sub(BIN_MS));
+        let after = empty(left(&stretch[stretch.len() - 1]) + BIN_MS - Time::from(empty_ms));
+        for &passage in [&[before], stretch, &[after]].into_iter().flatten() {
+            // Of two that contradict each other the slower is kept: a link that lets nobody out only looks empty.
+            let contradicts = |last: &Passage| last.entered >= passage.entered;
+            while curve.pop_if(|last| contradicts(last) && last.travel_ms <= passage.travel_ms).is_some() {}
+            if !curve.last().is_some_and(contradicts) {
+                curve.push(passage);
+            }
+        }
+    }
+    curve
+}
+
+fn interpolate(before: Passage, after: Passage, entered: Time) -> u32 {
+    let (past, ahead) = (u128::from(entered - before.entered), u128::from(after.entered - entered));
+    ((u128::from(before.travel_ms) * ahead + u128::from(after.travel_ms) * past) / (past + ahead)) as u32
+}

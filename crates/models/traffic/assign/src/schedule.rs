@@ -1,0 +1,60 @@
+//! How far each iteration moves, and how a network that locks up is eased out of it. Both follow from the
+//! iterations before. `journal/switching-rule.md` has the trials behind the figures.
+
+use crate::equilibrium::Iteration;
+use crate::switching::{Rule, WHOLE_STEP};
+
+const FIRST_STEP: u32 = WHOLE_STEP * 35 / 100;
+const LEAST_STEP: u32 = WHOLE_STEP / 32;
+const GREATEST_STEP: u32 = WHOLE_STEP * 3 / 2;
+/// A gap that grows by more than this factor shows an overshoot, and not just noise.
+const OVERSHOOT: f64 = 1.02;
+const LARGE_OVERSHOOT: f64 = 1.1;
+
+/// The storage of the links, in percent of the truth, on the way out of gridlock.
+const STORAGE_PERCENTS: [u32; 8] = [800, 400, 250, 180, 145, 125, 110, TRUE_STORAGE];
+pub const TRUE_STORAGE: u32 = 100;
+/// Many first loadings lock up, and replanning alone cures most of them.
+const LOCKED_ITERATIONS: usize = 4;
+/// Storage is taken away once the gap is under this, or has had so many iterations to get there.
+const SETTLED_GAP: f64 = 0.05;
+const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
+
+pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
+    match (rule, earlier) {
+        (Rule::Msa, _) => WHOLE_STEP / (earlier.len() as u32 + 2),
+        (Rule::Saving, [.., before, last]) if last.gap < before.gap => {
+            (last.step * 6 / 5).min(greatest_step(earlier))
+        }
+        (Rule::Saving, [.., before, last]) if last.gap > before.gap * OVERSHOOT => {
+            (last.step * 3 / 5).max(LEAST_STEP)
+        }
+        (Rule::Saving, [.., last]) => last.step,
+        (Rule::Saving, []) => FIRST_STEP,
+    }
+}
+
+/// Sparse traffic needs steps over 1, and heavy traffic cannot bear them.
+fn greatest_step(earlier: &[Iteration]) -> u32 {
+    let overshot =
+        |pair: &[Iteration]| pair[0].step > WHOLE_STEP && pair[1].gap > pair[0].gap * LARGE_OVERSHOOT;
+    if earlier.windows(2).any(overshot) { WHOLE_STEP } else { GREATEST_STEP }
+}
+
+/// In gridlock every route is slow, so travel times no longer show a way out. Longer links let the queues stand
+/// without blocking each other, and they shrink back while the routes adapt. This is tried once.
+pub fn storage_percent(earlier: &[Iteration]) -> u32 {
+    let Some(last) = earlier.last() else { return TRUE_STORAGE };
+    let at_this_level =
+        earlier.iter().rev().take_while(|iteration| iteration.storage_percent == last.storage_percent);
+    if last.storage_percent == TRUE_STORAGE {
+        let was_tried = at_this_level.clone().count() < earlier.len();
+        let is_stuck =
+            at_this_level.take_while(|iteration| iteration.is_locked_up()).count() >= LOCKED_ITERATIONS;
+        return if is_stuck && !was_tried { STORAGE_PERCENTS[0] } else { TRUE_STORAGE };
+    }
+    let has_settled = last.gap < SETTLED_GAP && !last.is_locked_up();
+    let goes_down = has_settled || at_this_level.count() >= MOST_ITERATIONS_AT_A_LEVEL;
+    let lower = STORAGE_PERCENTS.into_iter().find(|&percent| percent < last.storage_percent);
+    lower.filter(|_| goes_down).unwrap_or(last.storage_percent)
+}

@@ -1,0 +1,87 @@
+//! Vehicles drive the routes that were planned for them, and iterating brings the gap down.
+
+use std::collections::HashMap;
+
+use tidewarp_assign::{Equilibrium, Graph, Loading, Plans, Rule};
+use tidewarp_model::{EarlierRun, Model};
+use tidewarp_traffic::{City, Network, SyntheticTraffic};
+
+use crate::rig::{Memory, town};
+
+#[test]
+fn the_first_loading_is_the_plain_run_and_its_total_is_that_of_the_trips() {
+    let (mut memory, scenario) = (Memory::default(), town(&["end=08:20"]));
+    let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
+    let first = study.iterate(&mut memory, 1).unwrap().clone();
+    let (_, plain) = tidewarp_sequential::run(&SyntheticTraffic::from_scenario(&scenario).unwrap()).unwrap();
+    let (_, loaded) =
+        tidewarp_sequential::run(&memory.model::<Loading<City>>(&study.full_loading(&first))).unwrap();
+    assert!(loaded == plain);
+
+    let trips = || plain[0].chunks(10);
+    assert!(first.unfinished > 0);
+    assert_eq!(first.unfinished, trips().filter(|trip| trip[9] == 0).count() as u64);
+    assert_eq!(first.travel_ms, trips().map(|trip| trip[0] - trip[5]).sum::<u64>());
+}
+
+#[test]
+fn every_vehicle_drives_its_plan_whether_it_carries_the_route_or_not() {
+    let long_trips = [
+        "city.intersections=10000",
+        "demand.trips=4000",
+        "demand.mean_links=90",
+        "end=11:00",
+        "output.tables=[events]",
+    ];
+    let mut memory = Memory::default();
+    // This rule moves half of the trips at once, and searches find more winding routes than the city gives.
+    let mut study = Equilibrium::start(&mut memory, &town(&long_trips), Rule::Msa).unwrap();
+    let last = [2, 1, 0].map(|left| study.iterate(&mut memory, left).unwrap().clone())[2].clone();
+    let (loading, plans) =
+        (memory.model::<Loading<City>>(&study.full_loading(&last)), memory.runs().named(&last.plans.id));
+    let mut stored_words = 0;
+    plans.read(&Plans::tables()[1], EarlierRun::ALL_ROWS, |_| stored_words += 1);
+    assert!(stored_words > 50, "{stored_words}");
+
+    let (graph, intersections) = (Graph::new(&loading.network.roads), loading.network.intersections());
+    let arcs: HashMap<_, _> = loading
+        .network
+        .all_links()
+        .map(|link| (u64::from(link.id), graph.arc_id(link.from, link.exit)))
+        .collect();
+    let mut driven = HashMap::<u32, Vec<u32>>::new();
+    for event in tidewarp_sequential::run(&loading).unwrap().1[0].chunks(4) {
+        driven.entry(event[3] as u32).or_default().push(arcs[&event[2]]);
+    }
+    let plans = Plans::read(&plans, 0..intersections);
+    for (origin, plan) in
+        (0..intersections).flat_map(|origin| plans.from(origin).iter().map(move |plan| (origin, plan)))
+    {
+        let planned: Vec<u32> = graph.follow(origin, plan, &plans).collect();
+        assert_eq!(planned.last().map_or(origin, |&arc| graph.arc(arc).to), plan.route.destination);
+        assert_eq!(driven.remove(&plan.trip).unwrap_or_default(), planned, "trip {}", plan.trip);
+    }
+    assert!(driven.is_empty());
+}
+
+#[test]
+fn both_rules_bring_the_gap_and_the_time_on_the_road_down() {
+    for rule in [Rule::Saving, Rule::Msa] {
+        let mut memory = Memory::default();
+        let mut study = Equilibrium::start(&mut memory, &town(&[]), rule).unwrap();
+        for left in (0..25).rev() {
+            study.iterate(&mut memory, left).unwrap();
+        }
+        let [first, .., last] = &study.iterations[..] else { unreachable!() };
+        assert!(
+            first.gap > 0.2 && last.gap < first.gap / 10.0,
+            "{rule:?}: from {} to {}",
+            first.gap,
+            last.gap
+        );
+        assert!(
+            last.travel_ms < first.travel_ms * 9 / 10 && last.driven_gap().abs() < 0.05,
+            "{rule:?}: {last:?}"
+        );
+    }
+}

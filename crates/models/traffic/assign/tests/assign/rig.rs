@@ -1,0 +1,69 @@
+//! Carries out a study's runs on a synthetic city.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewarp_assign::{FinishedRun, FirstPlans, Loading, Replanning, Runner};
+use tidewarp_model::{EarlierRuns, Model, Scenario};
+use tidewarp_rows::{PartReader, PartStore, encode_part};
+use tidewarp_traffic::City;
+
+/// A congested town of 12,000 trips, with a closure.
+pub fn town(overrides: &[&str]) -> Scenario {
+    let smaller = [
+        "city.intersections=1600",
+        "demand.trips=12000",
+        "demand.hotspot.0.radius=0.02",
+        "incident.0.capacity=0",
+        "incident.0.radius=0.06",
+    ];
+    Scenario::new(
+        "small.toml",
+        include_str!("../../../../../../scenarios/small.toml"),
+        &[&smaller, overrides].concat(),
+    )
+    .unwrap()
+}
+
+/// Each table of each run, as one part.
+#[derive(Clone, Default)]
+pub struct Memory(HashMap<(String, String), Bytes>);
+
+impl PartStore for Memory {
+    fn count(&mut self, _: &str, _: &str) -> Result<usize, String> {
+        Ok(1)
+    }
+
+    fn fetch(&mut self, run: &str, table: &str, _: usize) -> Result<Bytes, String> {
+        self.0.get(&(run.into(), table.into())).cloned().ok_or_else(|| "there is no such table".into())
+    }
+}
+
+impl Memory {
+    pub fn runs(&self) -> EarlierRuns {
+        EarlierRuns(Some(Arc::new(PartReader::new(self.clone()))))
+    }
+
+    pub fn model<M: Model>(&self, scenario: &Scenario) -> M {
+        M::from_scenario(&Scenario { earlier_runs: self.runs(), ..scenario.clone() }).unwrap()
+    }
+
+    fn run_as<M: Model>(&mut self, name: &str, scenario: &Scenario) -> Option<FinishedRun> {
+        let model: M = M::accepts(scenario).then(|| self.model(scenario))?;
+        let (spec, (outcome, rows)) = (model.spec(), tidewarp_sequential::run(&model).unwrap());
+        for (table, words) in spec.tables.iter().zip(rows) {
+            self.0.insert((name.into(), table.name.clone()), encode_part(table, &words).unwrap().parquet);
+        }
+        let totals = spec.totals.into_iter().map(|total| total.name).zip(outcome.totals).collect();
+        Some(FinishedRun { id: name.into(), digest: String::new(), totals })
+    }
+}
+
+impl Runner for Memory {
+    fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
+        let run = self.run_as::<FirstPlans<City>>(name, &scenario);
+        let run = run.or_else(|| self.run_as::<Loading<City>>(name, &scenario));
+        Ok(run.or_else(|| self.run_as::<Replanning<City>>(name, &scenario)).unwrap())
+    }
+}

@@ -1,0 +1,100 @@
+//! The router, against a plain time-dependent Dijkstra. `benchmarks/check-gap.py` does the same for any study.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use tidewarp_assign::{Equilibrium, Graph, Landmarks, Loading, Plans, Router, Rule, Search, TravelTimes};
+use tidewarp_model::{LpId, Time};
+use tidewarp_traffic::City;
+
+use crate::rig::{Memory, town};
+
+/// The router for the town's first loading, and the plans that were driven.
+fn jammed_town() -> (Router, Plans) {
+    let mut memory = Memory::default();
+    let mut study = Equilibrium::start(&mut memory, &town(&["end=08:40"]), Rule::Saving).unwrap();
+    let first = study.iterate(&mut memory, 1).unwrap().clone();
+    let graph = Graph::new(&memory.model::<Loading<City>>(&study.full_loading(&first)).network.roads);
+    let plans = Plans::read(&memory.runs().named(&first.plans.id), 0..graph.intersections());
+    (Router { times: TravelTimes::read(&memory.runs().named(&first.loading.id), &graph), graph }, plans)
+}
+
+/// The arrival and the route. Of equal arrivals, that by the lower arc wins.
+fn dijkstra(
+    Router { graph, times }: &Router,
+    [origin, destination]: [LpId; 2],
+    depart: Time,
+) -> (Time, Vec<u32>) {
+    let mut settled = vec![None; graph.intersections() as usize];
+    let mut open = BinaryHeap::from([Reverse((depart, 0, origin, origin))]);
+    loop {
+        let Reverse((now, arc, previous, mut at)) = open.pop().unwrap();
+        if settled[at as usize].is_some() {
+            continue;
+        }
+        settled[at as usize] = Some((arc, previous));
+        if at == destination {
+            let back = std::iter::from_fn(|| {
+                settled[at as usize].filter(|_| at != origin).inspect(|step| at = step.1)
+            });
+            return (now, back.map(|(arc, _)| arc).collect::<Vec<_>>().into_iter().rev().collect());
+        }
+        for id in graph.leaving(at).filter(|&id| graph.arc(id).empty_ms != u32::MAX) {
+            let entered = now + if at == origin { times.origin_wait_ms(id, now).into() } else { 0 };
+            let travel_ms = times.delayed_ms(id, entered).unwrap_or(graph.arc(id).empty_ms);
+            open.push(Reverse((entered + Time::from(travel_ms), id, at, graph.arc(id).to)));
+        }
+    }
+}
+
+#[test]
+fn the_router_finds_dijkstras_routes_and_a_limit_hides_only_slower_ones() {
+    let (router, plans) = jammed_town();
+    let (landmarks, mut search, mut trips, mut faster) =
+        (Landmarks::new(&router.graph), Search::default(), 0, 0);
+    for origin in 0..router.graph.intersections() {
+        for plan in plans.from(origin) {
+            let (ends, depart) = ([origin, plan.route.destination], plan.time);
+            let (arrival, route) = dijkstra(&router, ends, depart);
+            let best_ms = (arrival - depart) as u32;
+            for (limit_ms, found) in
+                [(best_ms, None), (best_ms + 1, Some(best_ms)), (u32::MAX, Some(best_ms))]
+            {
+                assert_eq!(
+                    router.fastest(&mut search, &landmarks, ends, depart, limit_ms),
+                    found,
+                    "trip {}",
+                    plan.trip
+                );
+                assert!(found.is_none() || search.route(ends[1]) == route, "trip {}", plan.trip);
+            }
+            assert_eq!(router.route_ms(depart, route), Some(best_ms));
+            trips += 1;
+            faster +=
+                u32::from(router.route_ms(depart, router.graph.follow(origin, plan, &plans)) > Some(best_ms));
+        }
+    }
+    assert!(trips >= 10_000 && faster > trips / 4, "{faster} of {trips}");
+}
+
+#[test]
+fn nobody_gains_by_entering_later_and_no_link_is_faster_than_when_empty() {
+    let (Router { graph, times }, _) = jammed_town();
+    let (mut longest_ms, mut longest_wait_ms) = (0, 0);
+    for arc in 0..graph.arcs() as u32 {
+        let moments = || (6 * 3_600_000..11 * 3_600_000).step_by(7919);
+        let travel_ms = |entered| times.delayed_ms(arc, entered).unwrap_or(graph.arc(arc).empty_ms);
+        assert!(moments().map(|entered| entered + Time::from(travel_ms(entered))).is_sorted(), "arc {arc}");
+        assert!(
+            moments().map(|depart| depart + Time::from(times.origin_wait_ms(arc, depart))).is_sorted(),
+            "arc {arc}"
+        );
+        assert!(moments().all(|entered| travel_ms(entered) >= graph.arc(arc).empty_ms), "arc {arc}");
+        longest_ms =
+            moments().filter_map(|entered| times.delayed_ms(arc, entered)).fold(longest_ms, u32::max);
+        longest_wait_ms =
+            moments().map(|depart| times.origin_wait_ms(arc, depart)).fold(longest_wait_ms, u32::max);
+    }
+    // The closure lasts 20 minutes, in which its links let nobody out.
+    assert!(longest_ms > 600_000 && longest_wait_ms > 600_000, "{longest_ms}, {longest_wait_ms}");
+}

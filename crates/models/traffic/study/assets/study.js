@@ -1,0 +1,93 @@
+// The report of a study or of a comparison, from the data that page.rs put in it.
+"use strict";
+
+const report = JSON.parse(byId("data").textContent);
+const ITERATION_AXIS = { write: format.count, steps: [1, 2, 5, 10, 20, 50, 100, 200, 500] };
+const gapText = (gap) => `${(100 * gap).toFixed(2)}%`;
+const hoursText = (hours) => hours.toLocaleString("en-US", { maximumFractionDigits: Math.abs(hours) < 1000 ? 1 : 0 });
+
+function showHeader(title, subtitle, warnings, loadingTitle) {
+  byId("title").textContent = title;
+  document.title = `${title} · Tidewarp`;
+  byId("subtitle").textContent = subtitle;
+  byId("warnings").append(...warnings.map((warning) => element("p.warning", warning)));
+  byId("loading-title").textContent = loadingTitle;
+}
+
+/** Each line is a series with its `values`, one for each iteration. */
+function byIteration(title, note, options, lines) {
+  const numbers = lines[0].values.map((_, index) => index + 1);
+  const xRange = [1, Math.max(2, numbers.length)];
+  chart(card(byId("study"), title, note), { x: ITERATION_AXIS, xRange, series: lines, ...options }).setData([
+    numbers,
+    ...lines.map(({ values }) => values),
+  ]);
+}
+
+const aroundValues = (_, low, high) => [low - 0.08 * (high - low) - 0.1, high + 0.08 * (high - low) + 0.1];
+
+function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
+  const { history, converged, gap, goal, trips, unfinished } = study;
+  showHeader(name, `A study of route choice · digest ${study.digest}`, study.warnings, "The last loading");
+  const outcome = converged ? "Converged" : study.locked_up ? "Locked up" : "Not converged";
+  byId("study-figures").append(
+    figure("Outcome", element(converged ? "span.good" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),
+    figure("Gap", gapText(gap), `the goal is ${gapText(goal)}`),
+    figure("Gap by the times driven", gapText(driven_gaps.at(-1)), "a check on the router's travel times"),
+    figure("Vehicle-hours", hoursText(study.vehicle_hours), `${format.count(trips)} trips, ${format.count(unfinished)} unfinished`),
+  );
+  // The gap falls by orders of magnitude, so the chart holds its logarithm.
+  const logarithm = (gap) => (gap > 0 ? Math.log10(gap) : null);
+  const y = { write: (power) => `${Number((100 * 10 ** power).toPrecision(2))}%`, steps: [1, 2], space: 20 };
+  const yRange = (_, low, high) => [Math.floor(low - 0.01), Math.max(high + 0.1, Math.floor(low) + 1)];
+  const eased = history.filter(({ storage_percent }) => storage_percent > 100).length;
+  const remark = eased ? `. ${eased} iterations had extra storage, against gridlock` : "";
+  byIteration("Convergence", `The share of their time that drivers could save, by iteration${remark}`, { y, yRange }, [
+    { label: "gap", colour: COLOURS.blue, values: history.map(({ gap }) => logarithm(gap)) },
+    { label: "goal", colour: COLOURS.green, dashed: true, values: history.map(() => logarithm(goal)) },
+  ]);
+  byIteration("Time on the road", "Vehicle-hours, by iteration", { y: { write: hoursText }, yRange: aroundValues }, [
+    { label: "all trips", colour: COLOURS.blue, values: history.map(({ travel_ms }) => travel_ms / 3_600_000) },
+  ]);
+  const { start, end } = report.traffic.periods;
+  const series = [{ label: "gap", colour: COLOURS.red }];
+  const xRange = (_, low, high) => [Math.max(start, low - 450_000), Math.min(end, high + 450_000)];
+  chart(card(byId("study"), "The last gap", "By quarter hour of departure"), { x: AXES.clock, xRange, y: AXES.share, series, bars: true }).setData(
+    [0, 1].map((column) => gap_by_period.map((period) => period[column])),
+  );
+  if (counts) showCounts(counts);
+}
+
+function showComparison({ comparison, effects }) {
+  const { project, effect, vehicle_hours_saved: saved, seeds, iterations, base_vehicle_hours } = comparison;
+  const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
+  showHeader(project, `A project against its base · ${work}`, comparison.warnings, "The project's last loading under the first seed, against the base's");
+  const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", "Within the noise"] };
+  const signed = (hours) => format.signed(hours, hoursText);
+  const meanGap = (name) => gapText(sum(seeds, (seed) => seed[name].gap) / seeds.length);
+  byId("study-figures").append(
+    figure("The project", element(...verdicts[effect]), `${format.percent(Math.abs(saved.mean) / base_vehicle_hours || 0)} of all travel time`),
+    figure("Vehicle-hours saved", signed(saved.mean), `${signed(saved.low)} to ${signed(saved.high)}, with ${100 * comparison.confidence}% confidence`),
+    figure("Base", hoursText(base_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("base")}`),
+    figure("With the project", hoursText(comparison.project_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("project")}`),
+  );
+  const means = (name) =>
+    Array.from({ length: iterations }, (_, at) => sum(seeds, (seed) => seed[name].vehicle_hours_by_iteration[at]) / seeds.length);
+  const options = { y: { write: hoursText }, yRange: aroundValues };
+  byIteration("Time on the road", "Vehicle-hours by iteration, over all seeds. The later half are averaged", options, [
+    { label: "project", colour: COLOURS.blue, values: means("project") },
+    { label: "base", colour: COLOURS.grey, dashed: true, values: means("base") },
+  ]);
+  const withZero = (plot, low, high) => aroundValues(plot, Math.min(0, low), Math.max(0, high));
+  const series = [{ label: "saved", colour: COLOURS.blue }];
+  const x = AXES.named((index) => (seeds[index] ? `seed ${index + 1}` : null));
+  chart(card(byId("study"), "Vehicle-hours saved", "Under each seed"), { ...options, x, yRange: withZero, series, bars: true }).setData([
+    [...seeds.keys()],
+    seeds.map((seed) => seed.vehicle_hours_saved),
+  ]);
+  report.traffic.effects = effects;
+}
+
+if (report.study) showStudy(report);
+else showComparison(report);
+showSection(report);

@@ -1,0 +1,144 @@
+//! Traffic counts, and how well a loading matches them.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use tidewarp::{Folder, Scenario, Time};
+use tidewarp_model::{format_clock, parse_clock};
+use tidewarp_report::Roads;
+use tidewarp_traffic::link_stats_table;
+
+use crate::names::{links_named, roads_of, sample_factors};
+
+const HOUR_MS: f64 = 3_600_000.0;
+/// The usual standard is that 85% of counts have a GEH under this.
+const GOOD_GEH: f64 = 5.0;
+
+pub struct Counts {
+    counts: Vec<Count>,
+    /// The real vehicles that each simulated one stands for.
+    expansion: f64,
+}
+
+#[derive(Deserialize)]
+struct Row {
+    link_id: String,
+    count: f64,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+struct Count {
+    link_id: String,
+    links: Vec<u32>,
+    /// `None` for the whole run.
+    period: Option<Range<Time>>,
+    vehicles: f64,
+}
+
+#[derive(Serialize)]
+pub struct Fit {
+    pub share_of_good_geh: f64,
+    /// The root of the mean squared error, over the mean count. `None` if every count is zero.
+    pub rmse: Option<f64>,
+    pub expansion: f64,
+    pub counts: Vec<Compared>,
+}
+
+#[derive(Serialize)]
+pub struct Compared {
+    pub link_id: String,
+    pub period: Option<Range<Time>>,
+    pub counted: f64,
+    pub modelled: f64,
+    pub geh: f64,
+}
+
+impl Counts {
+    /// A study's report uses the file of this name in its folder.
+    pub const NAME: &str = "counts.csv";
+
+    pub fn read(file: &str, text: &[u8], scenario: &Scenario) -> Result<Self> {
+        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(text);
+        let rows = reader.deserialize().collect::<Result<Vec<Row>, _>>();
+        let rows = rows.with_context(|| {
+            format!("{file}: expected the columns link_id and count, and perhaps from and to")
+        })?;
+        ensure!(!rows.is_empty(), "{file}: there are no counts in it");
+        let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
+        ensure!(
+            tables.iter().any(|table| table.text().is_ok_and(|name| name == "link_stats")),
+            "{file}: counts need `link_stats` among output.tables"
+        );
+        let roads = roads_of(scenario)?;
+        let named = links_named(&roads, rows.iter().map(|row| row.link_id.clone()));
+        let count = |row: Row| {
+            let links: Vec<u32> = named[&row.link_id].iter().map(|link| link.id).collect();
+            ensure!(!links.is_empty(), "no link has the id {:?}", row.link_id);
+            ensure!(row.count.is_finite() && row.count >= 0.0, "expected a count of 0 or more");
+            Ok(Count { period: period(&row, &roads)?, links, vehicles: row.count, link_id: row.link_id })
+        };
+        let counts = (2..).zip(rows).map(|(line, row)| count(row).with_context(|| format!("{file}:{line}")));
+        Ok(Self { counts: counts.collect::<Result<_>>()?, expansion: 1.0 / sample_factors(scenario)?[0] })
+    }
+
+    /// Against the `link_stats` of a results folder.
+    pub(crate) fn fit(self, loading: &Folder) -> Result<Fit> {
+        let links = self.counts.iter().flat_map(|count| &count.links);
+        let mut bins: HashMap<u32, Vec<(Time, u64)>> = links.map(|&link| (link, Vec::new())).collect();
+        let table = link_stats_table();
+        for part in loading.files(&table.name)? {
+            for row in tidewarp_rows::read_words(&table, std::fs::read(part)?.into())?.chunks(table.width()) {
+                let &[end, _, link, volume, ..] = row else { unreachable!() };
+                bins.entry(link as u32).and_modify(|bins| bins.push((end, volume)));
+            }
+        }
+        let compare = |Count { link_id, links, period, vehicles: counted }| {
+            let is_counted = |end: Time| period.as_ref().is_none_or(|period| period.contains(&(end - 1)));
+            let volumes = links.iter().flat_map(|link| &bins[link]).filter(|(end, _)| is_counted(*end));
+            let modelled = self.expansion * volumes.map(|(_, volume)| volume).sum::<u64>() as f64;
+            let hours = period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS);
+            Compared { link_id, period, counted, modelled, geh: geh(modelled / hours, counted / hours) }
+        };
+        let counts: Vec<Compared> = self.counts.into_iter().map(compare).collect();
+        let mean = |figure: fn(&Compared) -> f64| crate::interval::mean(counts.iter().map(figure));
+        let rmse =
+            mean(|count| (count.modelled - count.counted).powi(2)).sqrt() / mean(|count| count.counted);
+        Ok(Fit {
+            share_of_good_geh: mean(|count| f64::from(count.geh < GOOD_GEH)),
+            rmse: Some(rmse).filter(|rmse| rmse.is_finite()),
+            expansion: self.expansion,
+            counts,
+        })
+    }
+}
+
+/// It must be made of whole bins.
+fn period(row: &Row, roads: &Roads) -> Result<Option<Range<Time>>> {
+    let (Range { start, end }, bin_ms) = (roads.span.clone(), roads.bin_ms);
+    let time = |text: &Option<String>| {
+        let is_edge = |time: &Time| {
+            (start..end).contains(time) && (time - start).is_multiple_of(bin_ms) || *time == end
+        };
+        text.as_deref().and_then(parse_clock).filter(is_edge).ok_or_else(|| {
+            let [start, end] = [start, end].map(format_clock);
+            anyhow!(
+                "expected from and to between {start} and {end}, at multiples of output.bin ({} s)",
+                bin_ms / 1000
+            )
+        })
+    };
+    if row.from.is_none() && row.to.is_none() {
+        return Ok(None);
+    }
+    let period = time(&row.from)?..time(&row.to)?;
+    ensure!(!period.is_empty(), "expected to after from");
+    Ok(Some(period))
+}
+
+/// Of two flows in vehicles an hour.
+fn geh(modelled: f64, counted: f64) -> f64 {
+    (2.0 * (modelled - counted).powi(2) / (modelled + counted).max(f64::MIN_POSITIVE)).sqrt()
+}

@@ -1,0 +1,62 @@
+//! The mean of a figure over several seeds, and how far the true mean may lie from it.
+
+use distrs::StudentsT;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Interval {
+    pub mean: f64,
+    pub low: f64,
+    pub high: f64,
+}
+
+/// Student's intervals, for a fixed number of seeds: two at least.
+pub struct Confidence {
+    /// The margin, in standard deviations of one seed's figure.
+    deviations: f64,
+}
+
+impl Confidence {
+    pub fn new(level: f64, seeds: usize) -> Self {
+        Self { deviations: StudentsT::ppf(0.5 + level / 2.0, seeds as f64 - 1.0) / (seeds as f64).sqrt() }
+    }
+
+    pub fn interval(&self, figures: impl ExactSizeIterator<Item = f64> + Clone) -> Interval {
+        let (count, mean) = (figures.len() as f64, mean(figures.clone()));
+        let variance = figures.map(|figure| (figure - mean).powi(2)).sum::<f64>() / (count - 1.0);
+        let margin = self.deviations * variance.sqrt();
+        Interval { mean, low: mean - margin, high: mean + margin }
+    }
+}
+
+impl Interval {
+    pub fn margin(&self) -> f64 {
+        self.high - self.mean
+    }
+
+    pub fn excludes_zero(&self) -> bool {
+        self.low > 0.0 || self.high < 0.0
+    }
+}
+
+pub fn mean(figures: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = figures.len() as f64;
+    figures.sum::<f64>() / count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_matches_the_printed_tables() {
+        // The deviation is 1.581, and t is 2.776 for 95% and four degrees of freedom.
+        let interval = Confidence::new(0.95, 5).interval([1.0, 2.0, 3.0, 4.0, 5.0].into_iter());
+        assert!(
+            (interval.mean, interval.excludes_zero()) == (3.0, true)
+                && (interval.margin() - 1.963).abs() < 0.001
+        );
+        assert!(!Confidence::new(0.99, 5).interval([1.0, 2.0, 3.0, 4.0, 5.0].into_iter()).excludes_zero());
+        assert!(!Confidence::new(0.95, 2).interval([0.0, 0.0].into_iter()).excludes_zero());
+    }
+}

@@ -1,0 +1,49 @@
+//! What planners run and take away: a [`Study`] of route choice, and a [`Comparison`] of a project with it.
+//!
+//! Both are a [`Chain`] of runs. Neither keeps a state of its own to resume from: it is gone through again from
+//! its start, and the chain answers at once for the runs that have finished.
+
+mod comparison;
+mod counts;
+mod interval;
+mod names;
+mod outputs;
+mod page;
+mod project;
+mod runner;
+mod study;
+
+use anyhow::Result;
+pub use comparison::Comparison;
+pub use counts::Counts;
+pub use names::roads_of;
+pub use project::Project;
+use serde::{Deserialize, Serialize};
+pub use study::{Study, StudyRecord};
+use tidewarp::{Chain, Folder, Models};
+
+/// What a chain of runs is for.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Purpose {
+    Study(Study),
+    Comparison(Box<Comparison>),
+}
+
+impl Purpose {
+    /// Starts the chain, or carries it on.
+    pub fn carry_out(&self, chain: Chain) -> Result<()> {
+        match self {
+            Self::Study(study) => study.carry_out(chain),
+            Self::Comparison(comparison) => comparison.carry_out(chain),
+        }
+    }
+
+    /// Writes `report.html` again, once the chain has finished.
+    pub fn report(&self, folder: &Folder, models: &Models) -> Result<std::path::PathBuf> {
+        match self {
+            Self::Study(_) => page::write_study(folder, models),
+            Self::Comparison(_) => page::write_comparison(folder, models),
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The last iteration's links, travel times and routes. They are enough to compute its gap again.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use arrow_array::builder::{ListBuilder, UInt32Builder};
+use tidewarp::{Chain, EarlierRun, LpId, Model, Scenario, Time};
+use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Plans, Router, TravelTimes, gap_sample_table};
+use tidewarp_import::Imported;
+use tidewarp_report::Roads;
+use tidewarp_results::{Writer, part_name};
+use tidewarp_traffic::{City, Link};
+
+use super::parquet_file::{column, write};
+use super::skims::write_skims;
+use crate::names::roads_of;
+
+pub const GAP_SAMPLE: &str = "gap_sample.parquet";
+const ORIGINS_AT_A_TIME: u32 = 64;
+const ROUTES_IN_A_PART: usize = 500_000;
+
+pub struct LastLoading {
+    pub roads: Roads,
+    pub router: Router,
+    /// In the order of their numbers.
+    links: Vec<Link>,
+    /// By arc, a position among the links.
+    positions: Vec<u32>,
+}
+
+pub fn write_last_iteration(
+    chain: &mut Chain,
+    loading: &Scenario,
+    last: &Iteration,
+    skim_period_ms: Option<Time>,
+) -> Result<()> {
+    let (plans, replanning) = (chain.fetch(&last.plans.id)?, chain.fetch(&last.replanning.id)?);
+    let last_loading = LastLoading::read(loading, &chain.fetch(&last.loading.id)?)?;
+    let folder = chain.folder();
+    last_loading.write_links(folder)?;
+    last_loading.write_times(folder)?;
+    last_loading.write_routes(folder, &plans)?;
+    let departures = write_gap_sample(folder, &replanning)?;
+    skim_period_ms.map_or(Ok(()), |period_ms| write_skims(folder, &last_loading, period_ms, &departures))
+}
+
+impl LastLoading {
+    fn read(scenario: &Scenario, loading: &EarlierRun) -> Result<Self> {
+        fn graph<N: BaseNetwork>(scenario: &Scenario) -> Result<Graph> {
+            Ok(Graph::new(&Loading::<N>::from_scenario(scenario)?.network.roads))
+        }
+        let roads = roads_of(scenario)?;
+        let graph = if roads.is_imported() { graph::<Imported>(scenario) } else { graph::<City>(scenario) }?;
+        let mut links: Vec<Link> = roads.links().collect();
+        links.sort_by_key(|link| link.id);
+        let mut positions = vec![0; graph.arcs()];
+        (0..)
+            .zip(&links)
+            .for_each(|(position, link)| positions[graph.arc_id(link.from, link.exit) as usize] = position);
+        Ok(Self {
+            roads,
+            router: Router { times: TravelTimes::read(loading, &graph), graph },
+            links,
+            positions,
+        })
+    }
+
+    pub fn link(&self, arc: u32) -> &Link {
+        &self.links[self.positions[arc as usize] as usize]
+    }
+
+    fn arc(&self, link: &Link) -> u32 {
+        self.router.graph.arc_id(link.from, link.exit)
+    }
+
+    fn write_links(&self, folder: &Writer) -> Result<()> {
+        let Self { roads, links, router, .. } = self;
+        let columns = vec![
+            column("link", links, |link| link.id),
+            column("link_id", links, |link| roads.link_id(link.id)),
+            column("from_lp", links, |link| link.from),
+            column("to_lp", links, |link| link.to),
+            column("from_node_id", links, |link| roads.intersection_name(link.from)),
+            column("to_node_id", links, |link| roads.intersection_name(link.to)),
+            column("length_m", links, |link| Some(link.length_m)),
+            column("empty_ms", links, Link::empty_ms),
+            column("enters_centroid", links, |link| router.graph.arc(self.arc(link)).enters_centroid),
+        ];
+        write(folder, "links.parquet", columns)
+    }
+
+    fn write_times(&self, folder: &Writer) -> Result<()> {
+        let times = &self.router.times;
+        let marks =
+            self.links.iter().flat_map(|link| times.marks(self.arc(link)).map(|mark| (link.id, mark)));
+        let marks: Vec<_> = marks.collect();
+        let columns = vec![
+            column("link", &marks, |&(link, _)| link),
+            column("entered", &marks, |&(_, (entered, _))| entered as i64),
+            column("travel_ms", &marks, |&(_, (_, travel_ms))| travel_ms),
+        ];
+        write(folder, "link_times.parquet", columns)?;
+
+        let waits = self
+            .links
+            .iter()
+            .flat_map(|link| times.origin_waits(self.arc(link)).iter().map(|&wait| (link.id, wait)));
+        let waits: Vec<_> = waits.collect();
+        let columns = vec![
+            column("link", &waits, |&(link, _)| link),
+            column("depart", &waits, |&(_, [depart, _])| depart as i64),
+            column("entered", &waits, |&(_, [_, entered])| entered as i64),
+        ];
+        write(folder, "origin_waits.parquet", columns)
+    }
+
+    fn write_routes(&self, folder: &Writer, plans: &EarlierRun) -> Result<()> {
+        let count = self.roads.intersections;
+        let block =
+            |first: LpId| -> Range<LpId> { first..count.min(first.saturating_add(ORIGINS_AT_A_TIME)) };
+        let (mut trips, mut routes, mut parts) = (Vec::new(), ListBuilder::new(UInt32Builder::new()), 0);
+        for origins in (0..count).step_by(ORIGINS_AT_A_TIME as usize).map(block) {
+            let plans = Plans::read(plans, origins.clone());
+            for (origin, plan) in
+                origins.clone().flat_map(|origin| plans.from(origin).iter().map(move |plan| (origin, plan)))
+            {
+                trips.push((origin, *plan));
+                routes.append_value(
+                    self.router.graph.follow(origin, plan, &plans).map(|arc| Some(self.link(arc).id)),
+                );
+            }
+            if trips.len() >= ROUTES_IN_A_PART || origins.end == count {
+                let columns = vec![
+                    column("trip", &trips, |(_, plan)| plan.trip),
+                    column("origin", &trips, |&(origin, _)| origin),
+                    column("destination", &trips, |(_, plan)| plan.route.destination),
+                    column("depart", &trips, |(_, plan)| plan.time as i64),
+                    ("links", Arc::new(routes.finish()) as _),
+                ];
+                write(folder, Path::new("routes").join(part_name(parts)), columns)?;
+                trips.clear();
+                parts += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the sample's departure times.
+fn write_gap_sample(folder: &Writer, replanning: &EarlierRun) -> Result<Vec<Time>> {
+    let mut rows = Vec::new();
+    replanning
+        .read(&gap_sample_table(), EarlierRun::ALL_ROWS, |row| rows.push([row[2], row[3], row[4], row[5]]));
+    let columns = vec![
+        column("trip", &rows, |&[trip, ..]| trip as u32),
+        column("depart", &rows, |&[_, depart, ..]| depart as i64),
+        column("own_ms", &rows, |&[.., own_ms, _]| own_ms as u32),
+        column("best_ms", &rows, |&[.., best_ms]| best_ms as u32),
+    ];
+    write(folder, GAP_SAMPLE, columns)?;
+    Ok(rows.iter().map(|&[_, depart, ..]| depart).collect())
+}

@@ -1,0 +1,50 @@
+//! The Open Matrix format, version 0.2: square matrices in an HDF5 file.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rust_hdf5::{DatatypeMessage, H5File, H5Group};
+use tidewarp::Folder;
+use tidewarp_results::Writer;
+
+const VERSION: &[u8] = b"0.2";
+
+pub struct OmxFile<'a> {
+    folder: &'a Writer,
+    draft: PathBuf,
+    file: H5File,
+    data: H5Group,
+    zones: u64,
+}
+
+impl<'a> OmxFile<'a> {
+    pub fn create(folder: &'a Writer, zones: &[i32]) -> Result<Self> {
+        let draft = folder.path().join(format!("{}omx", Folder::DRAFT_PREFIX));
+        let file = H5File::create(&draft)?;
+        file.set_attr_typed(
+            "OMX_VERSION",
+            DatatypeMessage::fixed_string(VERSION.len() as u32),
+            VERSION.into(),
+        )?;
+        file.set_attr_array_numeric("SHAPE", &[zones.len() as i32; 2])?;
+        file.create_group("lookup")?
+            .new_dataset::<i32>()
+            .shape([zones.len() as u64])
+            .create("zone")?
+            .write_raw(zones)?;
+        Ok(Self { folder, draft, data: file.create_group("data")?, file, zones: zones.len() as u64 })
+    }
+
+    /// The values go row by row. Readers take only chunked datasets for matrices.
+    pub fn add(&self, name: &str, values: &[f32]) -> Result<()> {
+        let matrix =
+            self.data.new_dataset::<f32>().shape([self.zones; 2]).chunk(&[1, self.zones]).shuffle_deflate(1);
+        Ok(matrix.create(name)?.write_raw(values)?)
+    }
+
+    pub fn publish(self, name: &str) -> Result<()> {
+        drop(self.data);
+        self.file.close()?;
+        Ok(std::fs::rename(self.draft, self.folder.path().join(name))?)
+    }
+}

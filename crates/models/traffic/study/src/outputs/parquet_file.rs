@@ -1,0 +1,64 @@
+//! Writing Parquet files from columns.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use arrow_array::{
+    ArrayRef, BooleanArray, Float32Array, Float64Array, Int64Array, RecordBatch, StringArray, UInt32Array,
+};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+use tidewarp_results::Writer;
+
+pub type Columns = Vec<(&'static str, ArrayRef)>;
+
+/// A type that a column can hold.
+pub trait Value: Sized {
+    fn array(values: Vec<Self>) -> ArrayRef;
+}
+
+macro_rules! values {
+    ($($value:ty => $array:ty),*) => {$(
+        impl Value for $value {
+            fn array(values: Vec<Self>) -> ArrayRef {
+                Arc::new(<$array>::from(values))
+            }
+        }
+    )*};
+}
+
+values!(bool => BooleanArray, u32 => UInt32Array, i64 => Int64Array, f64 => Float64Array, Option<f32> => Float32Array, String => StringArray);
+
+pub fn column<Row, V: Value>(
+    name: &'static str,
+    rows: &[Row],
+    value: impl Fn(&Row) -> V,
+) -> (&'static str, ArrayRef) {
+    (name, V::array(rows.iter().map(value).collect()))
+}
+
+pub fn write(folder: &Writer, name: impl AsRef<Path>, columns: Columns) -> Result<()> {
+    write_batches(folder, name, [columns])
+}
+
+/// Holds only one batch uncompressed at a time. There must be one at least.
+pub fn write_batches(
+    folder: &Writer,
+    name: impl AsRef<Path>,
+    batches: impl IntoIterator<Item = Columns>,
+) -> Result<()> {
+    let batch = |columns: Columns| {
+        RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|(name, array)| (name, array, true)))
+    };
+    let mut batches = batches.into_iter().map(batch);
+    let first = batches.next().context("a table needs its columns")??;
+    let properties =
+        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default())).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), first.schema(), Some(properties))?;
+    for batch in std::iter::once(Ok(first)).chain(batches) {
+        writer.write(&batch?)?;
+    }
+    Ok(folder.write(name, &writer.into_inner()?)?)
+}

@@ -1,0 +1,110 @@
+//! `report.html` of a study or a comparison: a section of its own, above the traffic of its last loading.
+//! It is made from the folder's files alone, so it can be made again.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Int64Type, UInt32Type};
+use arrow_array::{ArrowPrimitiveType, RecordBatch};
+use serde_json::{Value, json};
+use tidewarp::report::{Run, replace};
+use tidewarp::{Exit, Folder, Models};
+use tidewarp_report::Summed;
+
+use crate::comparison::{BASE, ComparisonRecord, PROJECT};
+use crate::counts::Counts;
+use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, link_confidence};
+use crate::study::{FINAL, StudyRecord};
+
+const GAP_PERIOD_MS: i64 = 900_000;
+
+pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
+    let record = StudyRecord::of_finished(folder)?;
+    let last = models.open_run(&folder.path().join(FINAL))?;
+    let name = folder.path().join(Counts::NAME).display().to_string();
+    let counts = folder.read(Counts::NAME)?.map(|text| Counts::read(&name, &text, &last.scenario));
+    let counts = counts
+        .transpose()
+        .map_err(Exit::BadInput.mark())?
+        .map(|counts| counts.fit(&last.folder))
+        .transpose()?;
+    let driven_gaps: Vec<f64> = record.history.iter().map(|iteration| iteration.driven_gap()).collect();
+    let data = json!({ "study": record, "driven_gaps": driven_gaps, "gap_by_period": gap_by_period(folder)?, "counts": counts });
+    write(folder, &Summed::read(&last, None)?, &[&last], data)
+}
+
+pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
+    let record = folder.read_json::<ComparisonRecord>(ComparisonRecord::NAME)?;
+    let record = record.ok_or_else(|| {
+        Exit::BadInput.because("the comparison has not finished; `tidewarp resume` carries it on")
+    })?;
+    let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.path().join(case)));
+    let (project, base) = (project?, base?);
+    let traffic = Summed::read(&project, Some(&base))?;
+    let data = json!({ "effects": effects(folder, &traffic, record.seeds.len())?, "comparison": record });
+    write(folder, &traffic, &[&project, &base], data)
+}
+
+fn write(folder: &Folder, traffic: &Summed, runs: &[&Run], mut data: Value) -> Result<PathBuf> {
+    let section = traffic.section();
+    let summaries = runs.iter().map(|run| Ok(json!({ "summary": run.folder.summary()? })));
+    data["runs"] = summaries.collect::<Result<_>>()?;
+    data["traffic"] = section.data;
+    data["name"] = folder.path().canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into();
+    let body = [include_str!("../assets/study.html"), section.html].concat();
+    let scripts =
+        [section.scripts, &[include_str!("../assets/counts.js"), include_str!("../assets/study.js")]]
+            .concat();
+    let html = tidewarp_web::page(&body, &data.to_string(), &scripts);
+    replace(folder, "report.html", |out| Ok(out.write_all(html.as_bytes())?))
+}
+
+/// The middle of each period, and the gap of the sampled trips that left in it.
+fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
+    let mut sums = BTreeMap::<i64, [f64; 2]>::new();
+    for batch in batches(folder, GAP_SAMPLE)? {
+        let times =
+            numbers::<UInt32Type>(&batch, "own_ms")?.iter().zip(numbers::<UInt32Type>(&batch, "best_ms")?);
+        for (depart, (&own_ms, &best_ms)) in numbers::<Int64Type>(&batch, "depart")?.iter().zip(times) {
+            let [own, best] = sums.entry(depart - depart % GAP_PERIOD_MS + GAP_PERIOD_MS / 2).or_default();
+            (*own, *best) = (*own + f64::from(own_ms), *best + f64::from(best_ms));
+        }
+    }
+    Ok(sums.into_iter().map(|(middle, [own, best])| (middle, (own - best) / best.max(1.0))).collect())
+}
+
+/// For each line or cell of the map, the mean change in its vehicles and the margin of that.
+fn effects(folder: &Folder, traffic: &Summed, seeds: usize) -> Result<Value> {
+    let marks: HashMap<u32, usize> =
+        traffic.roads().links().map(|link| (link.id, traffic.mark(&link))).collect();
+    let mut changes = vec![vec![0.0; seeds]; traffic.marks()];
+    for batch in batches(folder, LINK_VOLUMES)? {
+        let column = |name| numbers::<UInt32Type>(&batch, name);
+        let (seed, link, base, project) =
+            (column("seed")?, column("link")?, column("base")?, column("project")?);
+        for row in 0..batch.num_rows() {
+            let change = marks
+                .get(&link[row])
+                .and_then(|&mark| changes[mark].get_mut((seed[row] as usize).wrapping_sub(1)));
+            *change.context("a volume is of an unknown link or seed")? +=
+                f64::from(project[row]) - f64::from(base[row]);
+        }
+    }
+    let (confidence, to_tenths) = (link_confidence(seeds), |number: f64| (10.0 * number).round() / 10.0);
+    let intervals = changes.iter().map(|changes| confidence.interval(changes.iter().copied()));
+    let (changes, margins): (Vec<f64>, Vec<f64>) =
+        intervals.map(|change| (to_tenths(change.mean), to_tenths(change.margin()))).unzip();
+    Ok(json!({ "changes": changes, "margins": margins }))
+}
+
+fn batches(folder: &Folder, name: &str) -> Result<Vec<RecordBatch>> {
+    let bytes = folder.read(name)?.with_context(|| format!("{} has no {name}", folder.path().display()))?;
+    tidewarp_rows::read_batches(bytes.into()).and_then(Iterator::collect).context(name.to_owned())
+}
+
+fn numbers<'a, T: ArrowPrimitiveType>(batch: &'a RecordBatch, name: &str) -> Result<&'a [T::Native]> {
+    let array = batch.column_by_name(name).and_then(|array| array.as_primitive_opt::<T>());
+    Ok(array.with_context(|| format!("there is no column `{name}`"))?.values())
+}

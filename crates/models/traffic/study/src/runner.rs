@@ -1,0 +1,60 @@
+//! A chain of runs, as a search for equilibrium uses it.
+
+use anyhow::Result;
+use tidewarp::{Chain, Scenario};
+use tidewarp_assign::{FinishedRun, Iteration, Runner};
+use tidewarp_model::hash::mix;
+use tidewarp_results::hex;
+
+pub struct ChainRunner<'a> {
+    pub chain: Chain<'a>,
+    /// Whether every run's tables are copied into the folder, and stay there.
+    keeps_iterations: bool,
+    /// Of the rows of every run so far, in order.
+    digest: u64,
+}
+
+impl<'a> ChainRunner<'a> {
+    pub fn new(chain: Chain<'a>, keeps_iterations: bool) -> Self {
+        Self { chain, keeps_iterations, digest: 0 }
+    }
+
+    pub fn digest(&self) -> String {
+        hex(self.digest)
+    }
+
+    /// Runs a loading into an ordinary results folder of this name.
+    pub fn run_into(&mut self, name: &str, loading: Scenario, plans: &FinishedRun) -> Result<()> {
+        let run = self.chain.run_into(name, loading, &[&plans.id])?;
+        self.absorb(&run.digest);
+        Ok(())
+    }
+
+    /// Lets go of runs that no later one reads.
+    pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
+        runs.into_iter().filter(|_| !self.keeps_iterations).try_for_each(|run| self.chain.discard(&run.id))
+    }
+
+    /// Lets go of what an iteration no longer needs once the next one is done.
+    pub fn discard_iteration(&mut self, iteration: &Iteration) -> Result<()> {
+        self.discard([&iteration.plans, &iteration.loading])
+    }
+
+    fn absorb(&mut self, digest: &str) {
+        self.digest = digest.bytes().fold(self.digest, |hash, byte| mix(hash ^ u64::from(byte)));
+    }
+}
+
+impl Runner for ChainRunner<'_> {
+    fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
+        let inputs: Vec<&str> = inputs.iter().map(|input| input.id.as_str()).collect();
+        let run = self.chain.run(name, scenario, &inputs)?;
+        if self.keeps_iterations {
+            self.chain.keep(&run.id)?;
+        }
+        self.absorb(&run.digest);
+        let totals =
+            run.totals.into_iter().filter_map(|(name, total)| Some((name, total.as_u64()?))).collect();
+        Ok(FinishedRun { id: run.id, digest: run.digest, totals })
+    }
+}

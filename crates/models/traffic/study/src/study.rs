@@ -1,0 +1,203 @@
+//! `tidewarp assign`: iterates route choice until the gap is under the goal, and fills the study's folder.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tidewarp::{Chain, Exit, Folder, Time, note};
+use tidewarp_assign::{Equilibrium, Iteration, Rule};
+
+use crate::runner::ChainRunner;
+use crate::{outputs, page};
+
+/// The results folder of the last loading.
+pub const FINAL: &str = "final";
+
+/// What the user asked for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Study {
+    /// As a fraction.
+    pub goal: f64,
+    pub most_iterations: usize,
+    pub rule: Rule,
+    pub keeps_iterations: bool,
+    /// The length of the skims' periods, unless none are wanted.
+    pub skim_period_ms: Option<Time>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Or killed.
+    Running,
+    Finished,
+    Stopped,
+}
+
+/// `study.json`. The figures are those of the last iteration.
+#[derive(Serialize, Deserialize)]
+pub struct StudyRecord {
+    pub state: State,
+    /// Why it stopped.
+    pub reason: Option<String>,
+    pub converged: bool,
+    pub locked_up: bool,
+    pub iterations: usize,
+    pub gap: Option<f64>,
+    pub goal: f64,
+    pub rule: Rule,
+    /// Of the rows of all its runs, in order.
+    pub digest: String,
+    pub trips: u64,
+    pub unfinished: u64,
+    pub vehicle_hours: f64,
+    pub warnings: Vec<String>,
+    pub wall_s: f64,
+    pub history: Vec<Iteration>,
+}
+
+impl StudyRecord {
+    pub const NAME: &str = "study.json";
+
+    pub fn of_finished(folder: &Folder) -> Result<Self> {
+        let path = folder.path().display();
+        let record = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
+        match record {
+            Some(record) if record.state == State::Finished => Ok(record),
+            Some(_) => Err(Exit::BadInput.because(format!(
+                "the study in {path} has not finished; `tidewarp resume {path}` carries it on"
+            ))),
+            None => {
+                Err(Exit::BadInput.because(format!("{path} holds no study; `tidewarp assign` makes one")))
+            }
+        }
+    }
+}
+
+impl Study {
+    pub(crate) fn carry_out(&self, chain: Chain) -> Result<()> {
+        let (mut runner, mut history) = (ChainRunner::new(chain, self.keeps_iterations), Vec::new());
+        if let Err(error) = self.iterate(&mut runner, &mut history) {
+            // A full disk may be why it stopped, and that is what to tell.
+            self.save(&runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
+            return Err(error);
+        }
+        let record = self.save(&runner, &history, State::Finished, None)?;
+        let folder = Folder::clone(runner.chain.folder());
+        runner.chain.finish(
+            |models| page::write_study(&folder, models),
+            &closing_report(&record, &folder),
+            &record.warnings,
+        )
+    }
+
+    fn iterate(&self, runner: &mut ChainRunner, history: &mut Vec<Iteration>) -> Result<()> {
+        let scenario = runner.chain.scenario().clone();
+        self.save(runner, history, State::Running, None)?;
+        let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
+        for left in (0..self.most_iterations).rev() {
+            let iteration = equilibrium.iterate(runner, left)?.clone();
+            history.last().map(|previous| runner.discard_iteration(previous)).transpose()?;
+            note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration)));
+            let has_converged = iteration.has_converged(self.goal);
+            history.push(iteration);
+            self.save(runner, history, State::Running, None)?;
+            if has_converged {
+                break;
+            }
+        }
+        let last = history.last().context("a study needs one iteration at least")?;
+        let loading = equilibrium.full_loading(last);
+        runner.run_into(FINAL, loading.clone(), &last.plans)?;
+        outputs::write_last_iteration(&mut runner.chain, &loading, last, self.skim_period_ms)
+    }
+
+    fn save(
+        &self,
+        runner: &ChainRunner,
+        history: &[Iteration],
+        state: State,
+        reason: Option<String>,
+    ) -> Result<StudyRecord> {
+        let last = history.last();
+        let record = StudyRecord {
+            state,
+            reason,
+            converged: last.is_some_and(|last| last.has_converged(self.goal)),
+            locked_up: last.is_some_and(Iteration::is_locked_up),
+            iterations: history.len(),
+            gap: last.map(|last| last.gap),
+            goal: self.goal,
+            rule: self.rule,
+            digest: runner.digest(),
+            trips: last.map_or(0, |last| last.trips),
+            unfinished: last.map_or(0, |last| last.unfinished),
+            vehicle_hours: last.map_or(0.0, Iteration::vehicle_hours),
+            warnings: last
+                .filter(|_| state == State::Finished)
+                .map_or(Vec::new(), |last| self.warnings(last, history.len())),
+            wall_s: runner.chain.seconds(),
+            history: history.into(),
+        };
+        outputs::write_iterations(runner.chain.folder(), &[(None, history)])?;
+        runner.chain.folder().write_json(StudyRecord::NAME, &record)?;
+        Ok(record)
+    }
+
+    fn warnings(&self, last: &Iteration, iterations: usize) -> Vec<String> {
+        let (gap, goal) = (percent(last.gap), percent(self.goal));
+        let unconverged = format!(
+            "The study did not converge: after {iterations} iterations the gap is {gap}, and the goal is {goal}. \
+             More --iterations may reach it."
+        );
+        let unconverged = (last.gap >= self.goal && !last.is_locked_up()).then_some(unconverged);
+        unconverged.into_iter().chain(unfinished_warning(last)).collect()
+    }
+}
+
+/// Says why a loading's times cannot be trusted, if many of its trips did not finish.
+pub fn unfinished_warning(loading: &Iteration) -> Option<String> {
+    let Iteration { unfinished, trips, forced_releases, .. } = loading;
+    if loading.is_locked_up() {
+        return Some(format!(
+            "The network locks up (gridlock), so this is no equilibrium: {unfinished} of {trips} trips did not finish, and \
+             {forced_releases} vehicles were forced into full links. The demand is more than the roads can carry; check \
+             the capacities and the period, or lower the demand."
+        ));
+    }
+    loading.is_cut_short().then(|| {
+        format!("{unfinished} of {trips} trips were still under way at the end, so their times are too short. Set a later `end`.")
+    })
+}
+
+pub fn describe(iteration: &Iteration) -> String {
+    let Iteration { switched, unfinished, storage_percent, .. } = *iteration;
+    let remarks = [
+        (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
+        iteration.is_locked_up().then(|| ", locked up".into()),
+        iteration
+            .has_extra_storage()
+            .then(|| format!("  with {storage_percent}% of the storage, against gridlock")),
+    ];
+    let (gap, hours, remarks) =
+        (percent(iteration.gap), iteration.vehicle_hours(), String::from_iter(remarks.into_iter().flatten()));
+    format!("gap {gap:>7}  {hours:.0} vehicle-hours  {switched} trips switch{remarks}")
+}
+
+pub fn percent(fraction: f64) -> String {
+    format!("{:.2}%", 100.0 * fraction)
+}
+
+fn closing_report(record: &StudyRecord, folder: &Folder) -> String {
+    let StudyRecord { iterations, wall_s, trips, unfinished, vehicle_hours, digest, .. } = record;
+    let outcome = if record.converged { "Converged" } else { "Did not converge" };
+    let [gap, goal, driven] =
+        [record.gap, Some(record.goal), record.history.last().map(Iteration::driven_gap)]
+            .map(|fraction| percent(fraction.unwrap_or_default()));
+    format!(
+        "{outcome} in {iterations} iterations and {wall_s:.1} s\n  \
+         gap      {gap}, against a goal of {goal}; {driven} by the times really driven\n  \
+         trips    {trips}, of which {unfinished} unfinished, in {vehicle_hours:.0} vehicle-hours\n  \
+         digest   {digest}\n  \
+         results  {}",
+        folder.path().display()
+    )
+}
