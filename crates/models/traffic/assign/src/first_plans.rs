@@ -18,7 +18,6 @@ use crate::router::Graph;
 /// The model for a traffic scenario that has `first_plans`. Each origin has one event.
 pub struct FirstPlans<N> {
     roads: Roads<N>,
-    span: Range<Time>,
     /// Plans whose routes replace the network's.
     routes: Option<EarlierRun>,
     graph: OnceLock<Graph>,
@@ -47,12 +46,7 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
                 .map(|name| name.earlier_run())
                 .transpose()?;
             let settings = Settings::read(root)?;
-            Ok(Self {
-                roads: Roads::read(root, &settings)?,
-                span: settings.start..settings.end,
-                routes,
-                graph: OnceLock::new(),
-            })
+            Ok(Self { roads: Roads::read(root, &settings)?, routes, graph: OnceLock::new() })
         })
     }
 
@@ -86,8 +80,10 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
         let routes = earlier.iter().flat_map(|plans| plans.from(origin));
         let routes: HashMap<_, _> = routes.map(|plan| (plan.trip, plan.route)).collect();
         let departures = (0..).map_while(|index| network.departure(guide, origin, index));
-        for Departure { time, trip, mut route } in departures.take_while(|next| next.time < self.span.end) {
-            let (time, destination) = (time.max(self.span.start), network.destination(route));
+        for Departure { time, trip, mut route } in
+            departures.take_while(|next| next.time < self.roads.span.end)
+        {
+            let (time, destination) = (time.max(self.roads.span.start), network.destination(route));
             if let Some((plans, &route)) = earlier.as_ref().zip(routes.get(&trip)) {
                 plans.emit(lp, &Plan { time, trip, route });
             } else {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_import::Imported;
-use tidewarp_model::{LpId, Scenario, ScenarioError, Setting};
+use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
 use tidewarp_traffic::{City, Link, MAX_DEGREE, Network, RoadClass, Settings};
 
 /// A network that a study can start from. Its `next_exit` makes no use of the guide, so an origin can follow
@@ -89,6 +89,7 @@ impl LinkChange {
 pub struct Roads<N> {
     pub base: N,
     pub changes: Changes,
+    pub span: Range<Time>,
 }
 
 impl<N: Network> Roads<N> {
@@ -104,7 +105,7 @@ impl<N: Network> Roads<N> {
         if !changes.values().all(fits) {
             return Err(project.error("it was made for another network"));
         }
-        Ok(Self { base, changes })
+        Ok(Self { base, changes, span: settings.start..settings.end })
     }
 
     /// As [`Network::links`].
@@ -121,6 +122,14 @@ impl<N: Network> Roads<N> {
 
     pub fn is_closed(&self, link: &Link) -> bool {
         self.changes.get(&link.id).is_some_and(|change| change.closed)
+    }
+
+    /// When incidents shut it, within the run.
+    pub fn closures(&self, link: &Link) -> impl Iterator<Item = Range<Time>> {
+        let closures = self.base.incidents(link).into_iter().filter(|incident| incident.capacity == 0.0);
+        closures
+            .map(|incident| incident.from.max(self.span.start)..incident.to.min(self.span.end))
+            .filter(|closure| !closure.is_empty())
     }
 
     /// Each link that enters these intersections, with the exit that bends least after it. Added links are

@@ -98,7 +98,7 @@ impl Leg {
 #[inline]
 fn read_gamma(bits: u64) -> Option<(u64, u32)> {
     let width = bits.trailing_zeros();
-    (width < u16::BITS).then(|| (1 << width | (bits >> (width + 1)) % (1 << width), 2 * width + 1))
+    (width < u16::BITS).then(|| ((1 << width) + (bits >> (width + 1)) % (1 << width), 2 * width + 1))
 }
 
 /// A route's code, as it is written.

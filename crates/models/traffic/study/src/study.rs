@@ -133,7 +133,7 @@ impl Study {
             vehicle_hours: last.map_or(0.0, Iteration::vehicle_hours),
             warnings: last
                 .filter(|_| state == State::Finished)
-                .map_or(Vec::new(), |last| self.warnings(last, history.len())),
+                .map_or(Vec::new(), |last| self.warnings(last, history)),
             wall_s: runner.chain.seconds(),
             history: history.into(),
         };
@@ -142,11 +142,16 @@ impl Study {
         Ok(record)
     }
 
-    fn warnings(&self, last: &Iteration, iterations: usize) -> Vec<String> {
+    fn warnings(&self, last: &Iteration, history: &[Iteration]) -> Vec<String> {
+        let advice = match history.iter().filter(|iteration| iteration.is_locked_up()).count() {
+            0 => "More --iterations may reach it.".into(),
+            locked => format!("The network locked up in {locked} of them, so it is close to gridlock."),
+        };
+        let iterations = history.len();
         let (gap, goal) = (percent(last.gap), percent(self.goal));
         let unconverged = format!(
             "The study did not converge: after {iterations} iterations the gap is {gap}, and the goal is {goal}. \
-             More --iterations may reach it."
+             {advice}"
         );
         let unconverged = (last.gap >= self.goal && !last.is_locked_up()).then_some(unconverged);
         unconverged.into_iter().chain(unfinished_warning(last)).collect()

@@ -1,8 +1,9 @@
 //! The whole network in the form that searches want.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
-use tidewarp_model::LpId;
+use tidewarp_model::{LpId, Time};
 use tidewarp_traffic::Network;
 
 use crate::plans::{Plan, Plans};
@@ -19,6 +20,8 @@ pub struct Graph {
     /// Where each intersection's arcs begin, and then where the last one's end.
     starts: Vec<ArcId>,
     arcs: Vec<Arc>,
+    /// When incidents shut a link. Most have no entry.
+    pub(super) closures: HashMap<ArcId, Vec<Range<Time>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,20 +36,25 @@ pub struct Arc {
 impl Graph {
     pub fn new<N: Network>(roads: &Roads<N>) -> Self {
         let mut starts = vec![0; roads.base.intersections() as usize + 1];
-        let mut links = Vec::new();
+        let (mut links, mut closures) = (Vec::new(), Vec::new());
         for (link, straight_on) in roads.all_entering() {
             let exits = &mut starts[link.from as usize + 1];
             *exits = (*exits).max(u32::from(link.exit) + 1);
             let empty_ms = if roads.is_closed(&link) { NEVER } else { link.empty_ms().min(NEVER - 1) };
             let enters_centroid = roads.base.is_centroid(link.to);
+            closures.extend(roads.closures(&link).map(|closure| (link.from, link.exit, closure)));
             links.push((link.from, link.exit, Arc { to: link.to, empty_ms, straight_on, enters_centroid }));
         }
         (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
         let gap = Arc { to: 0, empty_ms: NEVER, straight_on: 0, enters_centroid: false };
-        let mut graph = Self { arcs: vec![gap; starts[starts.len() - 1] as usize], starts };
+        let mut graph =
+            Self { arcs: vec![gap; starts[starts.len() - 1] as usize], starts, closures: HashMap::new() };
         for (from, exit, arc) in links {
             let id = graph.arc_id(from, exit);
             graph.arcs[id as usize] = arc;
+        }
+        for (from, exit, closure) in closures {
+            graph.closures.entry(graph.arc_id(from, exit)).or_default().push(closure);
         }
         graph
     }

@@ -3,6 +3,7 @@
 //! Entering later never means leaving earlier, which is what lets a search settle each intersection once.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::delay_tables;
@@ -44,14 +45,16 @@ impl TravelTimes {
             marks_ms: Vec::new(),
             origin_waits: HashMap::new(),
         };
-        let mut passages = BTreeMap::<ArcId, Vec<Passage>>::new();
+        let mut passages: BTreeMap<ArcId, Vec<Passage>> =
+            graph.closures.keys().map(|&arc| (arc, Vec::new())).collect();
         loading.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
             let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
             let passage = Passage { entered, travel_ms: travel_ms as u32 };
             passages.entry(graph.arc_id(from as LpId, exit as u16)).or_default().push(passage);
         });
         for (arc, passages) in passages.into_iter().filter(|(arc, _)| graph.arc(*arc).empty_ms != NEVER) {
-            times.profiles[arc as usize] = times.add_profile(&passages, graph.arc(arc).empty_ms);
+            let closures = graph.closures.get(&arc).map_or(&[][..], Vec::as_slice);
+            times.profiles[arc as usize] = times.add_profile(&passages, closures, graph.arc(arc).empty_ms);
         }
         loading.read(&origin_waits, EarlierRun::ALL_ROWS, |row| {
             let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
@@ -93,18 +96,28 @@ impl TravelTimes {
         })
     }
 
-    fn add_profile(&mut self, delayed: &[Passage], empty_ms: u32) -> Profile {
+    /// Vehicles wait for a shut link on the links before it, so the loading shows no delay on the link itself.
+    fn add_profile(&mut self, delayed: &[Passage], closures: &[Range<Time>], empty_ms: u32) -> Profile {
         let curve = with_empty_bins(delayed, empty_ms);
-        let (first_mark, position) = (curve[0].entered / BIN_MS, self.marks_ms.len());
-        let mut travel_ms = empty_ms;
+        let edges = closures.iter().flat_map(|closure| [closure.start.saturating_sub(1), closure.end]);
+        let moments = curve.iter().map(|passage| passage.entered).chain(edges);
+        let (first, last) =
+            moments.fold((Time::MAX, 0), |(first, last), moment| (first.min(moment), last.max(moment)));
+        let (first_mark, position, mut travel_ms) = (first / BIN_MS, self.marks_ms.len(), empty_ms);
         self.marks_ms.push(travel_ms);
         for entered in (first_mark + 1..).map(|mark| mark * BIN_MS) {
-            let next = curve.partition_point(|passage| passage.entered <= entered);
-            let seen_ms =
-                curve.get(next).map_or(empty_ms, |after| interpolate(curve[next - 1], *after, entered));
-            travel_ms = seen_ms.max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
+            let (before, after) = curve.split_at(curve.partition_point(|passage| passage.entered <= entered));
+            let seen_ms = before
+                .last()
+                .zip(after.first())
+                .map_or(empty_ms, |(before, after)| interpolate(*before, *after, entered));
+            let opening =
+                closures.iter().filter(|closure| closure.contains(&entered)).map(|closure| closure.end).max();
+            let shut_ms = opening
+                .map_or(0, |opening| (opening - entered + Time::from(empty_ms)).min(NEVER.into()) as u32);
+            travel_ms = seen_ms.max(shut_ms).max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
             self.marks_ms.push(travel_ms);
-            if next == curve.len() && travel_ms == empty_ms {
+            if entered >= last && travel_ms == empty_ms {
                 break;
             }
         }
