@@ -12,7 +12,7 @@ use tidewarp_study::Purpose;
 #[derive(clap::Subcommand)]
 pub enum TrafficCommand {
     /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
-    Import(import::Options),
+    Import(Box<import::Options>),
     /// Lets drivers choose their routes, until hardly any could arrive sooner by another
     Assign(Box<assign::Options>),
     /// Shows what a road project changes, against a study that `assign` made

@@ -32,7 +32,7 @@ enum Step {
     Enrolling(Enrolment),
     /// Fetching one copy of each manifest that the machines hold.
     Fetching {
-        findings: Findings,
+        findings: Box<Findings>,
         awaited: BTreeSet<CheckpointId>,
         deadline: Duration,
     },
@@ -77,7 +77,7 @@ impl Recovery {
         if let Step::Enrolling(enrolment) = &mut self.step
             && let Some(machines) = enrolment.advance(context)
         {
-            let findings = Findings::new(self.epoch, self.history, machines);
+            let findings = Box::new(Findings::new(self.epoch, self.history, machines));
             let sources = findings.manifest_sources();
             for (&id, holder) in &sources {
                 context.outbox.tell(holder, self.epoch, ToAgent::SendManifest(id));
