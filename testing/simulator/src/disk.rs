@@ -14,6 +14,8 @@ struct File {
     bytes: Bytes,
     is_synced: bool,
     is_damaged: bool,
+    /// The cluster's epoch when it came to be here.
+    since: u64,
 }
 
 type Files = BTreeMap<String, File>;
@@ -28,9 +30,10 @@ struct State {
     half_removed: Files,
     backup: Files,
     is_full: bool,
+    epoch: u64,
     /// How many more changes go through before the process dies.
     changes_until_crash: Option<usize>,
-    /// Removed since [`FakeDisk::take_removed`].
+    /// Intact files removed since [`FakeDisk::take_removed`].
     removed: Vec<String>,
     /// Durable files that a fault took away, and the cluster's epoch at the time.
     lost: BTreeMap<String, u64>,
@@ -42,6 +45,11 @@ impl FakeDisk {
         self.0.borrow().files.get(name).is_some_and(File::is_durable)
     }
 
+    /// Whether it has held the file since before this epoch.
+    pub fn has_held(&self, name: &str, epoch: u64) -> bool {
+        self.0.borrow().files.get(name).is_some_and(|file| file.is_durable() && file.since < epoch)
+    }
+
     /// Whether it held the file until a fault struck, in this epoch or a later one.
     pub fn has_lost(&self, name: &str, epoch: u64) -> bool {
         self.0.borrow().lost.get(name).is_some_and(|&then| then >= epoch)
@@ -49,6 +57,10 @@ impl FakeDisk {
 
     pub fn take_removed(&mut self) -> Vec<String> {
         std::mem::take(&mut self.0.get_mut().removed)
+    }
+
+    pub fn set_epoch(&mut self, epoch: u64) {
+        self.0.get_mut().epoch = epoch;
     }
 
     pub fn set_full(&mut self, is_full: bool) {
@@ -80,7 +92,8 @@ impl FakeDisk {
     }
 
     pub fn restore_backup(&mut self, epoch: u64) {
-        let backup = self.0.get_mut().backup.clone();
+        let mut backup = self.0.get_mut().backup.clone();
+        backup.values_mut().for_each(|file| file.since = epoch);
         self.replace(backup, epoch);
     }
 
@@ -134,7 +147,12 @@ impl Disk for FakeDisk {
         self.change(|state| {
             let written = &bytes[..if state.is_full { bytes.len() / 2 } else { bytes.len() }];
             let is_damaged = written.len() < bytes.len();
-            let file = File { bytes: Bytes::copy_from_slice(written), is_synced: false, is_damaged };
+            let file = File {
+                bytes: Bytes::copy_from_slice(written),
+                is_synced: false,
+                is_damaged,
+                since: state.epoch,
+            };
             state.files.insert(name.into(), file);
             if is_damaged { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
         })
@@ -163,8 +181,8 @@ impl Disk for FakeDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.change(|state| {
             let file = state.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
+            state.removed.extend(file.is_durable().then(|| name.into()));
             state.half_removed.insert(name.into(), file);
-            state.removed.push(name.into());
             Ok(())
         })
     }

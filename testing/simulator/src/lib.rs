@@ -19,6 +19,6 @@ mod world;
 pub use campaign::{Campaign, Failure, try_seed};
 pub use marks::{Ending, Mark, Stop};
 pub use models::Subject;
-pub use plan::{Cluster, FULL_SIZE_EVERY, Fault, Plan, PlannedFault};
+pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, Plan, PlannedFault};
 pub use script::{Hop, Script, Unscripted};
 pub use world::{Story, simulate};

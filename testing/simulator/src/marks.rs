@@ -57,10 +57,15 @@ pub enum Mark {
     RecordRestored,
     /// It named no GVT for the run.
     CatchingUp,
+    /// It went on from an earlier checkpoint than one that had been saved.
+    WentBack,
     Recomputing,
     OtherRunSaved,
     OtherRunFinished,
     AgentUnsure,
+    ReusedIdRefused,
+    /// The seed went on until the register had long been left alone.
+    Rested,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

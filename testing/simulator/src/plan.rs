@@ -27,6 +27,8 @@ pub struct Plan {
     pub settings: Settings,
     pub cluster: Cluster,
     pub faults: Vec<PlannedFault>,
+    /// Runs that are submitted and cancelled before the one that is watched, and before any fault.
+    pub earlier_runs: u64,
 }
 
 /// The durations are usual ones. Machines differ, and each use varies.
@@ -94,6 +96,20 @@ pub enum Fault {
     OtherBuild,
     /// The record is of a version that no agent reads, until the operator puts the old one back or deletes it.
     UnknownRecord,
+    /// A machine is down for a minute, or until a blackout.
+    LongAbsence,
+    /// A power cut on all machines and the register, after which one machine that was up is slow to boot.
+    Blackout(Disks),
+    /// Somebody submits another scenario under the run's id.
+    ReusedId,
+}
+
+/// What a blackout does to the disks of the machines that were up, but for the slow one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Disks {
+    Intact,
+    Old,
+    Empty,
 }
 
 impl Fault {
@@ -113,7 +129,32 @@ impl Fault {
 }
 
 impl Plan {
+    /// The plain plan, and now and then what chance would seldom bring together.
     pub fn draw(seed: u64) -> Self {
+        let (mut plan, rng) = (Self::draw_plain(seed), &mut Rng::new(seed.rotate_left(32) ^ 1));
+        if seed.is_multiple_of(FULL_SIZE_EVERY) {
+            return plan;
+        }
+        if rng.one_in(100) {
+            plan.crowd(rng);
+        }
+        if rng.one_in(4) {
+            plan.add_blackouts(rng);
+        }
+        if rng.one_in(10) {
+            let place = rng.below(plan.faults.len() + 1);
+            plan.faults.insert(place, draw_fault(rng, &[Fault::ReusedId]));
+        }
+        plan.earlier_runs = match rng.below(100) {
+            0 if plan.cluster.machines <= 6 => rng.within(32..=36),
+            1..10 => rng.within(1..=2),
+            _ => 0,
+        };
+        plan
+    }
+
+    /// A seed's plain plan never changes.
+    pub fn draw_plain(seed: u64) -> Self {
         let rng = &mut Rng::new(!seed);
         let (machines, cores) = match seed {
             _ if seed.is_multiple_of(FULL_SIZE_EVERY) => (100, 6),
@@ -145,7 +186,38 @@ impl Plan {
         let mut faults: Vec<_> =
             (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_fault(rng, &kinds)).collect();
         faults.extend((0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 2])).map(|_| draw_fault(rng, &Fault::OF_UPGRADES)));
-        Self { seed, subject, settings, cluster, faults }
+        Self { seed, subject, settings, cluster, faults, earlier_runs: 0 }
+    }
+
+    /// The default planner has ways of its own on a map, among many machines whose workers share cores.
+    fn crowd(&mut self, rng: &mut Rng) {
+        (self.cluster.machines, self.cluster.cores) = (rng.within(8..=12) as usize, 1);
+        self.subject = Subject::draw_map(rng);
+        self.settings = Settings {
+            workers: Some(2 * self.cluster.machines as u32),
+            planner: Planner::default(),
+            balancer: Metric::Committed,
+            pacing: Pacing::Adaptive,
+            step: None,
+            ..self.settings.clone()
+        };
+    }
+
+    /// A machine falls behind or is destroyed, the run goes on without it, and then the power is cut.
+    fn add_blackouts(&mut self, rng: &mut Rng) {
+        let blackouts = [Disks::Intact, Disks::Old, Disks::Old, Disks::Empty].map(Fault::Blackout);
+        let mut place = 0;
+        self.faults.truncate(rng.pick(&[0, 2, 4, 12]));
+        for _ in 0..rng.pick(&[1, 1, 2, 3]) {
+            let absence = draw_fault(rng, &[Fault::LongAbsence, Fault::LongAbsence, Fault::DestroyedMachine]);
+            let blackout =
+                PlannedFault { after: None, delay: rng.millis(0..12_000), ..draw_fault(rng, &blackouts) };
+            for fault in [absence, blackout] {
+                place += rng.below((self.faults.len() - place).min(2) + 1);
+                self.faults.insert(place, fault);
+                place += 1;
+            }
+        }
     }
 }
 
@@ -190,6 +262,7 @@ fn draw_fault(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         writeln!(formatter, "{}\n{:?}\n{:?}", self.subject.scenario.text, self.cluster, self.settings)?;
+        writeln!(formatter, "{} earlier runs", self.earlier_runs)?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "{fault:?}"))
     }
 }

@@ -3,8 +3,9 @@
 //! An agent that stops hearing from the coordinator writes a challenge into the record, and takes over only if that goes
 //! unanswered. The coordinator reads the record several times a second, to answer challenges and to learn whether it has
 //! been replaced. So one agent that is cut off cannot unseat a coordinator that works, no clock needs to be right, and a
-//! cluster at rest writes nothing. If it is the coordinator that is cut off from the agents, it abdicates by not
-//! answering.
+//! cluster at rest writes nothing. It may be the coordinator that is cut off. So a challenge says how many machines its
+//! writer can reach, and a coordinator that hears fewer and has no run at work abdicates by not answering. Office thus
+//! passes only towards better connected machines, and two that are cut off cannot take turns for ever.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tidewarp_checkpoint::{Address, Lineage};
 
 use crate::coordinator::Coordinator;
 use crate::outbox::Outbox;
+use crate::reach::Reach;
 use crate::{AgentConfig, AgentOutput, Record, UnusableRecord, timing};
 
 #[derive(Clone, Debug)]
@@ -26,6 +28,7 @@ pub struct Election {
     term: u64,
     leader: Option<Address>,
     role: Role,
+    pub reach: Reach,
     request: Option<Request>,
     next_request: Duration,
     /// Whether more hosts run some other build than this one.
@@ -69,6 +72,7 @@ impl Election {
             term: 0,
             leader: None,
             role,
+            reach: Reach::default(),
             request: None,
             next_request: Duration::ZERO,
             is_outnumbered: false,
@@ -217,15 +221,21 @@ impl Election {
         // It is first given a moment to be heard, if this agent has only now learnt of it.
         let is_known = self.leader() == Some((&record.coordinator, record.term));
         (self.leader, self.term) = (Some(record.coordinator.clone()), record.term);
+        if matches!(&self.role, Role::Challenger { record: watched, .. } if *watched != bytes) {
+            // The coordinator is alive, so one of the two is cut off.
+            self.reach.call_roll_if_due(now, &self.config, outbox);
+        }
+        let reach = Some(self.reach.machines(now));
+        // Whoever reaches the most has the first chance to take over.
+        let wait = timing::CHALLENGE * if reach < record.challenge { 2 } else { 1 };
         match &self.role {
-            Role::Challenger { record: watched, since }
-                if *watched == bytes && now < *since + timing::CHALLENGE => {}
+            Role::Challenger { record: watched, since } if *watched == bytes && now < *since + wait => {}
             Role::Challenger { record: watched, .. } if *watched == bytes => {
                 self.claim(Some(bytes), record, outbox)
             }
-            _ if record.is_challenged => self.role = Role::Challenger { record: bytes, since: now },
+            _ if reach <= record.challenge => self.role = Role::Challenger { record: bytes, since: now },
             _ if is_known && !self.is_outnumbered => {
-                let challenge = Record { is_challenged: true, ..record }.encode();
+                let challenge = Record { challenge: reach, ..record }.encode();
                 outbox.push(AgentOutput::SwapRegister { expected: Some(bytes), new: challenge.clone() });
                 self.request = Some(Request::Challenge(challenge));
             }
@@ -265,7 +275,7 @@ impl Election {
             term: old.term.max(self.term) + 1,
             coordinator: self.config.address.clone(),
             incarnation: self.config.incarnation,
-            is_challenged: false,
+            challenge: None,
             ..old
         };
         outbox.push(AgentOutput::SwapRegister { expected, new: claim.encode() });

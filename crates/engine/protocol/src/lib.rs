@@ -9,8 +9,11 @@ mod command;
 mod config;
 mod coordinator;
 mod election;
+#[cfg(test)]
+mod fixtures;
 mod message;
 mod outbox;
+mod reach;
 mod record;
 mod round;
 mod task;

@@ -18,10 +18,9 @@ pub struct Record {
     pub incarnation: u64,
     /// Rises with every change that the coordinator makes.
     pub revision: u64,
-    /// Set by an agent that cannot hear the coordinator, which must clear it or be replaced.
-    pub is_challenged: bool,
-    /// Whether a coordinator has abdicated for a better connected one, since anything was last entered.
-    pub has_abdicated: bool,
+    /// Set by an agent that cannot hear the coordinator, which must clear it or be replaced. It is the number of machines
+    /// that the agent can reach, as far as it knows.
+    pub challenge: Option<u32>,
     /// The latest that has been claimed. It bears the record's lineage.
     pub epoch: EpochId,
     pub census: Census,
@@ -156,7 +155,7 @@ impl Record {
     }
 
     pub(crate) fn enter(&mut self, entry: Entry) {
-        self.change().has_abdicated = false;
+        self.change();
         match self.runs.iter_mut().rfind(|old| old.run() == entry.run()) {
             Some(old) => *old = entry,
             None => self.runs.push(entry),
@@ -186,14 +185,16 @@ impl Entry {
         manifest: &Manifest,
         completeness: Completeness,
     ) -> Self {
-        let ahead = old.filter(|old| standing != Standing::CatchingUp && old.gvt > manifest.gvt);
+        let is_complete = completeness == Completeness::Complete;
+        // A GVT that is named never falls, and rises only to a checkpoint that has all its copies.
+        let stands = |old: &&Self| old.gvt > manifest.gvt || (old.gvt < manifest.gvt && !is_complete);
+        let kept = old.filter(|_| standing != Standing::CatchingUp).filter(stands);
         let has_caught_up = match standing {
             Standing::CatchingUp => manifest.is_final(),
-            Standing::Current | Standing::Recomputing => ahead.is_none(),
+            Standing::Current | Standing::Recomputing => kept.is_none(),
         };
-        let is_current = has_caught_up
-            && (completeness == Completeness::Complete || manifest.outcome == Outcome::Finished);
-        let (id, gvt) = ahead.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
+        let is_current = has_caught_up && (is_complete || manifest.outcome == Outcome::Finished);
+        let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
         Self {
             history: manifest.history(),
             outcome: manifest.outcome.clone(),
@@ -213,3 +214,6 @@ impl Entry {
         Self { outcome: Outcome::Stopped { reason }, decided_in: epoch, ..self.clone() }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,12 +1,13 @@
 //! Work that would block an agent: reading, writing, merging rows and building a model.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CutId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    PieceKind, PieceStore, RunId, Storage, StoreError,
+    PieceKind, PieceStore, RunId, Storage,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -54,6 +55,8 @@ pub(crate) enum TaskOutput {
     Inventory {
         run: RunId,
         inventory: Inventory,
+        /// Why some of the run's files could not be read.
+        unreadable: BTreeSet<String>,
     },
     ModelInfo(Result<ModelInfo, String>),
     ForCoordinator(ToCoordinator),
@@ -100,9 +103,7 @@ fn perform(
     catalog: &Catalog,
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
     Ok(match task {
-        Task::TakeInventory(history) => {
-            TaskOutput::Inventory { run: history.run, inventory: take_inventory(store, epoch, history) }
-        }
+        Task::TakeInventory(history) => take_inventory(store, epoch, history),
         Task::BuildModel(scenario) => TaskOutput::ModelInfo(match catalog(&scenario) {
             Ok(simulation) => Ok(ModelInfo { spec: simulation.spec(), map: simulation.map() }),
             Err(error) => Err(error.to_string()),
@@ -162,7 +163,7 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 }
 
 /// Reads every file of the run. A damaged one is left out, so that the coordinator has it copied again.
-fn take_inventory(store: PieceStore, epoch: EpochId, history: HistoryId) -> Inventory {
+fn take_inventory(store: PieceStore, epoch: EpochId, history: HistoryId) -> TaskOutput {
     let mut inventory = Inventory {
         disk_fault: store.keep_epoch(epoch).err().map(|error| error.to_string()),
         ..Inventory::default()
@@ -171,14 +172,21 @@ fn take_inventory(store: PieceStore, epoch: EpochId, history: HistoryId) -> Inve
         inventory.disk_fault = Some(error.to_string());
         Default::default()
     });
-    let manifests = contents.manifests.into_iter().filter(|&(run, _)| run == history.run);
-    let manifests = manifests.filter_map(|(run, id)| intact(store.manifest(run, id)));
-    inventory.manifests.extend(manifests.map(|manifest| manifest.summary()));
-    let pieces = contents.pieces.into_iter().filter(|piece| piece.history == history);
-    inventory.pieces.extend(pieces.filter(|&piece| intact(store.piece(piece)).is_some()));
-    inventory
+    let mut unreadable = BTreeSet::new();
+    for (run, id) in contents.manifests.into_iter().filter(|&(run, _)| run == history.run) {
+        match store.manifest(run, id) {
+            Ok(manifest) => inventory.manifests.push(manifest.summary()),
+            Err(error) => _ = unreadable.insert(error.to_string()),
+        }
+    }
+    for piece in contents.pieces.into_iter().filter(|piece| piece.history == history) {
+        match store.piece(piece) {
+            Ok(_) => inventory.pieces.push(piece),
+            Err(error) => _ = unreadable.insert(error.to_string()),
+        }
+    }
+    TaskOutput::Inventory { run: history.run, inventory, unreadable }
 }
 
-fn intact<T>(read: Result<T, StoreError>) -> Option<T> {
-    read.inspect_err(|error| tracing::warn!(%error, "unreadable")).ok()
-}
+#[cfg(test)]
+mod tests;

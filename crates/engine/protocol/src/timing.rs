@@ -91,10 +91,7 @@ const _: () = {
         fits(&[HEARTBEAT, HEARTBEAT, REGISTER_RETRY], CHALLENGE),
         "a challenge can be answered at a second try"
     );
-    assert!(
-        fits(&[LEADER_SILENCE, CHALLENGE, HEARTBEAT, HEARTBEAT], ABDICATION),
-        "a successor can take over"
-    );
+    assert!(fits(&[CHALLENGE, HEARTBEAT, HEARTBEAT], ABDICATION), "a successor can take over");
     assert!(fits(&[ABDICATION], RESIGNATION), "abdication is not mistaken for a lost register");
     assert!(
         fits(&[TICK, HEARTBEAT], OWN_PAUSE) && fits(&[OWN_PAUSE], MACHINE_SILENCE),

@@ -3,6 +3,7 @@
 mod stress;
 mod truth;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use stress::Stress;
@@ -34,6 +35,11 @@ impl Subject {
         Self { scenario, truth: Truth::of(&model), simulation: Arc::new(model), tile_bytes: 0 }
     }
 
+    /// One whose tiles lie in many rows and columns.
+    pub(crate) fn draw_map(rng: &mut Rng) -> Self {
+        traffic(rng, 64..=144)
+    }
+
     pub(crate) fn draw(rng: &mut Rng, workers: u64) -> Self {
         match rng.below(20) {
             _ if workers >= 100 => phold(rng, 2 * workers, 2),
@@ -41,7 +47,7 @@ impl Subject {
                 let (lps, reach) = (rng.pick(&[1, 3, 8, 8, 20, 20, 50, 50, 520]), rng.pick(&[0, 0, 1, 4]));
                 phold(rng, lps, reach)
             }
-            7..9 => traffic(rng),
+            7..9 => traffic(rng, 9..=36),
             9..17 => stress::<1>(rng, None),
             _ => stress::<1024>(rng, Some(workers)),
         }
@@ -62,8 +68,8 @@ fn phold(rng: &mut Rng, lps: u64, reach: u64) -> Subject {
     ))
 }
 
-fn traffic(rng: &mut Rng) -> Subject {
-    let (seed, intersections, trips) = (rng.word() >> 2, rng.within(9..=36), rng.within(50..=300));
+fn traffic(rng: &mut Rng, intersections: RangeInclusive<u64>) -> Subject {
+    let (seed, intersections, trips) = (rng.word() >> 2, rng.within(intersections), rng.within(50..=300));
     let capacity = rng.pick(&[0.0, 0.2, 1.0]);
     Subject::of::<SyntheticTraffic>(&format!(
         "seed = {seed}\nstart = '07:00'\nend = '07:06'\noutput.bin = '2m'\nqueues.stuck = '30s'\n\

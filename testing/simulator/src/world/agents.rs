@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{EpochId, Outcome};
 use tidewarp_protocol::{AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent};
 
+use super::checker::is_new_checkpoint;
 use super::machine::{Life, MachineId, machine_at};
 use super::register::Operation;
 use super::{Event, RUN, World};
@@ -45,6 +46,7 @@ impl World<'_> {
     pub(super) fn run_task(&mut self, id: MachineId, task: BlockingTask) -> TaskResult {
         let machine = &mut self.machines[id];
         machine.disk.set_full(self.now < machine.full_until);
+        machine.disk.set_epoch(self.checker.epochs());
         let result = task.run(&machine.disk, &self.catalog);
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
@@ -68,9 +70,15 @@ impl World<'_> {
                 AgentOutput::SwapRegister { expected, new } => {
                     self.ask_register(life, Operation::Swap { expected, new });
                 }
-                AgentOutput::Answer { request, result } => self.hear_answer(request, result),
+                AgentOutput::Answer { request, result } => self.hear_answer(life.machine, request, result),
                 AgentOutput::Stopping { run: RUN, reason } => self.judge_stop(life.machine, &reason),
-                AgentOutput::Stopping { .. } | AgentOutput::Published(_) => {}
+                AgentOutput::Stopping { .. } => {}
+                AgentOutput::Published(manifest) => {
+                    if manifest.id.sequence > 0 || manifest.outcome != Outcome::Running {
+                        self.checker.logged.clear();
+                    }
+                    self.machines[life.machine].told_saved.push(manifest);
+                }
             }
         }
         let soonest = self.now + Duration::from_micros(20);
@@ -92,6 +100,7 @@ impl World<'_> {
     fn read_logs(&mut self, machine: MachineId) {
         for line in logs::take() {
             self.narrate(format_args!("m{machine} logs: {line}"));
+            self.check_log_line(machine, &line);
             let mark = Mark::of_log_line(&line);
             assert!(mark != Some(Mark::FailedAudit) || self.script.has_tampered(), "{line}");
             mark.into_iter().for_each(|mark| self.mark(mark));
@@ -121,6 +130,10 @@ impl World<'_> {
                 }
                 Broadcast::Assemble { .. } => self.enter_phase(Mark::Assembly, *epoch, self.checker.gvt()),
                 Broadcast::Manifest(manifest) => {
+                    let is_seen = self.checker.manifests_of(manifest.run()).any(|it| it.id == manifest.id);
+                    if !is_seen && is_new_checkpoint(manifest) {
+                        self.check_new_checkpoint(manifest);
+                    }
                     if manifest.run() == RUN {
                         self.checker.note_manifest(manifest);
                     } else {
@@ -130,6 +143,7 @@ impl World<'_> {
                         );
                         self.mark(Mark::OtherRunSaved);
                         self.check_prefix(manifest);
+                        self.checker.other_manifests.insert(manifest.id, manifest.clone());
                     }
                     self.enter_phase(Mark::ManifestSent, *epoch, manifest.gvt);
                 }

@@ -1,19 +1,23 @@
 //! Checks the promises whenever something is published or deleted.
 //!
 //! 1. What is published is a prefix of the sequential run.
-//! 2. It is on enough disks first, and the system never deletes or changes it.
-//! 3. The published GVT never falls, even if the register and every disk are lost. [`super::clients`] checks the same from a reader's side.
+//! 2. It is on enough disks first, and the system never changes it. [`super::removals`] checks what is deleted.
+//! 3. The published GVT never falls, even if the register and every disk are lost. [`super::clients`] checks
+//!    the same from a reader's side.
 //! 4. Nothing runs on, or counts as finished, with a piece missing. [`super::stops`] checks the reasons given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewarp_checkpoint::{CheckpointId, EpochId, Manifest, Outcome, PieceId, manifest_name};
+use tidewarp_checkpoint::{
+    CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, RunId, StopReason, manifest_name,
+};
 use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
 use tidewarp_rows::RowDigest;
 
-use super::machine::MachineId;
+use super::machine::{MachineId, machine_at};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -21,16 +25,27 @@ use crate::Mark;
 pub struct Checker {
     /// Every manifest that was seen on a wire.
     pub manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
+    /// The same for the runs that others have submitted.
+    pub other_manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
     /// The first piece that any of them listed, by table and number.
     parts: BTreeMap<(usize, usize), PieceId>,
     /// The last whose rows the register offered to clients. This outlives the register.
     pub published: Option<Arc<Manifest>>,
-    /// The highest GVT that any register has named.
-    pub named_gvt: Option<Time>,
+    /// For each run, the highest GVT that any register has named.
+    pub named_gvts: BTreeMap<RunId, Time>,
     /// The last that the register took note of, which is an earlier one while the run is being recomputed.
     pub saved: Option<Arc<Manifest>>,
-    /// The furthest GVT of a checkpoint that was found to have all its copies when it was saved.
-    complete_gvt: Option<Time>,
+    /// The checkpoints that were found to have all their copies when they were saved.
+    pub complete: BTreeSet<CheckpointId>,
+    /// The runs of which a command has been confirmed, in order.
+    pub acknowledged: Vec<RunId>,
+    /// When each record was made.
+    pub lineages: BTreeMap<Lineage, Duration>,
+    /// The faults that each machine has logged since anything last happened.
+    pub logged: BTreeSet<(MachineId, String)>,
+    /// Stops that a coordinator has decided on for a reason that is not so.
+    pub false_stops: Vec<(MachineId, StopReason)>,
+    pub resting_since: Option<Duration>,
     /// Every epoch that was recorded, in order of time.
     epochs: Vec<EpochId>,
     /// For each epoch, the latest round, and the earliest time that any worker has reported in it.
@@ -51,6 +66,11 @@ impl Checker {
         self.manifests.insert(manifest.id, manifest.clone());
     }
 
+    pub fn manifests_of(&self, run: RunId) -> impl Iterator<Item = &Manifest> {
+        let all = if run == RUN { &self.manifests } else { &self.other_manifests };
+        all.values().map(|manifest| &**manifest).filter(move |manifest| manifest.run() == run)
+    }
+
     pub fn epoch(&self) -> EpochId {
         self.epochs.last().copied().unwrap_or_default()
     }
@@ -60,7 +80,7 @@ impl Checker {
         self.epochs.len() as u64
     }
 
-    fn epochs_up_to(&self, epoch: EpochId) -> u64 {
+    pub fn epochs_up_to(&self, epoch: EpochId) -> u64 {
         self.epochs.iter().position(|&other| other == epoch).expect("every epoch is recorded first") as u64
             + 1
     }
@@ -95,19 +115,26 @@ impl World<'_> {
         if self.checker.epoch() != record.epoch {
             self.checker.epochs.push(record.epoch);
         }
+        self.checker.lineages.entry(record.lineage()).or_insert(self.now);
         let (old, new) = (self.register.entry().cloned(), record.entry(RUN));
         let known = self.register.record.iter().flat_map(|old| &old.runs);
         assert!(
             known.map(Entry::run).all(|run| record.entry(run).is_some()),
             "a run has dropped out of the record"
         );
+        for other in record.runs.iter().filter(|entry| entry.run() != RUN) {
+            self.check_named_gvt(other);
+        }
         let Some(entry) = new.filter(|&new| Some(new) != old.as_ref()) else { return };
         self.narrate(format_args!("recorded: {entry:?}"));
         let manifest = self.checker.manifests[&entry.manifest].clone();
         assert_eq!(entry.gvt, manifest.gvt, "the record and its manifest differ");
         assert!(entry.outcome != Outcome::Finished || manifest.is_final(), "finished early");
         self.check_prefix(&manifest);
-        self.check_named_gvt(entry, &manifest);
+        self.check_stop(entry, record);
+        if self.check_named_gvt(entry) {
+            self.check_copies(&manifest, self.confirms_a_finish());
+        }
         self.mark_times(Mark::RecordRestored, (old.is_none() && self.checker.published.is_some()).into());
 
         let saved = self
@@ -121,15 +148,36 @@ impl World<'_> {
         self.checker.published = Some(manifest);
     }
 
-    fn check_named_gvt(&mut self, entry: &Entry, manifest: &Manifest) {
+    /// Says whether it has risen.
+    fn check_named_gvt(&mut self, entry: &Entry) -> bool {
         let Some(gvt) = entry.published_gvt() else {
             assert!(self.register.has_forgotten, "no GVT is named, though the register never lost anything");
-            return self.mark(Mark::CatchingUp);
+            self.mark_times(Mark::CatchingUp, (entry.run() == RUN).into());
+            return false;
         };
-        let before = self.checker.named_gvt.replace(gvt);
+        let before = self.checker.named_gvts.insert(entry.run(), gvt);
         assert!(Some(gvt) >= before, "the published GVT fell from {before:?} to {gvt}");
-        if Some(gvt) > before {
-            self.check_copies(manifest, self.confirms_a_finish());
+        Some(gvt) > before
+    }
+
+    /// An epoch starts from the furthest checkpoint that its members hold whole, and takes in a machine that has a better.
+    fn check_nothing_further(&mut self, saved: &Manifest) {
+        let since = self.checker.epochs_up_to(saved.id.epoch);
+        let is_calm = self.is_calm() && self.now >= self.injector.calm_at + 2 * super::stops::SETTLING;
+        let holders: Vec<MachineId> = match saved.id.sequence {
+            0 => saved.scenario.holders.iter().map(|holder| machine_at(holder)).collect(),
+            _ if is_calm => self.survivors(),
+            _ => return,
+        };
+        let is_held = |name: String| holders.iter().any(|&it| self.machines[it].disk.has_held(&name, since));
+        for further in self.checker.manifests.values().filter(|other| other.gvt > saved.gvt) {
+            let is_readable = further.build == saved.build || further.state.is_empty();
+            assert!(
+                !(is_readable && is_whole(further, is_held)),
+                "{} was passed over for {}",
+                further.id,
+                saved.id
+            );
         }
     }
 
@@ -141,15 +189,18 @@ impl World<'_> {
 
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
+        self.check_nothing_further(&saved);
         if self.check_copies(
             &saved,
             matches!(saved.outcome, Outcome::Stopped { .. }) || self.confirms_a_finish(),
         ) {
-            self.checker.complete_gvt = self.checker.complete_gvt.max(Some(saved.gvt));
+            self.checker.complete.insert(saved.id);
         }
         let is_adopted =
             saved.id.sequence == 0 && self.checker.saved.as_ref().is_some_and(|last| last.gvt < saved.gvt);
         self.mark_times(Mark::UnpublishedManifestAdopted, is_adopted.into());
+        let went_back = self.checker.saved.as_ref().is_some_and(|last| last.gvt > saved.gvt);
+        self.mark_times(Mark::WentBack, (went_back && entry.standing == Standing::CatchingUp).into());
         self.mark_times(Mark::Recomputing, (entry.standing == Standing::Recomputing).into());
         self.mark(Mark::Published);
         self.checker.saved = Some(saved);
@@ -181,58 +232,53 @@ impl World<'_> {
         }
     }
 
+    /// A new checkpoint's pieces have all their copies before its manifest is written anywhere, since any disk that has
+    /// that manifest may later be believed.
+    pub(super) fn check_new_checkpoint(&self, manifest: &Manifest) {
+        let short = manifest.pieces().find(|piece| !self.has_copies(manifest, &piece.id.to_string()));
+        assert!(short.is_none(), "{short:?} was listed with too few durable copies");
+    }
+
+    /// The system cannot know of a fault that struck after the epoch took its inventory, so such a copy still counts.
+    fn has_copies(&self, manifest: &Manifest, name: &str) -> bool {
+        let since = self.checker.epochs_up_to(manifest.id.epoch);
+        let disks = self.machines.iter().map(|machine| &machine.disk);
+        disks.filter(|disk| disk.holds(name) || disk.has_lost(name, since)).count()
+            >= manifest.settings.copies as usize
+    }
+
     /// A run that is stopped may list pieces that were lost after they had been saved. Says whether it lists none.
     fn check_copies(&self, manifest: &Manifest, may_list_lost_pieces: bool) -> bool {
-        // The system cannot know of a fault that struck after the epoch took its inventory, so such a copy still counts.
-        let copies = |name: &str, since: u64| {
-            let disks = self.machines.iter().map(|machine| &machine.disk);
-            disks.filter(|disk| disk.holds(name) || disk.has_lost(name, since)).count()
-        };
-        let (since, wanted) =
-            (self.checker.epochs_up_to(manifest.id.epoch), manifest.settings.copies as usize);
         let name = manifest_name(RUN, manifest.id);
-        assert!(copies(&name, since) >= wanted, "{name} was published with too few durable copies");
-        let mut short =
-            manifest.pieces().map(|piece| piece.id.to_string()).filter(|name| copies(name, since) < wanted);
+        assert!(self.has_copies(manifest, &name), "{name} was published with too few durable copies");
+        let mut short = manifest
+            .pieces()
+            .map(|piece| piece.id.to_string())
+            .filter(|name| !self.has_copies(manifest, name));
         let Some(first) = short.next() else { return true };
         assert!(may_list_lost_pieces, "{first} was published with too few durable copies");
         let was_saved = |name: &str| {
-            self.checker.manifests.values().any(|earlier| {
-                earlier.id != manifest.id
-                    && !matches!(earlier.outcome, Outcome::Stopped { .. })
-                    && earlier.pieces().any(|piece| piece.id.to_string() == name)
-            })
+            let mut made = self.checker.manifests.values().filter(|it| is_new_checkpoint(it));
+            made.any(|earlier| earlier.pieces().any(|piece| piece.id.to_string() == name))
         };
-        assert!(
-            short.chain([first]).all(|name| was_saved(&name)),
-            "a stopped run lists a piece that was never saved"
-        );
+        let since = self.checker.epochs_up_to(manifest.id.epoch);
+        let members = manifest.scenario.holders.iter().map(|holder| &self.machines[machine_at(holder)].disk);
+        for name in short.chain([first]) {
+            assert!(was_saved(&name), "a stopped run lists a piece that was never saved");
+            let is_scenario_lost = !self.has_copies(manifest, &manifest.scenario.id.to_string());
+            let is_in_reach = !is_scenario_lost && members.clone().any(|disk| disk.has_held(&name, since));
+            assert!(!is_in_reach, "{name} was in reach, and was left with too few durable copies");
+        }
         false
     }
+}
 
-    /// Only what a complete checkpoint has replaced may go, whichever epoch or register it came from.
-    pub(super) fn check_removals(&self, machine: MachineId, removed: &[String]) {
-        let Checker { manifests, saved, published, complete_gvt, .. } = &self.checker;
-        let is_covered = |time: Time| Some(time) <= *complete_gvt;
-        for name in removed {
-            if let Some(piece) = PieceId::parse(name).filter(|piece| piece.history.run == RUN) {
-                let is_in_use = saved.iter().any(|saved| saved.pieces().any(|listed| listed.id == piece));
-                let is_replaced = piece.kind.cut().is_some_and(|cut| is_covered(cut.time));
-                assert!(is_replaced && !is_in_use, "m{machine} deleted {name}, which nothing replaces");
-            }
-            if let Some(old) = manifests.values().find(|old| *name == manifest_name(RUN, old.id)) {
-                let restates = |new: &Arc<Manifest>| new.id > old.id && new.gvt == old.gvt;
-                let is_replaced = is_covered(old.gvt) || manifests.values().any(restates);
-                let is_in_use = saved.iter().any(|saved| saved.id == old.id)
-                    || published.iter().any(|it| {
-                        it.id == old.id && self.register.entry().is_some_and(|entry| entry.settled >= old.id)
-                    });
-                let is_damaged = self.machines[machine].disk.has_lost(name, 0);
-                assert!(
-                    (is_replaced && !is_in_use) || is_damaged,
-                    "m{machine} deleted {name}, which nothing replaces"
-                );
-            }
-        }
-    }
+pub fn is_whole(manifest: &Manifest, is_held: impl Fn(String) -> bool) -> bool {
+    is_held(manifest_name(manifest.run(), manifest.id))
+        && manifest.pieces().all(|piece| is_held(piece.id.to_string()))
+}
+
+/// Whether it lists pieces that its own epoch made, and is not a restatement.
+pub fn is_new_checkpoint(manifest: &Manifest) -> bool {
+    manifest.id.sequence > 0 || (manifest.gvt == manifest.spec.start && manifest.outcome == Outcome::Running)
 }

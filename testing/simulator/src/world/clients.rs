@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Manifest, PieceRef, PieceStore};
 use tidewarp_model::{ModelSpec, Time};
-use tidewarp_protocol::{AgentInput, NoAnswer, Record};
+use tidewarp_protocol::{AgentInput, Record};
 
 use super::folder::Folder;
 use super::machine::{Life, MachineId, machine_at};
@@ -27,6 +27,8 @@ pub struct Question {
     pub agent: Life,
     /// What was published when the question was asked.
     least_gvt: Option<Time>,
+    /// How many runs had been acknowledged by then.
+    owed: usize,
     record: Option<Box<Record>>,
 }
 
@@ -41,9 +43,9 @@ impl World<'_> {
         let pause = self.rng.millis(0..[100, 1000][client]);
         self.after(pause, Event::Ask(client));
         let Some(agent) = self.rng.pick_any(self.living_agents()) else { return };
-        let least_gvt = self.checker.named_gvt;
+        let (least_gvt, owed) = (self.checker.named_gvts.get(&RUN).copied(), self.checker.acknowledged.len());
         let delay = self.register_latency();
-        self.after(delay, Event::Read(Question { client, agent, least_gvt, record: None }));
+        self.after(delay, Event::Read(Question { client, agent, least_gvt, owed, record: None }));
     }
 
     pub(super) fn read_for(&mut self, question: Question) {
@@ -53,14 +55,19 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn answer(&mut self, Question { client, agent, least_gvt, record }: Question) {
+    pub(super) fn answer(&mut self, Question { client, agent, least_gvt, owed, record }: Question) {
         let Some((agent, record)) = self.agent(agent).zip(record) else { return };
-        match agent.state.published(&record, RUN) {
-            Err(NoAnswer::UnknownRun) => {
-                let is_known = self.sound_machines().any(|machine| self.has_manifest(machine));
-                assert!(least_gvt.is_none() || !is_known, "an agent denied a published run");
+        let (answer, list) = (agent.state.published(&record, RUN), agent.state.all_published(&record));
+        let owed = &self.checker.acknowledged[..owed];
+        list.iter().for_each(|list| self.check_list(list, &record, owed));
+        let is_owed = least_gvt.is_some() || owed.contains(&RUN);
+        match answer {
+            Err(why) => {
+                if is_owed {
+                    self.check_denial(&why, RUN, &record);
+                }
+                self.mark(Mark::AgentUnsure);
             }
-            Err(_) => self.mark(Mark::AgentUnsure),
             Ok(entry) => {
                 let told = entry.published_gvt();
                 assert!(
@@ -75,6 +82,15 @@ impl World<'_> {
                 self.follow(client, &Manifest { outcome: entry.outcome, ..Manifest::clone(&manifest) });
             }
         }
+    }
+
+    /// Whether every agent lists every run that some disk still has.
+    pub(super) fn are_all_runs_listed(&self) -> bool {
+        let Some(record) = &self.register.record else { return false };
+        let kept = self.checker.acknowledged.iter().filter(|&&run| self.has_manifest(run));
+        let mut agents = self.machines.iter().flat_map(|machine| &machine.agent);
+        kept.copied().all(|run| record.entry(run).is_some())
+            && agents.all(|agent| agent.state.all_published(record).is_ok())
     }
 
     fn follow(&mut self, client: usize, offered: &Manifest) {

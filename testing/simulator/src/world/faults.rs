@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{Disk, EpochId, Outcome};
 
 use super::machine::{MachineId, machine_at};
 use super::{Event, World};
-use crate::{Fault, Mark};
+use crate::{Disks, Fault, Mark};
 
 /// A fault waits no longer than this for its moment.
 const LONGEST_AIM: Duration = Duration::from_secs(3);
@@ -16,6 +16,7 @@ const LONG_FAULT: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct FaultInjector {
+    pub has_begun: bool,
     /// The number of the next fault, and the moment that it is still waiting for.
     pub next: usize,
     awaited: Option<Mark>,
@@ -28,7 +29,9 @@ pub struct FaultInjector {
 
 impl World<'_> {
     pub(super) fn is_calm(&self) -> bool {
-        self.injector.next == self.plan.faults.len() && self.now >= self.injector.calm_at
+        self.injector.has_begun
+            && self.injector.next == self.plan.faults.len()
+            && self.now >= self.injector.calm_at
     }
 
     pub(super) fn arm_next_fault(&mut self) {
@@ -46,7 +49,9 @@ impl World<'_> {
 
     /// Called at the closing cut, which is a fault's last chance to find the run at work.
     pub(super) fn hurry(&mut self) {
-        if self.plan.faults.get(self.injector.next).is_some_and(|fault| !fault.may_follow_finish) {
+        if self.injector.has_begun
+            && self.plan.faults.get(self.injector.next).is_some_and(|fault| !fault.may_follow_finish)
+        {
             let delay = self.rng.up_to(4 * self.plan.cluster.latency);
             self.after(delay, Event::Strike(self.injector.next));
         }
@@ -57,12 +62,16 @@ impl World<'_> {
             return;
         }
         let fault = self.plan.faults[number].fault;
-        let lengths =
-            self.rng.pick(&[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)]);
+        let lengths = self.rng.pick(match fault {
+            Fault::LongAbsence => &[(60_000, 70_000)],
+            Fault::Blackout(_) => &[(2000, 8000), (8000, 20_000), (8000, 70_000)],
+            _ => &[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)],
+        });
         let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
         (self.injector.next, self.injector.awaited) = (number + 1, None);
         self.injector.struck_at = self.now;
         self.mark_circumstances();
+        self.checker.logged.clear();
         let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
         self.mark(Mark::Struck(fault));
@@ -168,10 +177,18 @@ impl World<'_> {
                 }
                 return everyone;
             }
-            Fault::OldDisk => {
-                self.bring_down(victim, until, false);
-                self.machines[victim].disk.restore_backup(epoch);
+            Fault::LongAbsence => {
+                let has_power = self.rng.one_in(2);
+                self.bring_down(victim, until, has_power);
+                // It counts as disturbed from when it boots, which a blackout may bring forward.
+                return Vec::new();
             }
+            Fault::Blackout(disks) => return self.black_out(disks, until),
+            Fault::ReusedId => {
+                self.reuse_id();
+                return Vec::new();
+            }
+            Fault::OldDisk => self.age_disk(victim, until),
             Fault::EmptyDisk => self.lose_disk(victim, until, false),
             Fault::DestroyedMachine => self.lose_disk(victim, until, true),
             Fault::LostPiece => {
@@ -223,6 +240,32 @@ impl World<'_> {
         for &from in senders {
             receivers.iter().for_each(|&to| self.network.cut(from, to, until));
         }
+    }
+
+    /// All machines and the register lose power. They are soon back, even those that were away, but for one of those that
+    /// were up. Only that one is sure to have its disk as it was, and it is the one that is given.
+    fn black_out(&mut self, disks: Disks, until: Duration) -> Vec<MachineId> {
+        let were_up: Vec<_> = self.living_agents().iter().map(|life| life.machine).collect();
+        let slow = self.rng.pick_any(were_up.iter().copied());
+        for id in self.survivors() {
+            let back = if Some(id) == slow { until } else { self.now + self.rng.millis(0..2000) };
+            self.machines[id].down_until = back;
+            match disks {
+                _ if Some(id) == slow || !were_up.contains(&id) => self.bring_down(id, back, false),
+                Disks::Intact => self.bring_down(id, back, false),
+                Disks::Old => self.age_disk(id, back),
+                Disks::Empty => self.lose_disk(id, back, false),
+            }
+            extend(&mut self.machines[id].disturbed_until, back);
+        }
+        self.register.forget();
+        slow.into_iter().collect()
+    }
+
+    fn age_disk(&mut self, id: MachineId, until: Duration) {
+        self.bring_down(id, until, false);
+        self.machines[id].disk.restore_backup(self.checker.epochs());
+        self.machines[id].disk_changed_at = self.now;
     }
 
     fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {

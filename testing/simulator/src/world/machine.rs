@@ -1,8 +1,9 @@
 //! A machine: a disk, and an agent process that comes and goes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, PieceStore};
+use tidewarp_checkpoint::{Address, Manifest, PieceStore};
 use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask};
 
 use super::workers::Pid;
@@ -37,6 +38,10 @@ pub struct Machine {
     pub cut_from_register_until: Duration,
     /// When the last fault that touched it ends.
     pub disturbed_until: Duration,
+    /// When its disk was last swapped for an old one.
+    pub disk_changed_at: Duration,
+    /// The checkpoints that its latest agent has been told are saved.
+    pub told_saved: Vec<Arc<Manifest>>,
     lives: u32,
 }
 
@@ -90,6 +95,11 @@ impl World<'_> {
             cores: self.plan.cluster.cores,
         };
         machine.lives += 1;
+        if machine.lives > 1 {
+            machine.disturbed_until = machine.disturbed_until.max(self.now);
+        }
+        machine.told_saved.clear();
+        self.checker.logged.retain(|&(of, _)| of != id);
         let life = Life { machine: id, build, number: machine.lives };
         machine.agent = Some(AgentProcess {
             state: Agent::new(config, contents, Duration::ZERO),

@@ -1,5 +1,6 @@
 //! The simulated cluster and its calendar. Each file beside this one plays one part in it.
 
+mod acknowledgements;
 mod agents;
 mod builds;
 mod checker;
@@ -9,7 +10,9 @@ mod folder;
 mod machine;
 mod network;
 mod operator;
+mod quiet;
 mod register;
+mod removals;
 mod stops;
 mod workers;
 
@@ -133,7 +136,7 @@ impl<'a> World<'a> {
         (0..self.plan.cluster.machines).for_each(|_| self.add_machine());
         (0..self.clients.len()).for_each(|client| self.after(Duration::ZERO, Event::Ask(client)));
         self.after(Duration::ZERO, Event::Review);
-        self.arm_next_fault();
+        self.give_next_errand();
     }
 
     fn step(&mut self) {

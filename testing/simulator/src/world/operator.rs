@@ -1,13 +1,14 @@
 //! The person who submits the run, and who sees it to its end once the faults are over.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
+    CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
 use tidewarp_protocol::{AgentInput, Command, Refusal};
 
-use super::machine::{Life, Machine, machine_at};
+use super::machine::{Life, Machine, MachineId, machine_at};
 use super::stops::{CANCELLED, SETTLING};
 use super::{Event, RUN, World};
 use crate::{Ending, Mark, Plan};
@@ -19,8 +20,15 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
 const LONGEST_WAIT: Duration = Duration::from_secs(240);
 /// While a fault lasts, a run that can do without its victims must save something this often.
 const LONGEST_STALL: Duration = Duration::from_secs(40);
+/// The numbers of requests whose answers the operator does not wait for.
+const OTHER_RUN_REQUEST: u64 = 1 << 63;
+const REUSED_ID_REQUEST: u64 = OTHER_RUN_REQUEST - 1;
 
 pub struct Operator {
+    /// The commands that come before the faults begin. The last submits the run.
+    errands: VecDeque<Command>,
+    /// The manifest that confirmed a resumption, if no stop has been decided since.
+    pub resumed_by: Option<CheckpointId>,
     pub has_cancelled: bool,
     /// It is sent until it is carried out or refused.
     command: Option<Command>,
@@ -38,9 +46,14 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(plan: &Plan) -> Self {
+        let earlier = (1..=plan.earlier_runs).map(RunId);
+        let earlier = earlier
+            .flat_map(|run| [submission(plan, run), Command::Cancel { run, reason: CANCELLED.into() }]);
         Self {
+            errands: earlier.chain([submission(plan, RUN)]).collect(),
+            resumed_by: None,
             has_cancelled: false,
-            command: Some(submission(plan, RUN)),
+            command: None,
             requests: 0..0,
             next_send: Duration::ZERO,
             first_lineage: None,
@@ -57,16 +70,45 @@ fn submission(plan: &Plan, run: RunId) -> Command {
 }
 
 impl World<'_> {
+    /// The faults begin with the last of them.
+    pub(super) fn give_next_errand(&mut self) {
+        let Some(command) = self.operator.errands.pop_front() else { return };
+        self.give(command);
+        if self.operator.errands.is_empty() {
+            (self.injector.has_begun, self.injector.struck_at) = (true, self.now);
+            self.story.marks.remove(&Mark::Enrolment);
+            self.arm_next_fault();
+        }
+    }
+
     pub(super) fn cancel(&mut self) {
+        self.operator.has_cancelled = true;
         self.give(Command::Cancel { run: RUN, reason: CANCELLED.into() });
     }
 
-    /// Nobody waits for the answer.
+    /// It is tried only once.
     pub(super) fn submit_other_run(&mut self) {
-        let command = submission(&self.plan, RunId(self.rng.word()));
+        let request = self.rng.word() | OTHER_RUN_REQUEST;
+        let command = submission(&self.plan, RunId(request));
         if let Some(life) = self.find_coordinator() {
-            self.tell(Duration::ZERO, life, AgentInput::Command { request: u64::MAX, command });
+            self.tell(Duration::ZERO, life, AgentInput::Command { request, command });
         }
+    }
+
+    /// Submits another scenario under the run's id, to the coordinator of a record that has the run.
+    pub(super) fn reuse_id(&mut self) {
+        let Some(record) = self.register.record.as_ref().filter(|record| record.entry(RUN).is_some()) else {
+            return;
+        };
+        let agent = self.machines[machine_at(&record.coordinator)].agent.as_ref();
+        let Some(life) = agent.filter(|agent| self.now >= agent.paused_until).map(|it| it.life) else {
+            return;
+        };
+        let (mut scenario, settings) = (self.plan.subject.scenario.clone(), self.plan.settings.clone());
+        scenario.overrides.push("seed=1".into());
+        let history = HistoryId::of(RUN, &scenario);
+        let command = Command::Submit { history, scenario, settings, first_tried_under: None };
+        self.input(life, AgentInput::Command { request: REUSED_ID_REQUEST, command });
     }
 
     /// As some agent sees it.
@@ -85,7 +127,7 @@ impl World<'_> {
 
     fn give(&mut self, command: Command) {
         let operator = &mut self.operator;
-        operator.has_cancelled |= matches!(command, Command::Cancel { .. });
+        self.checker.logged.clear();
         (operator.command, operator.next_send) = (Some(command), self.now);
         operator.requests.start = operator.requests.end;
         self.send_command();
@@ -115,8 +157,18 @@ impl World<'_> {
         self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });
     }
 
-    pub(super) fn hear_answer(&mut self, request: u64, result: Result<(), Refusal>) {
+    pub(super) fn hear_answer(&mut self, coordinator: MachineId, request: u64, result: Result<(), Refusal>) {
         self.narrate(format_args!("request {request} is answered: {result:?}"));
+        match (request, &result) {
+            (REUSED_ID_REQUEST, Err(Refusal::OtherScenario(_))) => self.mark(Mark::ReusedIdRefused),
+            (REUSED_ID_REQUEST, Err(Refusal::NotCoordinator | Refusal::NotYet(_))) => {}
+            (REUSED_ID_REQUEST, _) => panic!("another scenario under a used id was answered {result:?}"),
+            (OTHER_RUN_REQUEST.., Ok(())) => {
+                self.check_acknowledgement(&submission(&self.plan, RunId(request)))
+            }
+            (..OTHER_RUN_REQUEST, Err(Refusal::Stopped(reason))) => self.check_reason(coordinator, reason),
+            _ => {}
+        }
         if !self.operator.requests.contains(&request) {
             return;
         }
@@ -128,14 +180,16 @@ impl World<'_> {
                 panic!("a good command was refused: {refusal}")
             }
             result => {
-                if self.operator.command.take().is_none() {
-                    return;
-                }
-                let is_recorded = result.is_err() || self.checker.published.is_some();
-                assert!(is_recorded, "confirmed, but not saved");
-                if result.is_err() && self.is_settled() {
+                let Some(command) = self.operator.command.take() else { return };
+                if result.is_ok() {
+                    self.check_acknowledgement(&command);
+                    let is_resumed = matches!(command, Command::Resume { .. }) && self.is_running();
+                    self.operator.resumed_by =
+                        self.checker.saved.as_ref().filter(|_| is_resumed).map(|it| it.id);
+                } else if self.is_settled() {
                     self.operator.refusals += 1;
                 }
+                self.give_next_errand();
             }
         }
     }
@@ -155,6 +209,10 @@ impl World<'_> {
             }
             _ => {}
         }
+    }
+
+    fn is_running(&self) -> bool {
+        self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running)
     }
 
     fn is_settled(&self) -> bool {
@@ -182,7 +240,7 @@ impl World<'_> {
             (Some(Outcome::Running), _) => {}
             (Some(Outcome::Finished), Some(manifest)) => self.await_repair(&manifest),
             (Some(Outcome::Stopped { reason: StopReason::ModelFault(_) }), _) => {
-                self.end(Ending::ModelFault);
+                self.end_at_rest(Ending::ModelFault);
             }
             _ if !self.is_settled() => {}
             (None, _) if self.must_restore_by_itself() => {}
@@ -195,9 +253,12 @@ impl World<'_> {
 
     fn check_liveness(&mut self) {
         let since = self.operator.progress.1.max(self.injector.struck_at);
-        assert!(self.now < since.max(self.injector.calm_at) + LONGEST_WAIT, "the cluster is stuck");
-        let is_running = self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running);
-        if !is_running || (self.now > since + SETTLING && !self.can_go_on()) {
+        let waited = self.now.saturating_sub(since.max(self.injector.calm_at));
+        assert!(
+            waited < LONGEST_WAIT * (1 + u32::from(self.checker.resting_since.is_some())),
+            "the cluster is stuck"
+        );
+        if !self.is_running() || (self.now > since + SETTLING && !self.can_go_on()) {
             self.operator.excused_at = self.now;
         }
         let stall = self.now - since.max(self.operator.excused_at);
@@ -211,8 +272,9 @@ impl World<'_> {
         earlier.any(|&id| self.machines.iter().any(|machine| machine.disk.holds(&manifest_name(RUN, id))))
     }
 
-    pub(super) fn has_manifest(&self, machine: &Machine) -> bool {
-        self.checker.manifests.keys().any(|&id| machine.disk.holds(&manifest_name(RUN, id)))
+    pub(super) fn has_manifest(&self, run: RunId) -> bool {
+        let mut names = self.checker.manifests_of(run).map(|manifest| manifest_name(run, manifest.id));
+        names.any(|name| self.machines.iter().any(|machine| machine.disk.holds(&name)))
     }
 
     /// Says whether there were too few.
@@ -227,6 +289,9 @@ impl World<'_> {
 
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
     fn resume_by_steps(&mut self) {
+        let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
+        let is_resumed = self.operator.resumed_by.is_some_and(|id| exists(manifest_name(RUN, id)));
+        assert!(!is_resumed, "a stop from before the last resumption has come back");
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;
             let all_tiles = subject.tile_bytes * u64::from(subject.truth.spec.tiles());
@@ -238,12 +303,11 @@ impl World<'_> {
                 dead: Vec::new(),
             });
         }
-        let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
         let mut manifests = self.checker.manifests.values();
         let can_recompute =
             manifests.any(|it| exists(manifest_name(RUN, it.id)) && exists(it.scenario.id.to_string()));
         assert!(!can_recompute, "a run that could be recomputed was refused");
-        self.end(Ending::NothingLeft);
+        self.end_at_rest(Ending::NothingLeft);
     }
 
     /// Reads every copy, as a scrub would, and waits until none is missing and the clients have all the rows.
@@ -257,12 +321,15 @@ impl World<'_> {
             let holders = self.machines.iter().filter(|machine: &&Machine| machine.disk.holds(&name));
             is_repaired &= holders.count() >= manifest.settings.copies as usize;
         }
-        if is_repaired && self.clients.iter().all(|client| client.gvt == manifest.gvt) {
+        if is_repaired
+            && self.are_all_runs_listed()
+            && self.clients.iter().all(|client| client.gvt == manifest.gvt)
+        {
             let was_undisturbed = self.plan.faults.is_empty() && !self.script.has_tampered();
             let epochs = self.story.marks[&Mark::Enrolment];
             let was_stopped = self.story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)));
             assert!(!was_undisturbed || was_stopped || epochs == 1, "{epochs} epochs with no fault");
-            self.end(Ending::Finished);
+            self.end_at_rest(Ending::Finished);
         }
     }
 }

@@ -20,6 +20,7 @@ pub struct Register {
     pub flaky_until: Duration,
     pub unknown_until: Duration,
     pub has_forgotten: bool,
+    pub written_at: Duration,
 }
 
 pub enum Operation {
@@ -87,6 +88,7 @@ impl World<'_> {
                 self.mark_times(Mark::SwapLandedLate, asker.is_none().into());
                 let record = Record::decode(&new).expect("a record decodes");
                 self.check_record(&record);
+                self.register.written_at = self.now;
                 (self.register.record, self.register.bytes) = (Some(record), Some(new));
                 AgentInput::RegisterSwapped(Ok(Swapped::Done))
             }

@@ -2,24 +2,31 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Manifest, StopReason, manifest_name};
-use tidewarp_protocol::Standing;
+use tidewarp_checkpoint::{Outcome, StopReason};
+use tidewarp_protocol::{Entry, Record, Standing};
 
-use super::machine::{Machine, MachineId};
-use super::{RUN, World};
+use super::World;
+use super::checker::is_whole;
+use super::machine::{Machine, MachineId, machine_at};
 use crate::models::TIGHT_MEMORY;
-use crate::{Fault, Mark, Stop};
+use crate::{Mark, Stop};
 
 pub const CANCELLED: &str = "the operator cancelled it";
 /// A machine that has been healthy for this long must be counted on.
 pub const SETTLING: Duration = Duration::from_secs(8);
 
 impl World<'_> {
+    /// A stop is judged when it is decided. One that is false does no harm until the register or a client hears of it.
     pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &StopReason) {
         let subject = &self.plan.subject;
-        // A coordinator that is itself in trouble may act on old news, but one partition alone must not mislead it.
-        let is_merely_cut_off = self.injector.next == 1 && self.plan.faults[0].fault == Fault::CutFromPeers;
-        let is_confused = !self.is_sound(&self.machines[coordinator]) && !is_merely_cut_off;
+        // A coordinator that is in trouble itself cannot tell what the rest lack. But it must leave the run to them if they
+        // lack nothing, unless they cannot say so through the register.
+        let is_unheard =
+            self.now < self.register.troubled_until() + SETTLING && !self.register.troubled_until().is_zero();
+        let is_alone = !self.is_sound(&self.machines[coordinator]);
+        let (lacks_machines, lacks_a_piece) =
+            (self.sound_machines().count() < self.plan.settings.copies as usize, self.lacks_a_piece());
+        let may_be_wrong = is_alone && (is_unheard || lacks_machines || lacks_a_piece);
         let (stop, is_true) = match reason {
             StopReason::Cancelled(note) => {
                 (Stop::Cancelled, self.operator.has_cancelled && note == CANCELLED)
@@ -29,15 +36,15 @@ impl World<'_> {
                 subject.truth.fault.as_ref().is_some_and(|fault| *text == fault.to_string()),
             ),
             StopReason::NoRoom(_) => (Stop::NoRoom, self.is_short_of_memory()),
-            StopReason::TooFewMachines { .. } => (
-                Stop::TooFewMachines,
-                is_confused || self.sound_machines().count() < self.plan.settings.copies as usize,
-            ),
+            StopReason::TooFewMachines { .. } => (Stop::TooFewMachines, lacks_machines || may_be_wrong),
             StopReason::MissingPieces { .. } | StopReason::MissingManifest { .. } => {
-                (Stop::MissingPieces, is_confused || self.lacks_a_piece())
+                (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
             }
             StopReason::RepeatedFailures { .. } => {
-                (Stop::RepeatedFailures, self.now < self.injector.calm_at + SETTLING)
+                let crashes = |it: &Machine| {
+                    !it.workers_crash_until.is_zero() && self.now < it.workers_crash_until + SETTLING
+                };
+                (Stop::RepeatedFailures, self.machines.iter().any(crashes))
             }
             StopReason::OtherBuild => (
                 Stop::OtherBuild,
@@ -47,8 +54,26 @@ impl World<'_> {
                 panic!("the run stopped for no good reason: {reason}")
             }
         };
-        assert!(is_true, "the run stopped for a reason that is not so: {reason}");
-        self.mark(Mark::Stopped(stop));
+        self.operator.resumed_by = None;
+        self.checker.false_stops.retain(|(by, other)| (*by, other) != (coordinator, reason));
+        if is_true {
+            self.mark(Mark::Stopped(stop));
+        } else {
+            self.narrate(format_args!("m{coordinator} has decided on a false stop"));
+            self.checker.false_stops.push((coordinator, reason.clone()));
+        }
+    }
+
+    pub(super) fn check_stop(&self, entry: &Entry, record: &Record) {
+        if let Outcome::Stopped { reason } = &entry.outcome {
+            self.check_reason(machine_at(&record.coordinator), reason);
+        }
+    }
+
+    pub(super) fn check_reason(&self, coordinator: MachineId, reason: &StopReason) {
+        let is_false =
+            self.checker.false_stops.iter().any(|(by, other)| (*by, other) == (coordinator, reason));
+        assert!(!is_false, "the run stopped for a reason that is not so: {reason}");
     }
 
     /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
@@ -84,10 +109,10 @@ impl World<'_> {
             .filter(|entry| entry.standing == Standing::Current)
             .map_or(0, |entry| entry.gvt);
         let is_held = |name: String| self.sound_machines().any(|machine| machine.disk.holds(&name));
-        let is_whole = |manifest: &Manifest| {
-            is_held(manifest_name(RUN, manifest.id))
-                && manifest.pieces().all(|piece| is_held(piece.id.to_string()))
-        };
-        !self.checker.manifests.values().any(|manifest| manifest.gvt >= least_gvt && is_whole(manifest))
+        !self
+            .checker
+            .manifests
+            .values()
+            .any(|manifest| manifest.gvt >= least_gvt && is_whole(manifest, is_held))
     }
 }

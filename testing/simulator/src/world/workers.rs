@@ -50,6 +50,7 @@ pub struct WorkerProcess {
 struct Clock {
     now: Duration,
     work_time: Duration,
+    cores: u32,
     sampled_at: Duration,
     busy: Duration,
 }
@@ -69,7 +70,7 @@ impl Host for Clock {
             wall_ns,
             cpu_ns,
             machine_idle_ns: wall_ns - cpu_ns,
-            cores: 4,
+            cores: self.cores,
             speed,
             ..Default::default()
         }
@@ -122,7 +123,13 @@ impl World<'_> {
             agent,
             channels: BTreeMap::new(),
             round: 0,
-            clock: Clock { now, work_time: machine.work_time, sampled_at: now, busy: Duration::ZERO },
+            clock: Clock {
+                now,
+                work_time: machine.work_time,
+                cores: self.plan.cluster.cores,
+                sampled_at: now,
+                busy: Duration::ZERO,
+            },
             work_at: Duration::MAX,
         });
         self.drive(pid, |_, _| Rest::None);

@@ -1,6 +1,7 @@
 //! Drawn seeds, and scripted cases on the same rig. The checker checks the promises in all of them.
 
 mod audit;
+mod blackouts;
 mod migration;
 mod regressions;
 mod seeds;

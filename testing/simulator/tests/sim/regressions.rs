@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Unscripted, simulate};
 
-use crate::seeds::pass;
 use crate::wire::{finish, quiet_plan};
 
-/// A seed keeps its plan for good, but its timing shifts with any change to the protocols.
+fn pass(seeds: impl Iterator<Item = u64>) {
+    seeds.for_each(|seed| drop(simulate(Plan::draw_plain(seed), &mut Unscripted, false)));
+}
+
+/// A seed keeps its plain plan for good, but its timing shifts with any change to the protocols.
 #[test]
 fn seeds_that_once_failed_pass() {
     let seeds = [
         2024, 2841, 3709, 5426, 8644, 11_677, 17_221, 26_447, 43_575, 84_046, 145_815, 157_017, 171_773,
-        410_372, 571_465, 597_328,
+        410_372, 571_465, 597_328, 2_009_038,
     ];
     pass(seeds.into_iter());
 }
@@ -32,7 +35,7 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
         fault: Fault::CutFromPeers,
         may_follow_finish: false,
     };
-    let plans = (1..).map(Plan::draw).filter(|plan| (3..=6).contains(&plan.cluster.machines));
+    let plans = (1..).map(Plan::draw_plain).filter(|plan| (3..=6).contains(&plan.cluster.machines));
     assert!(sweep(plans.take(120), fault, &[Mark::CoordinatorDeposed]) >= 5);
 }
 
@@ -44,7 +47,7 @@ fn workers_may_retreat_while_recomputing() {
         fault: Fault::LostPiece,
         may_follow_finish: true,
     };
-    let plans = (1..).map(Plan::draw).filter(|plan| {
+    let plans = (1..).map(Plan::draw_plain).filter(|plan| {
         let has_many_cuts =
             plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
         plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)

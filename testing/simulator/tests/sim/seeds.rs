@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use tidewarp_simulator::{Campaign, Ending, FULL_SIZE_EVERY, Fault, Mark, Stop, try_seed};
 
-pub fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
+fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
     let campaign = Campaign::run(seeds, threads, 5);
     assert!(
@@ -23,8 +23,18 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     let kernel = [Rollback, AntiMessage, Retreat, Forwarding, EarlyTile, TilePassedOn, FrameFromOldEpoch];
     let faults =
         [FaultDuringRecovery, FaultDuringMigration, FaultDuringSaving, UnsyncedWriteLost, SwapLandedLate];
-    let recoveries =
-        [Loading, Repair, CoordinatorDeposed, MachineJoined, RecordRestored, CatchingUp, Recomputing];
+    let recoveries = [
+        Loading,
+        Repair,
+        CoordinatorDeposed,
+        MachineJoined,
+        RecordRestored,
+        CatchingUp,
+        Recomputing,
+        WentBack,
+        ReusedIdRefused,
+        Rested,
+    ];
     for mark in [&endings[..], &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat() {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }

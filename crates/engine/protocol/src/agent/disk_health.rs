@@ -27,8 +27,10 @@ impl DiskHealth {
     }
 
     pub fn note_fault(&mut self, now: Duration, reason: String, bytes: usize) {
-        tracing::error!(reason, "the disk refused a write");
-        self.faults += u32::from(self.fault.is_none());
+        if self.fault.is_none() {
+            tracing::error!(reason, "the disk refused a write");
+            self.faults += 1;
+        }
         let bytes = bytes.max(self.fault.as_ref().map_or(0, |fault| fault.bytes));
         self.fault =
             Some(Fault { reason, bytes, test_at: now + DISK_RETRY * self.faults.min(GREATEST_BACKOFF) });

@@ -18,6 +18,8 @@ struct Run {
     changed_at: u64,
     /// The pieces that the coordinator believes to be intact here, if it has had an inventory.
     vouched: Option<BTreeSet<PieceId>>,
+    /// What the last inventory could not read, which need not be logged again.
+    unreadable: BTreeSet<String>,
 }
 
 impl Holdings {
@@ -45,6 +47,12 @@ impl Holdings {
         let run = self.change(run);
         run.told.manifests.clone_from(&inventory.manifests);
         run.vouched = Some(inventory.pieces.iter().copied().collect());
+    }
+
+    pub fn log_unreadable(&mut self, run: RunId, errors: BTreeSet<String>) {
+        let logged = &mut self.runs.entry(run).or_default().unreadable;
+        errors.difference(logged).for_each(|error| tracing::warn!(%error, "unreadable"));
+        *logged = errors;
     }
 
     pub fn add_piece(&mut self, piece: PieceId) {

@@ -278,7 +278,10 @@ impl Agent {
         match message {
             Message::LeaderHeartbeat(heartbeat) => self.hear_leader(now, from, heartbeat),
             Message::RollCall => outbox.send(from, Message::Present),
-            Message::Present => self.builds.hear_own(from),
+            Message::Present => {
+                self.builds.hear_own(from);
+                self.election.reach.hear(now, from);
+            }
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
             Message::Probe { probe, timeout, machines } => {
@@ -347,7 +350,8 @@ impl Agent {
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
     fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output }: TaskResult) {
         match &mut output {
-            TaskOutput::Inventory { run, inventory } => {
+            TaskOutput::Inventory { run, inventory, unreadable } => {
+                self.holdings.log_unreadable(*run, std::mem::take(unreadable));
                 if member_in(&mut self.members, epoch).is_some() {
                     self.holdings.take_inventory(*run, inventory);
                 }

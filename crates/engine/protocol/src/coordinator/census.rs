@@ -92,3 +92,6 @@ fn revised_entry(old: &Entry, found: &[&ManifestSummary], lineage: Lineage) -> O
 fn unproven(outcome: &Outcome) -> Outcome {
     if *outcome == Outcome::Finished { Outcome::Running } else { outcome.clone() }
 }
+
+#[cfg(test)]
+mod tests;

@@ -73,8 +73,11 @@ impl Coordinator {
         match (self.record.entry(run), self.jobs.get(&run)) {
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
             // It was found on the disks, and perhaps on only one.
-            (Some(entry), _) if entry.outcome == Outcome::Running && !self.is_own(entry.settled) => {
-                Err(Refusal::NotYet("the run is being taken up from the disks".into()))
+            (Some(entry), _) if entry.standing == Standing::CatchingUp && !self.is_own(entry.manifest) => {
+                Err(match &entry.outcome {
+                    Outcome::Stopped { reason } => Refusal::Stopped(reason.clone()),
+                    _ => Refusal::NotYet("the run is being taken up from the disks".into()),
+                })
             }
             (Some(_), _) => Ok(Accepted::Done),
             (None, Some(Job::Run(job))) if job.history != history => Err(Refusal::OtherScenario(run)),
@@ -126,6 +129,7 @@ impl Coordinator {
         let entry = self.known(run)?.clone();
         let epoch = self.record.epoch;
         match entry.outcome {
+            _ if entry.is_unconfirmed() => return Err(Refusal::NotYet(NoAnswer::CensusUnderWay.to_string())),
             Outcome::Finished => return Ok(Accepted::Done),
             Outcome::Running => {
                 outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });

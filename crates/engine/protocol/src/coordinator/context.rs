@@ -38,8 +38,6 @@ pub enum JobEvent {
     Advanced,
     /// An epoch has failed.
     Failed,
-    /// An epoch found machines or pieces missing.
-    Short,
     /// The epoch was abandoned, and its workers are to stop.
     Dismiss(EpochId),
     /// Each of the rest ends the job.

@@ -28,6 +28,10 @@ impl Job {
         self.stage().epoch()
     }
 
+    pub fn is_at_work(&self) -> bool {
+        matches!(self, Self::Run(RunJob { stage: Stage::Active(_), .. }))
+    }
+
     pub fn next_poll(&self) -> Option<Duration> {
         if let Stage::Active(epoch) = self.stage() { epoch.next_poll() } else { None }
     }

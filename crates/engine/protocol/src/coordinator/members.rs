@@ -1,5 +1,6 @@
 //! Watches an epoch's members: for any that has failed or been cut off, and for machines that could join them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId};
@@ -16,6 +17,8 @@ pub struct Members {
     incarnations: Vec<u64>,
     probes: u64,
     next_probe: Duration,
+    /// The members that have not answered the latest probe.
+    silent: BTreeSet<Address>,
     failure: Option<String>,
     /// A machine that can reach every member, and is to be let in after the next checkpoint.
     pub newcomer: Option<Address>,
@@ -24,7 +27,16 @@ pub struct Members {
 impl Members {
     pub fn new(epoch: EpochId, tree: Tree, incarnations: Vec<u64>, context: &JobContext) -> Self {
         let next_probe = context.now + context.roster.timeout() + timing::PROBE_GAP;
-        Self { epoch, tree, incarnations, probes: 0, next_probe, failure: None, newcomer: None }
+        Self {
+            epoch,
+            tree,
+            incarnations,
+            probes: 0,
+            next_probe,
+            silent: BTreeSet::new(),
+            failure: None,
+            newcomer: None,
+        }
     }
 
     pub fn broadcast(&self, broadcast: &Broadcast, context: &mut JobContext) {
@@ -38,8 +50,11 @@ impl Members {
     }
 
     pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        if probe != probe_number(self.epoch, self.probes) || self.probes == 0 {
+            return;
+        }
+        self.silent.remove(from);
         match (self.tree.rank(from), unreachable.first()) {
-            _ if probe != probe_number(self.epoch, self.probes) || self.probes == 0 => {}
             (Some(_), Some(other)) => self.accuse(from, format!("{from} cannot reach {other}")),
             (None, None) => self.newcomer = Some(from.clone()),
             _ => {}
@@ -60,6 +75,10 @@ impl Members {
         if context.now < self.next_probe {
             return;
         }
+        // If the coordinator is no member itself, nobody else would find that it cannot reach one.
+        if let Some(member) = std::mem::take(&mut self.silent).first().filter(|_| is_stalled) {
+            self.accuse(member, format!("the coordinator cannot reach {member}"));
+        }
         let timeout = context.roster.timeout();
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
         for (machine, heartbeat) in context.roster.alive() {
@@ -67,6 +86,7 @@ impl Members {
             if if is_member { is_stalled } else { are_others_welcome && heartbeat.disk_fault.is_none() } {
                 let (probe, machines) = (probe_number(self.epoch, self.probes), self.tree.members.to_vec());
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });
+                self.silent.extend(is_member.then(|| machine.clone()));
             }
         }
     }

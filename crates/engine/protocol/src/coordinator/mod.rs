@@ -60,7 +60,7 @@ pub(crate) struct Coordinator {
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
-    abdicating_until: Duration,
+    abdicating_until: Option<Duration>,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
 }
@@ -81,7 +81,7 @@ impl Coordinator {
             repairs: RepairQueue::default(),
             requests: Vec::new(),
             answers: Vec::new(),
-            abdicating_until: now,
+            abdicating_until: None,
             is_review_due: true,
         };
         config.hosts.iter().for_each(|host| coordinator.send_heartbeat(host, outbox));
@@ -152,10 +152,7 @@ impl Coordinator {
         if is_review_due {
             self.review(now);
         }
-        if recorded.is_challenged && now >= self.abdicating_until && self.record.revision == recorded.revision
-        {
-            self.record.change();
-        }
+        self.face_challenge(now, recorded);
         let mut next = self.jobs.keys().next().copied();
         while let Some(run) = next {
             self.advance_job(now, run, is_review_due, recorded, outbox);
@@ -206,14 +203,8 @@ impl Coordinator {
 
     /// Brings the record up to date with the machines, and starts the jobs that are due.
     fn review(&mut self, now: Duration) {
-        if self.record.census == Census::NotTaken {
-            if !self.roster.is_complete(now, timing::LONG_GRACE) {
-                return;
-            }
-            self.consider_abdicating(now);
-            if now < self.abdicating_until {
-                return;
-            }
+        if self.record.census == Census::NotTaken && !self.roster.is_complete(now, timing::LONG_GRACE) {
+            return;
         }
         let changed = self.roster.take_changed_runs();
         for run in census::take(now, &mut self.record, &self.roster, changed) {
@@ -256,7 +247,7 @@ impl Coordinator {
         let mut context = JobContext {
             now,
             is_review_due,
-            may_claim: now >= self.abdicating_until && record.epoch == recorded.epoch,
+            may_claim: self.abdicating_until.is_none() && record.epoch == recorded.epoch,
             record,
             recorded,
             roster,
@@ -286,10 +277,15 @@ impl Coordinator {
                 self.repairs.note_success(run);
                 self.answer(run, Ok(()));
             }
-            JobEvent::Advanced => self.roster.failures = 0,
+            JobEvent::Advanced => {
+                self.roster.failures = 0;
+                self.telemetry.forget_endings(run);
+            }
             JobEvent::Failed => self.roster.failures += 1,
-            JobEvent::Short => self.consider_abdicating(now),
-            JobEvent::Done => _ = self.jobs.remove(&run),
+            JobEvent::Done => {
+                self.jobs.remove(&run);
+                self.telemetry.forget_endings(run);
+            }
             JobEvent::RepairFailed(setback) => {
                 self.jobs.remove(&run);
                 let reason = setback.to_string();
@@ -315,12 +311,18 @@ impl Coordinator {
         }
     }
 
-    /// If most machines are out of hearing, it may be the coordinator that is cut off, so it lets another take over.
-    /// Only once, or two that are both cut off would take turns for ever, and neither would stop the run.
-    fn consider_abdicating(&mut self, now: Duration) {
-        if self.roster.hears_a_minority() && !self.record.has_abdicated {
-            self.record.change().has_abdicated = true;
-            self.abdicating_until = now + timing::ABDICATION;
+    /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
+    fn face_challenge(&mut self, now: Duration, recorded: &Record) {
+        let is_latest = self.record.revision == recorded.revision;
+        let Some(reach) = recorded.challenge.filter(|_| is_latest) else {
+            self.abdicating_until = None;
+            return;
+        };
+        let is_outreached = reach as usize > self.roster.alive().len()
+            && self.roster.is_complete(now, timing::BRIEF_GRACE)
+            && !self.jobs.values().any(Job::is_at_work);
+        if !is_outreached || now >= *self.abdicating_until.get_or_insert(now + timing::ABDICATION) {
+            self.record.change();
         }
     }
 

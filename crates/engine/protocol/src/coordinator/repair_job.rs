@@ -45,7 +45,6 @@ impl RepairJob {
         let has_waited = self.lost_since.is_some_and(|since| context.now >= since + self.patience);
         match end {
             EpochEnd::Shortage(reason) if reason.is_loss() && has_waited => self.give_up(reason, context),
-            EpochEnd::Shortage(_) => context.events.extend([JobEvent::Short, JobEvent::RepairFailed(end)]),
             _ => context.events.push(JobEvent::RepairFailed(end)),
         }
     }

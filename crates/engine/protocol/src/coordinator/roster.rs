@@ -190,10 +190,6 @@ impl Roster {
         Absent(self.known().filter_map(describe).collect())
     }
 
-    pub fn hears_a_minority(&self) -> bool {
-        2 * self.alive().len() < self.known().count()
-    }
-
     pub fn highest_epoch(&self) -> EpochId {
         self.machines.values().map(|machine| machine.heartbeat.highest_epoch).max().unwrap_or_default()
     }

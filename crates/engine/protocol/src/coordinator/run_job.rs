@@ -189,7 +189,6 @@ impl RunJob {
                 Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
             }
             EpochEnd::Shortage(reason) => {
-                context.events.push(JobEvent::Short);
                 let may_wait = now < *setbacks.short_since.get_or_insert(now) + patience;
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
             }

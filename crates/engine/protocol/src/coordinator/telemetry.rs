@@ -1,9 +1,9 @@
 //! The coordinator's notes on its latest run: statistics, the timeline, and what the live page shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, Outcome, RunId, SaveTimes};
+use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use crate::tree::Tree;
@@ -32,8 +32,8 @@ pub struct Telemetry {
     notes: Option<Notes>,
     /// When the coordinator took up the run.
     taken_up_at: Duration,
-    /// Why each run's last epoch ended, so that a lasting fault is reported once.
-    last_endings: BTreeMap<RunId, String>,
+    /// Why each run's epochs have ended since it last got anywhere, so that a lasting fault is reported once.
+    last_endings: BTreeMap<RunId, BTreeSet<String>>,
 }
 
 struct Notes {
@@ -65,15 +65,20 @@ impl Telemetry {
     }
 
     pub fn note_ending(&mut self, now: Duration, run: RunId, epoch: Option<EpochId>, why: String) {
-        if self.last_endings.get(&run) == Some(&why) {
+        let text = format!("epoch {} ended: {why}", epoch.unwrap_or_default());
+        let endings = self.last_endings.entry(run).or_default();
+        if endings.len() >= MOST_INCIDENTS || !endings.insert(why) {
             return;
         }
-        let text = format!("epoch {} ended: {why}", epoch.unwrap_or_default());
-        self.last_endings.insert(run, why);
         tracing::warn!(%run, "{text}");
         if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.run == run) {
             notes.add_incident(now, text);
         }
+    }
+
+    /// A run has saved a new checkpoint or been repaired, so any fault after this is a new one.
+    pub fn forget_endings(&mut self, run: RunId) {
+        self.last_endings.remove(&run);
     }
 
     pub fn begin_epoch(
@@ -213,9 +218,6 @@ impl Telemetry {
 
     /// Puts the statistics so far in a manifest that is about to be written.
     pub fn sign(&mut self, now: Duration, manifest: &mut Manifest) {
-        if manifest.id.sequence > 0 || manifest.outcome == Outcome::Finished {
-            self.last_endings.remove(&manifest.run());
-        }
         if let Some(notes) = self.notes_of(manifest.id.epoch) {
             notes.overview.statistics.checkpoints += u64::from(manifest.id.sequence > 0);
             notes.overview.statistics.elapsed_ns = nanoseconds(notes.elapsed(now));

@@ -3,10 +3,11 @@
 //! All checkpoints of a history are true, so the best is simply the furthest that has all its pieces. Which epoch saved
 //! it does not matter. The only question is whether the run may go on from one that lies before what was published.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{Absent, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason};
+use tidewarp_model::Time;
 
 use crate::coordinator::context::EpochEnd;
 use crate::{Entry, Standing};
@@ -47,6 +48,19 @@ pub enum NoBase {
     OtherBuild,
 }
 
+/// The checkpoints that were found, by the part that each can play.
+struct Choices<'a> {
+    furthest: Option<&'a Arc<Manifest>>,
+    /// The furthest that can be used.
+    best: Option<&'a Arc<Manifest>>,
+    /// The GVT that clients have been told, or 0 if none is named.
+    published: Time,
+    /// The checkpoint that clients know, or failing that the furthest, if it is no earlier.
+    wanted: Option<&'a Arc<Manifest>>,
+    /// What that lacks.
+    missing: Vec<PieceRef>,
+}
+
 pub fn choose(
     goal: Goal,
     entry: Option<&Entry>,
@@ -54,63 +68,77 @@ pub fn choose(
     is_held: impl Fn(&PieceId) -> bool,
     build: u64,
 ) -> Result<Base, NoBase> {
-    let missing = |manifest: &Manifest| -> Vec<PieceRef> {
-        manifest.pieces().filter(|piece| !is_held(&piece.id)).cloned().collect()
-    };
-    let standing = match (goal, entry) {
-        (Goal::Begin(standing), _) => standing,
-        (_, entry) => entry.map_or(Standing::CatchingUp, |entry| entry.standing),
-    };
-    let published = entry.filter(|_| standing != Standing::CatchingUp).map_or(0, |entry| entry.gvt);
     // Saved state is the model's raw memory, which only the same program can be trusted to read.
     let is_readable =
         |manifest: &Manifest| goal == Goal::Repair || manifest.state.is_empty() || manifest.build == build;
-    let by_progress = |manifest: &&Arc<Manifest>| (manifest.gvt, manifest.id);
-    let furthest = manifests.iter().max_by_key(by_progress);
-    let best =
-        manifests.iter().filter(|it| is_readable(it) && missing(it).is_empty()).max_by_key(by_progress);
-    let base = |manifest: Option<&Arc<Manifest>>, outcome, standing| {
-        let ahead =
-            furthest.filter(|furthest| furthest.gvt > manifest.unwrap_or(furthest).gvt || manifest.is_none());
-        let ahead = ahead.filter(|ahead| ahead.gvt > ahead.spec.start).cloned();
-        Ok(Base { manifest: manifest.cloned(), ahead, outcome, standing, is_commanded: false })
+    let choices = Choices::among(manifests, entry, is_readable, &is_held);
+    let has_scenario = manifests.iter().any(|manifest| is_held(&manifest.scenario.id));
+    let mut standing = match goal {
+        Goal::Begin(standing) => standing,
+        _ => entry.map_or(Standing::CatchingUp, |entry| entry.standing),
     };
-    // What the run lacks is told of the checkpoint that clients know, if that is in reach.
-    let own = entry.filter(|_| standing != Standing::CatchingUp).map(|entry| entry.manifest);
-    let wanted = manifests.iter().find(|manifest| Some(manifest.id) == own);
-    let wanted = wanted.or(furthest.filter(|furthest| furthest.gvt >= published));
-    let stop = entry.map(|entry| &entry.outcome).filter(|outcome| matches!(outcome, Outcome::Stopped { .. }));
+    let may_go_on_from = |best: &Manifest| best.gvt >= choices.published || standing == Standing::Recomputing;
 
-    match (goal, best) {
-        (_, Some(best)) if best.is_final() => base(Some(best), Outcome::Finished, standing),
-        (Goal::Repair, _) => {
-            let best = best.filter(|best| best.gvt >= wanted.map_or(published, |wanted| wanted.gvt));
-            match (stop, best.or(wanted)) {
-                // A stopped run keeps what it has, even if that is not everything.
-                (Some(stop), Some(manifest)) => base(Some(manifest), stop.clone(), standing),
-                // Its manifest is copied first, so that clients can be answered while its holders are awaited.
-                (None, Some(manifest)) if manifest.is_final() && standing == Standing::CatchingUp => {
-                    base(Some(manifest), Outcome::Finished, standing)
-                }
-                (None, Some(manifest)) if manifest.is_final() => {
-                    Err(NoBase::MissingPieces(missing(manifest)))
-                }
-                _ => Err(NoBase::MissingManifest),
+    let (manifest, outcome) = match (goal, choices.best) {
+        (_, Some(best)) if best.is_final() => (Some(best), Outcome::Finished),
+        (Goal::Repair, _) => choices.for_repair(entry).map(|(manifest, stop)| (Some(manifest), stop))?,
+        (_, Some(best)) if may_go_on_from(best) => (Some(best), Outcome::Running),
+        (Goal::Begin(_), _) => (None, Outcome::Running),
+        (Goal::Recompute, best) if has_scenario => {
+            if standing == Standing::Current {
+                standing = Standing::Recomputing;
             }
+            (best, Outcome::Running)
         }
-        (_, Some(best)) if best.gvt >= published || standing == Standing::Recomputing => {
-            base(Some(best), Outcome::Running, standing)
+        _ => return Err(choices.shortage()),
+    };
+    let ahead = choices.furthest.filter(|it| it.gvt > manifest.map_or(it.spec.start, |base| base.gvt));
+    Ok(Base { manifest: manifest.cloned(), ahead: ahead.cloned(), outcome, standing, is_commanded: false })
+}
+
+impl<'a> Choices<'a> {
+    fn among(
+        manifests: &'a [Arc<Manifest>],
+        entry: Option<&Entry>,
+        is_readable: impl Fn(&Manifest) -> bool,
+        is_held: impl Fn(&PieceId) -> bool,
+    ) -> Self {
+        let by_progress = |manifest: &&Arc<Manifest>| (manifest.gvt, manifest.id);
+        let is_usable = |it: &&Arc<Manifest>| is_readable(it) && it.pieces().all(|piece| is_held(&piece.id));
+        let furthest = manifests.iter().max_by_key(by_progress);
+        let best = manifests.iter().filter(is_usable).max_by_key(by_progress);
+
+        let named = entry.filter(|entry| entry.published_gvt().is_some());
+        let published = named.map_or(0, |entry| entry.gvt);
+        let known = named.and_then(|entry| manifests.iter().find(|manifest| manifest.id == entry.manifest));
+        let wanted = known.or(furthest.filter(|furthest| furthest.gvt >= published));
+        let pieces = wanted.into_iter().flat_map(|wanted| wanted.pieces());
+        let missing = pieces.filter(|piece| !is_held(&piece.id)).cloned().collect();
+        Self { furthest, best, published, wanted, missing }
+    }
+
+    /// For a run with no whole final checkpoint. One that is stopped keeps what it has, even if that is not all.
+    fn for_repair(&self, entry: Option<&Entry>) -> Result<(&'a Arc<Manifest>, Outcome), NoBase> {
+        let wanted = self.wanted.ok_or(NoBase::MissingManifest)?;
+        match entry.map(|entry| &entry.outcome) {
+            Some(stop @ Outcome::Stopped { .. }) => {
+                Ok((self.best.filter(|best| best.gvt >= wanted.gvt).unwrap_or(wanted), stop.clone()))
+            }
+            // Its manifest is copied first, so that clients can be answered while its holders are awaited.
+            _ if wanted.is_final() && entry.is_some_and(Entry::is_unconfirmed) => {
+                Ok((wanted, Outcome::Finished))
+            }
+            _ if wanted.is_final() => Err(self.shortage()),
+            _ => Err(NoBase::MissingManifest),
         }
-        (Goal::Begin(_), _) => base(None, Outcome::Running, standing),
-        (Goal::Recompute, _) if manifests.iter().any(|manifest| is_held(&manifest.scenario.id)) => {
-            let standing = if standing == Standing::CatchingUp { standing } else { Standing::Recomputing };
-            base(best, Outcome::Running, standing)
-        }
-        _ => Err(match wanted.map(|wanted| missing(wanted)) {
+    }
+
+    fn shortage(&self) -> NoBase {
+        match self.wanted {
             None => NoBase::MissingManifest,
-            Some(missing) if missing.is_empty() => NoBase::OtherBuild,
-            Some(missing) => NoBase::MissingPieces(missing),
-        }),
+            Some(_) if self.missing.is_empty() => NoBase::OtherBuild,
+            Some(_) => NoBase::MissingPieces(self.missing.clone()),
+        }
     }
 }
 
@@ -133,18 +161,21 @@ impl NoBase {
 
 /// Counts each kind, and names one piece of it.
 fn describe(missing: &[PieceRef]) -> String {
-    let mut by_kind = BTreeMap::<&str, Vec<PieceId>>::new();
-    for piece in missing {
-        let kind = match piece.id.kind {
-            PieceKind::Scenario => "scenario",
-            PieceKind::State(_) => "saved state",
-            PieceKind::Part | PieceKind::Tail(_) => "results",
-        };
-        by_kind.entry(kind).or_default().push(piece.id);
-    }
-    let clause = |(kind, pieces): (&str, Vec<PieceId>)| match pieces[..] {
-        [only] => format!("1 piece of the {kind} ({only})"),
-        _ => format!("{} pieces of the {kind} (the first is {})", pieces.len(), pieces[0]),
+    let of_kind = |what: &str, is_kind: fn(PieceKind) -> bool| {
+        let ids = missing.iter().map(|piece| piece.id).filter(|piece| is_kind(piece.kind));
+        match &ids.collect::<Vec<_>>()[..] {
+            [] => None,
+            [only] => Some(format!("1 piece of {what} ({only})")),
+            all @ [first, ..] => Some(format!("{} pieces of {what} (the first is {first})", all.len())),
+        }
     };
-    by_kind.into_iter().map(clause).collect::<Vec<_>>().join(" and ")
+    let kinds = [
+        of_kind("the scenario", |kind| kind == PieceKind::Scenario),
+        of_kind("the saved state", |kind| matches!(kind, PieceKind::State(_))),
+        of_kind("the results", |kind| matches!(kind, PieceKind::Part | PieceKind::Tail(_))),
+    ];
+    kinds.into_iter().flatten().collect::<Vec<_>>().join(" and ")
 }
+
+#[cfg(test)]
+mod tests;

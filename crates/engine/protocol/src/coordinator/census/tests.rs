@@ -1,0 +1,109 @@
+use tidewarp_checkpoint::{DiskSummary, Manifest};
+
+use super::*;
+use crate::fixtures::{BUILD, FINAL, HISTORY, cancelled, entry, epoch, manifest};
+use crate::{Agent, AgentConfig, AgentHeartbeat, HoldingsUpdate, NoAnswer, RunHoldings};
+
+const HOSTS: [&str; 3] = ["a", "b", "c"];
+const NEW: Lineage = Lineage(2);
+
+fn config() -> AgentConfig {
+    AgentConfig {
+        address: "a".into(),
+        hosts: HOSTS.map(Into::into).into(),
+        incarnation: 1,
+        build: BUILD,
+        cores: 1,
+    }
+}
+
+/// Takes the census after the first few hosts have each told of one manifest.
+fn census(mut record: Record, disks: &[Manifest]) -> Record {
+    let mut roster = Roster::new(Duration::ZERO, &config(), None);
+    for (host, manifest) in HOSTS.into_iter().zip(disks) {
+        let heartbeat = AgentHeartbeat {
+            incarnation: 1,
+            cores: 1,
+            highest_epoch: epoch(0),
+            epochs: Vec::new(),
+            disk_fault: None,
+        };
+        let runs =
+            vec![(manifest.run(), RunHoldings { manifests: vec![manifest.summary()], damage_found: 0 })];
+        roster.hear(Duration::ZERO, &host.into(), heartbeat, HoldingsUpdate { since: 0, version: 1, runs });
+    }
+    let runs = roster.take_changed_runs();
+    take(Duration::from_secs(60), &mut record, &roster, runs);
+    record
+}
+
+fn stopped(epoch: u32, gvt: u64) -> Manifest {
+    Manifest { outcome: cancelled(), ..manifest(epoch, gvt) }
+}
+
+#[test]
+fn a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision() {
+    use {Outcome::*, Standing::*};
+    let cases = [
+        (vec![manifest(5, 30), manifest(2, 50)], (50, Running, CatchingUp)),
+        (vec![manifest(2, 50); 3], (50, Running, CatchingUp)),
+        (vec![stopped(3, 30), manifest(2, 50)], (50, cancelled(), CatchingUp)),
+        (vec![stopped(3, 50), manifest(4, 30)], (50, Running, CatchingUp)),
+        (vec![stopped(3, 50), manifest(2, FINAL)], (FINAL, Finished, CatchingUp)),
+        (vec![manifest(2, FINAL); 2], (FINAL, Finished, Current)),
+    ];
+    for (disks, expected) in cases {
+        let [entry] = &census(Record::new(NEW), &disks).runs[..] else { panic!("there is one run") };
+        assert_eq!((entry.gvt, entry.outcome.clone(), entry.standing), expected);
+    }
+}
+
+#[test]
+fn a_late_disk_silences_an_entry_and_overrules_only_what_an_earlier_record_decided() {
+    use {Outcome::*, Standing::*};
+    let (found, own) = (epoch(3), EpochId { number: 3, lineage: NEW });
+    let cases = [
+        (own, manifest(2, 30), (Running, Current)),
+        (own, manifest(2, 70), (Running, CatchingUp)),
+        (own, stopped(9, 50), (Running, Current)),
+        (found, stopped(9, 50), (cancelled(), Current)),
+        (found, stopped(2, 50), (Running, Current)),
+    ];
+    for (decided_in, late, expected) in cases {
+        let runs = vec![Entry { decided_in, ..entry(&manifest(3, 50), Current) }];
+        let entry = census(Record { runs, ..Record::new(NEW) }, &[late]).runs.remove(0);
+        assert_eq!((entry.outcome, entry.standing), expected);
+    }
+}
+
+#[test]
+fn a_run_is_denied_only_once_every_host_has_been_heard() {
+    let absence = |disks: usize| census(Record::new(NEW), &vec![manifest(2, 50); disks]).explain_absence();
+    assert_eq!(absence(2), NoAnswer::HostsUnheard(["c".into()].into_iter().collect()));
+    assert_eq!(absence(3), NoAnswer::UnknownRun);
+}
+
+#[test]
+fn a_run_that_this_record_never_acknowledged_is_not_entered() {
+    assert_eq!(census(Record::new(epoch(2).lineage), &[manifest(2, 0)]).runs, []);
+}
+
+#[test]
+fn a_record_from_a_backup_is_no_better_than_a_new_one() {
+    let (later, runs) = (manifest(5, 70), vec![entry(&manifest(2, 50), Standing::Current)]);
+    let mut record = Record { epoch: epoch(2), census: Census::Complete, runs, ..Record::default() };
+    assert!(record.has_forgotten(later.id.epoch));
+    let agent = Agent::new(
+        config(),
+        DiskSummary { epoch: epoch(5), manifests: vec![later.summary()] },
+        Duration::ZERO,
+    );
+    assert_eq!(agent.published(&record, HISTORY.run), Err(NoAnswer::DiskAhead));
+    let without_the_run = Record { runs: Vec::new(), ..record.clone() };
+    assert_eq!(agent.all_published(&without_the_run), Err(NoAnswer::CensusUnderWay));
+
+    begin_again(&mut record, NEW);
+    let record = census(record, &[stopped(5, 70)]);
+    assert_eq!((record.runs[0].published_gvt(), &record.runs[0].outcome), (None, &cancelled()));
+    assert!(!record.has_forgotten(later.id.epoch) && matches!(record.census, Census::Incomplete { .. }));
+}

@@ -1,0 +1,100 @@
+use Goal::*;
+use Standing::*;
+
+use super::*;
+use crate::fixtures::{BUILD, FINAL, cancelled, entry, manifest};
+
+/// The GVT of the base and of what is ahead, and the standing; or what is lacking.
+type Choice = Result<(Option<Time>, Option<Time>, Standing), &'static str>;
+
+/// The further a checkpoint is, the older its epoch, which must not matter.
+fn at(gvt: Time) -> Manifest {
+    manifest(200 - gvt as u32, gvt)
+}
+
+fn choose_among(
+    goal: Goal,
+    entry: &Entry,
+    whole: &[Time],
+    broken: &[Time],
+    build: u64,
+) -> Result<Base, NoBase> {
+    let manifests: Vec<_> = whole.iter().chain(broken).map(|&gvt| Arc::new(at(gvt))).collect();
+    let is_listed = |id: &PieceId| whole.iter().any(|&gvt| at(gvt).pieces().any(|piece| piece.id == *id));
+    choose(goal, Some(entry), &manifests, |id| id.kind == PieceKind::Scenario || is_listed(id), build)
+}
+
+fn summarise(choice: Result<Base, NoBase>) -> Choice {
+    match choice {
+        Ok(base) => Ok((base.manifest.map(|it| it.gvt), base.ahead.map(|it| it.gvt), base.standing)),
+        Err(NoBase::MissingManifest) => Err("manifest"),
+        Err(NoBase::MissingPieces(_)) => Err("pieces"),
+        Err(NoBase::OtherBuild) => Err("build"),
+    }
+}
+
+#[test]
+fn a_run_goes_on_from_the_furthest_whole_checkpoint_unless_more_was_published() {
+    // The entry is at 50. Then come the checkpoints that are whole, and those that are not.
+    let cases: [(Goal, Standing, &[Time], &[Time], Choice); 14] = [
+        (GoOn, Current, &[30, 50], &[], Ok((Some(50), None, Current))),
+        (GoOn, Current, &[50, 70], &[], Ok((Some(70), None, Current))),
+        (GoOn, Current, &[50], &[70], Ok((Some(50), Some(70), Current))),
+        (GoOn, Current, &[30], &[50], Err("pieces")),
+        (GoOn, Current, &[30], &[], Err("manifest")),
+        (GoOn, Current, &[FINAL], &[50], Ok((Some(FINAL), None, Current))),
+        (GoOn, CatchingUp, &[30], &[50], Ok((Some(30), Some(50), CatchingUp))),
+        (GoOn, CatchingUp, &[], &[50], Err("pieces")),
+        (GoOn, Recomputing, &[30], &[50], Ok((Some(30), Some(50), Recomputing))),
+        (Recompute, Current, &[50], &[], Ok((Some(50), None, Current))),
+        (Recompute, Current, &[30], &[50], Ok((Some(30), Some(50), Recomputing))),
+        (Recompute, Current, &[], &[50], Ok((None, Some(50), Recomputing))),
+        (Recompute, CatchingUp, &[], &[50], Ok((None, Some(50), CatchingUp))),
+        (Recompute, Current, &[], &[], Err("manifest")),
+    ];
+    for (goal, standing, whole, broken, expected) in cases {
+        let choice = choose_among(goal, &entry(&at(50), standing), whole, broken, BUILD);
+        assert_eq!(summarise(choice), expected, "{goal:?} {standing:?} {whole:?} {broken:?}");
+    }
+}
+
+#[test]
+fn a_repair_never_goes_back_and_calls_nothing_finished_that_is_not() {
+    let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
+    let lost = Entry { outcome: cancelled(), ..entry(&at(FINAL), Current) };
+    let (finished, unconfirmed) = (entry(&at(FINAL), Current), entry(&at(FINAL), CatchingUp));
+    let cases: [(&Entry, &[Time], &[Time], _); 8] = [
+        (&stopped, &[30], &[50], Some((50, cancelled()))),
+        (&stopped, &[70], &[50], Some((70, cancelled()))),
+        (&stopped, &[30], &[], None),
+        (&lost, &[], &[FINAL], Some((FINAL, cancelled()))),
+        (&lost, &[FINAL], &[], Some((FINAL, Outcome::Finished))),
+        (&finished, &[50], &[FINAL], None),
+        (&unconfirmed, &[50], &[FINAL], Some((FINAL, Outcome::Finished))),
+        (&unconfirmed, &[50], &[], None),
+    ];
+    for (entry, whole, broken, expected) in cases {
+        let base = choose_among(Repair, entry, whole, broken, BUILD).ok();
+        let choice = base.map(|base| (base.manifest.unwrap().gvt, base.outcome));
+        assert_eq!(choice, expected, "{entry:?} {whole:?} {broken:?}");
+    }
+}
+
+#[test]
+fn another_build_may_repair_or_recompute_but_not_load() {
+    let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
+    let choice = |goal| summarise(choose_among(goal, &stopped, &[50], &[], BUILD + 1));
+    assert_eq!(choice(GoOn), Err("build"));
+    assert_eq!(choice(Repair), Ok((Some(50), None, Current)));
+    assert_eq!(choice(Recompute), Ok((None, Some(50), Recomputing)));
+}
+
+#[test]
+fn a_submission_begins_at_the_start_with_the_standing_that_it_was_given() {
+    for standing in [Current, CatchingUp] {
+        assert_eq!(
+            summarise(choose(Begin(standing), None, &[], |_| false, BUILD)),
+            Ok((None, None, standing))
+        );
+    }
+}

@@ -1,0 +1,66 @@
+//! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
+
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, manifest_name};
+use tidewarp_protocol::{Command, NoAnswer, Record, RunList};
+
+use super::World;
+use super::machine::Machine;
+
+impl World<'_> {
+    /// A copy that a fault has taken since it was written still counts, since the system cannot know of that.
+    pub(super) fn check_acknowledgement(&mut self, command: &Command) {
+        let run = match *command {
+            Command::Submit { history, .. } => history.run,
+            Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
+        };
+        let shows_command = |machine: &&Machine| {
+            let was_kept = |manifest: &&Manifest| {
+                let name = manifest_name(run, manifest.id);
+                machine.disk.holds(&name) || machine.disk.has_lost(&name, 0)
+            };
+            let kept = self.checker.manifests_of(run).filter(was_kept);
+            let latest = kept.max_by_key(|it| (self.checker.epochs_up_to(it.id.epoch), it.id.sequence));
+            latest.is_some_and(|it| {
+                !matches!(command, Command::Cancel { .. }) || it.outcome != Outcome::Running
+            })
+        };
+        let copies = self.machines.iter().filter(shows_command).count();
+        assert!(
+            copies >= self.plan.settings.copies as usize,
+            "a command was confirmed, but is on {copies} disks"
+        );
+        if !self.checker.acknowledged.contains(&run) {
+            self.checker.acknowledged.push(run);
+        }
+    }
+
+    /// `owed` were acknowledged before the question was asked.
+    pub(super) fn check_list(&self, list: &RunList, record: &Record, owed: &[RunId]) {
+        for &run in owed.iter().filter(|&&run| !list.entries.iter().any(|entry| entry.run() == run)) {
+            let is_unheard = |machine: &Machine| list.unheard.contains(&machine.address);
+            assert!(
+                self.witnesses(run, record).all(is_unheard),
+                "a list omits run {run}, and does not say why"
+            );
+        }
+    }
+
+    pub(super) fn check_denial(&self, why: &NoAnswer, run: RunId, record: &Record) {
+        let is_denied = *why == NoAnswer::UnknownRun && self.witnesses(run, record).next().is_some();
+        assert!(!is_denied, "an agent denied run {run}, which it had confirmed or published");
+    }
+
+    /// The machines with a manifest of the run that this record had to ask, whether or not it can reach them. It cannot
+    /// know of one that is not a listed host, or that has been given another disk since, until that has had time to speak.
+    fn witnesses(&self, run: RunId, record: &Record) -> impl Iterator<Item = &Machine> {
+        let born = self.checker.lineages[&record.lineage()];
+        let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
+            (id < self.plan.cluster.machines && machine.disk_changed_at <= born) || self.is_sound(machine)
+        });
+        owed.map(|(_, machine)| machine).filter(move |machine| {
+            self.checker
+                .manifests_of(run)
+                .any(|manifest| machine.disk.holds(&manifest_name(run, manifest.id)))
+        })
+    }
+}

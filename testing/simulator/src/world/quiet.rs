@@ -1,0 +1,43 @@
+//! A cluster says nothing that is not news: it logs a lasting fault once, and at rest it leaves the register alone.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::Outcome;
+
+use super::World;
+use super::machine::MachineId;
+use crate::{Ending, Mark};
+
+/// Longer than any wait before a repair is tried again.
+const SILENCE: Duration = Duration::from_secs(35);
+/// Time for every run to use up its patience, and for its stop to be put on the disks.
+const LONGEST_UNREST: Duration = Duration::from_secs(150);
+/// Resting costs more steps than most seeds do, so only one in this many does it.
+const ONE_IN: u64 = 4;
+
+impl World<'_> {
+    /// A fault may be logged again once something has happened: another fault, a command or a checkpoint.
+    pub(super) fn check_log_line(&mut self, machine: MachineId, line: &str) {
+        let fault = line.split_once(" ended: ").map_or(line, |(_epoch, why)| why);
+        let is_fault = fault != line || line.contains("refused a write") || line.contains("unreadable");
+        if line.starts_with("coordinating") {
+            self.checker.logged.clear();
+        }
+        let is_news = !is_fault || self.checker.logged.insert((machine, fault.into()));
+        assert!(is_news || self.script.has_tampered(), "m{machine} logs the same fault again: {line}");
+    }
+
+    /// Ends the seed, or first waits for the register to be left alone.
+    pub(super) fn end_at_rest(&mut self, ending: Ending) {
+        let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
+        if !self.plan.seed.is_multiple_of(ONE_IN) || runs.any(|entry| entry.outcome == Outcome::Running) {
+            return self.end(ending);
+        }
+        let since = *self.checker.resting_since.get_or_insert(self.now);
+        assert!(self.register.written_at < since + LONGEST_UNREST, "a cluster at rest goes on writing");
+        if self.now > self.register.written_at.max(since) + SILENCE {
+            self.mark(Mark::Rested);
+            self.end(ending);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! What the system may delete: only what a checkpoint that it has just saved replaces.
+
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{Manifest, PieceId, manifest_name};
+use tidewarp_protocol::Entry;
+
+use super::machine::MachineId;
+use super::{RUN, World};
+
+impl World<'_> {
+    /// Only what the machine's own agent was told is saved counts as a replacement. A checkpoint that was complete long
+    /// ago, elsewhere, may have had its last copy here.
+    pub(super) fn check_removals(&self, machine: MachineId, removed: &[String]) {
+        let (checker, told) = (&self.checker, &self.machines[machine].told_saved);
+        let complete = || told.iter().filter(|new| new.run() != RUN || checker.complete.contains(&new.id));
+        let lists = |manifest: &Manifest, piece| manifest.pieces().any(|listed| listed.id == piece);
+        for name in removed {
+            let is_allowed = if let Some(piece) = PieceId::parse(name) {
+                let replaces = |new: &Arc<Manifest>| {
+                    new.history() == piece.history
+                        && piece.kind.cut().is_some_and(|cut| cut.time <= new.gvt)
+                        && !lists(new, piece)
+                };
+                complete().any(replaces) && !checker.saved.iter().any(|saved| lists(saved, piece))
+            } else if name.ends_with(".manifest") {
+                let mut known = checker.manifests.values().chain(checker.other_manifests.values());
+                let old = known.find(|old| *name == manifest_name(old.run(), old.id)).expect("it was sent");
+                let covers =
+                    |new: &Arc<Manifest>| new.run() == old.run() && new.id != old.id && new.gvt >= old.gvt;
+                let restates = |new: &Arc<Manifest>| covers(new) && old.pieces().all(|it| lists(new, it.id));
+                let is_named = |entry: &Entry| {
+                    entry.manifest == old.id && entry.settled.epoch.lineage == old.id.epoch.lineage
+                };
+                let is_in_use = checker.saved.iter().any(|saved| saved.id == old.id)
+                    || self.register.record.iter().flat_map(|record| &record.runs).any(is_named);
+                (complete().any(covers) || told.iter().any(restates)) && !is_in_use
+            } else {
+                true
+            };
+            assert!(is_allowed, "m{machine} deleted {name}, which nothing replaces");
+        }
+    }
+}

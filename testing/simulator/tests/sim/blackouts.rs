@@ -1,0 +1,81 @@
+//! The ways in which losing the register once broke the promises, each on many seeds. `journal/lost-record.md` tells of
+//! them. The checker knows what must not happen, and these see to it that the case arises.
+
+use std::time::Duration;
+
+use tidewarp_simulator::{Disks, Fault, Mark, Plan, PlannedFault, Story, Unscripted};
+
+use crate::wire::{finish, quiet_plan};
+
+const SEEDS: u64 = 24;
+
+/// Each fault comes so many milliseconds after the one before. The run takes about half a minute.
+fn plan(seed: u64, machines: usize, faults: &[(u64, Fault)]) -> Plan {
+    let mut plan = quiet_plan(seed);
+    (plan.cluster.machines, plan.cluster.work_time) = (machines, Duration::from_millis(3));
+    plan.settings.checkpoint_interval = Some(Duration::from_millis(500));
+    let planned = |&(delay, fault)| PlannedFault {
+        after: None,
+        delay: Duration::from_millis(delay),
+        fault,
+        may_follow_finish: false,
+    };
+    Plan { faults: faults.iter().map(planned).collect(), ..plan }
+}
+
+fn stories(machines: usize, faults: &[(u64, Fault)]) -> Vec<Story> {
+    (0..SEEDS).map(|seed| finish(plan(seed, machines, faults), &mut Unscripted)).collect()
+}
+
+fn reaching(stories: &[Story], mark: Mark) -> usize {
+    stories.iter().filter(|story| story.marks.contains_key(&mark)).count()
+}
+
+fn needed_an_operator(story: &Story) -> bool {
+    story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)))
+}
+
+#[test]
+fn a_late_disk_keeps_its_further_checkpoint_and_the_run_takes_it_up() {
+    let stories = stories(3, &[(2000, Fault::LongAbsence), (12_000, Fault::Blackout(Disks::Empty))]);
+    assert!(reaching(&stories, Mark::WentBack) >= 3);
+    assert!(reaching(&stories, Mark::UnpublishedManifestAdopted) >= 3);
+}
+
+#[test]
+fn old_disks_bring_neither_a_lower_gvt_nor_other_parts() {
+    let stories = stories(3, &[(2000, Fault::LongAbsence), (8000, Fault::Blackout(Disks::Old))]);
+    assert!(reaching(&stories, Mark::WentBack) >= 3);
+}
+
+#[test]
+fn machines_that_were_destroyed_long_ago_are_not_waited_for() {
+    let destroyed = (5000, Fault::DestroyedMachine);
+    let stories = stories(7, &[destroyed, destroyed, destroyed, (5000, Fault::Blackout(Disks::Intact))]);
+    assert!(reaching(&stories, Mark::CatchingUp) == stories.len() && !stories.iter().any(needed_an_operator));
+}
+
+#[test]
+fn no_run_of_forty_is_forgotten() {
+    for seed in 0..4 {
+        let plan = plan(seed, 3, &[(3000, Fault::Blackout(Disks::Intact)), (20_000, Fault::OtherRun)]);
+        let story = finish(Plan { earlier_runs: 39, ..plan }, &mut Unscripted);
+        assert!(story.marks.contains_key(&Mark::RecordRestored) && !needed_an_operator(&story));
+    }
+}
+
+#[test]
+fn a_used_id_takes_no_other_scenario_before_or_after_the_register_is_lost() {
+    let faults = [(2000, Fault::ReusedId), (0, Fault::Blackout(Disks::Intact)), (12_000, Fault::ReusedId)];
+    let refusals = stories(3, &faults).into_iter().map(|story| story.marks[&Mark::ReusedIdRefused]);
+    assert!(refusals.filter(|&count| count == 2).count() >= 12);
+}
+
+#[test]
+fn two_machines_that_are_cut_off_do_not_stop_the_run_for_the_rest() {
+    for seed in 0..100 {
+        let mut plan = plan(seed, 5, &[(2000, Fault::CutFromPeers), (0, Fault::CutFromPeers)]);
+        (plan.settings.patience, plan.settings.copies) = (Duration::from_secs(3), 3);
+        assert!(!needed_an_operator(&finish(plan, &mut Unscripted)), "seed {seed}");
+    }
+}
