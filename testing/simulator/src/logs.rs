@@ -25,7 +25,7 @@ pub fn listen() {
     static LISTENING: Once = Once::new();
     LISTENING.call_once(|| {
         let plain = tracing_subscriber::fmt().without_time().with_ansi(false).with_target(false);
-        plain.with_level(false).with_writer(|| Writer).init();
+        plain.with_level(false).with_writer(|| Writer).try_init().ok();
     });
     take();
 }

@@ -272,7 +272,7 @@ impl Election {
             return;
         }
         let claim = Record {
-            term: old.term.max(self.term) + 1,
+            term: old.term.max(self.term).saturating_add(1),
             coordinator: self.config.address.clone(),
             incarnation: self.config.incarnation,
             challenge: None,

@@ -19,6 +19,7 @@ mod round;
 mod task;
 mod timing;
 mod tree;
+mod validation;
 mod worker;
 
 pub use agent::{Agent, AgentInput, RunList};

@@ -89,7 +89,7 @@ impl AddAssign for Report {
         self.sent += other.sent;
         self.earliest_sent = self.earliest_sent.min(other.earliest_sent);
         other.received.into_iter().for_each(|(colour, frames)| self.count_received(colour, frames));
-        self.tiles_at_home += other.tiles_at_home;
+        self.tiles_at_home = self.tiles_at_home.saturating_add(other.tiles_at_home);
         self.busy |= other.busy;
         self.wants_cut |= other.wants_cut;
         self.counters += other.counters;

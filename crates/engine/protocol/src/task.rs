@@ -24,6 +24,7 @@ pub struct BlockingTask {
     task: Task,
 }
 
+#[derive(Clone)]
 pub struct TaskResult {
     pub(crate) epoch: EpochId,
     pub(crate) output: TaskOutput,
@@ -50,6 +51,7 @@ pub(crate) struct ModelInfo {
     pub map: TileGeometry,
 }
 
+#[derive(Clone)]
 pub(crate) enum TaskOutput {
     Nothing,
     Inventory {

@@ -1,5 +1,6 @@
 //! The list of decoders.
 
+mod agents;
 mod messages;
 mod networks;
 mod rows;
@@ -27,6 +28,7 @@ const fn target(
 
 pub static TARGETS: &[Target] = &[
     target("agent_message", blanks::<Message>, messages::round_trip::<Message>, 16, 100_000),
+    target("agent", agents::samples, agents::handle, 64, 20_000),
     target("assignment", blanks::<Assignment>, messages::round_trip::<Assignment>, 16, 30_000),
     target("order", blanks::<Order>, messages::round_trip::<Order>, 16, 30_000),
     target("notice", blanks::<Notice>, messages::round_trip::<Notice>, 16, 30_000),

@@ -21,6 +21,7 @@ impl World<'_> {
     pub(super) fn input(&mut self, life: Life, input: AgentInput) {
         let now = self.now;
         let Some(agent) = self.agent(life) else { return };
+        agent.recording.iter_mut().for_each(|it| it.steps.push((now - agent.born, Some(input.clone()))));
         agent.state.handle(now - agent.born, input);
         self.carry_out(life);
     }
@@ -29,6 +30,7 @@ impl World<'_> {
         let now = self.now;
         let Some(agent) = self.agent(life).filter(|agent| agent.tick_at <= now) else { return };
         agent.tick_at = Duration::MAX;
+        agent.recording.iter_mut().for_each(|it| it.steps.push((now - agent.born, None)));
         agent.state.tick(now - agent.born);
         self.carry_out(life);
     }

@@ -8,8 +8,8 @@ use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask};
 
 use super::workers::Pid;
 use super::{Event, World};
-use crate::Mark;
 use crate::disk::FakeDisk;
+use crate::{Mark, Recording};
 
 pub type MachineId = usize;
 
@@ -53,6 +53,7 @@ pub struct AgentProcess {
     pub paused_until: Duration,
     pub tick_at: Duration,
     pub tasks: Vec<BlockingTask>,
+    pub recording: Option<Recording>,
 }
 
 impl Machine {
@@ -102,6 +103,12 @@ impl World<'_> {
         self.checker.logged.retain(|&(of, _)| of != id);
         let life = Life { machine: id, build, number: machine.lives };
         machine.agent = Some(AgentProcess {
+            recording: self.records.then(|| Recording {
+                config: config.clone(),
+                disk: contents.clone(),
+                simulation: self.plan.subject.simulation.clone(),
+                steps: Vec::new(),
+            }),
             state: Agent::new(config, contents, Duration::ZERO),
             life,
             born: self.now,

@@ -36,7 +36,7 @@ use workers::{Pid, Workers};
 
 use crate::calendar::Calendar;
 use crate::rng::Rng;
-use crate::{Ending, Mark, Plan, Script, logs};
+use crate::{Ending, Mark, Plan, Recording, Script, Unscripted, logs};
 
 const RUN: RunId = RunId(0x7e57);
 /// No healthy seed comes near this many steps for each machine.
@@ -54,14 +54,17 @@ pub struct Story {
 
 /// Panics if a promise is broken. With `narrates`, it prints the plan and all that happens.
 pub fn simulate(plan: Plan, script: &mut dyn Script, narrates: bool) -> Story {
-    logs::listen();
     let mut world = World::new(plan, script, narrates);
-    world.narrate(format_args!("{}", world.plan));
-    world.begin();
-    while world.ending.is_none() {
-        world.step();
-    }
+    world.run();
     Story { lasted: world.now, ..world.story }
+}
+
+/// Gives what each agent that is alive at the end has been given.
+pub fn record(plan: Plan) -> Vec<Recording> {
+    let script = &mut Unscripted;
+    let mut world = World { records: true, ..World::new(plan, script, false) };
+    world.run();
+    world.machines.into_iter().filter_map(|machine| machine.agent?.recording).collect()
 }
 
 enum Event {
@@ -101,6 +104,7 @@ struct World<'a> {
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
+    records: bool,
 }
 
 impl<'a> World<'a> {
@@ -128,15 +132,21 @@ impl<'a> World<'a> {
             story: Story::default(),
             ending: None,
             narrates,
+            records: false,
             plan,
         }
     }
 
-    fn begin(&mut self) {
+    fn run(&mut self) {
+        logs::listen();
+        self.narrate(format_args!("{}", self.plan));
         (0..self.plan.cluster.machines).for_each(|_| self.add_machine());
         (0..self.clients.len()).for_each(|client| self.after(Duration::ZERO, Event::Ask(client)));
         self.after(Duration::ZERO, Event::Review);
         self.give_next_errand();
+        while self.ending.is_none() {
+            self.step();
+        }
     }
 
     fn step(&mut self) {

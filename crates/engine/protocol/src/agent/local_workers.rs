@@ -12,6 +12,7 @@ use tidewarp_model::{TileId, WorkerId};
 use crate::outbox::Outbox;
 use crate::timing::TIMEOUTS_FOR_LOADING;
 use crate::tree::Tree;
+use crate::validation::{Verdict, require};
 use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
 
 pub struct LocalWorkers {
@@ -63,7 +64,7 @@ impl LocalWorkers {
             silent: BTreeSet::new(),
             deadline: now,
         };
-        local_workers.load(now, &[], outbox);
+        local_workers.start_if_loaded(now, outbox);
         local_workers
     }
 
@@ -71,11 +72,23 @@ impl LocalWorkers {
         self.workers.len()
     }
 
-    pub fn load(&mut self, now: Duration, tiles: &[(TileId, Bytes)], outbox: &mut Outbox) {
-        self.tiles.extend(tiles.iter().cloned());
+    pub fn take_tiles(&mut self, now: Duration, tiles: Vec<(TileId, Bytes)>, outbox: &mut Outbox) -> Verdict {
+        let is_ours =
+            |tile: TileId| self.work.owners.get(tile as usize).is_some_and(|it| self.workers.contains(it));
+        require(
+            self.tiles_awaited > 0 && tiles.iter().all(|(tile, _)| is_ours(*tile)),
+            "tiles came unasked",
+        )?;
+        self.tiles.extend(tiles);
+        self.start_if_loaded(now, outbox);
+        Ok(())
+    }
+
+    fn start_if_loaded(&mut self, now: Duration, outbox: &mut Outbox) {
         if self.tiles.len() < self.tiles_awaited {
             return;
         }
+        self.tiles_awaited = 0;
         let Work { scenario, settings, gvt, owners, sources, .. } = &*self.work;
         let mut saved_tiles = vec![Vec::new(); self.workers()];
         for (tile, bytes) in std::mem::take(&mut self.tiles) {

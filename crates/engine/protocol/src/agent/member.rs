@@ -12,6 +12,7 @@ use crate::outbox::Outbox;
 use crate::round::Tally;
 use crate::task::{Task, TaskOutput};
 use crate::tree::Tree;
+use crate::validation::{Verdict, require};
 use crate::{AgentOutput, Broadcast, Message, Notice, Order, Poll, ToAgent, ToCoordinator};
 
 pub struct Member {
@@ -127,7 +128,11 @@ impl Member {
                 self.tally.as_mut()?.add(report);
                 self.pass_up(outbox);
             }
-            ToAgent::Tiles(tiles) => self.local_workers.as_mut()?.load(now, &tiles, outbox),
+            ToAgent::Tiles(tiles) => {
+                if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {
+                    self.complain(format!("{rule}, from {from}"));
+                }
+            }
             ToAgent::Rows { slices } => self.parts.as_mut()?.take_rows(slices, outbox),
         }
         None
@@ -182,6 +187,10 @@ impl Member {
         broadcast: Broadcast,
         outbox: &mut Outbox,
     ) -> Option<(Arc<Manifest>, Completeness)> {
+        if let Err(rule) = self.check(&broadcast) {
+            self.complain(rule.into());
+            return None;
+        }
         if let Broadcast::Begin { members, copies, .. } = &broadcast {
             let tree = Tree { members: members.clone(), copies: (*copies).max(1) as usize };
             self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
@@ -215,6 +224,20 @@ impl Member {
         }
         self.pass_up(outbox);
         None
+    }
+
+    fn check(&self, broadcast: &Broadcast) -> Verdict {
+        match (broadcast, &self.place) {
+            (Broadcast::Begin { .. }, Some(_)) => Err("the epoch was begun twice"),
+            (Broadcast::Assemble { orders, .. }, Some((tree, _))) => require(
+                orders.iter().all(|it| (it.maker as usize) < tree.members.len()),
+                "an order has no maker",
+            ),
+            (Broadcast::Manifest(manifest), _) => {
+                require(manifest.history() == self.history, "a manifest is of another run")
+            }
+            _ => Ok(()),
+        }
     }
 
     fn poll(&mut self, now: Duration, poll: Arc<Poll>, children: usize, outbox: &mut Outbox) {

@@ -28,9 +28,10 @@ use crate::task::{Task, TaskOutput};
 use crate::{
     AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Command, Entry, LeaderHeartbeat, Message,
     NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
-    ToCoordinator, UnusableRecord, timing,
+    ToCoordinator, UnusableRecord, timing, validation,
 };
 
+#[derive(Clone)]
 pub enum AgentInput {
     Message {
         from: Address,
@@ -151,7 +152,13 @@ impl Agent {
     pub fn handle(&mut self, now: Duration, input: AgentInput) {
         let outbox = &mut self.outbox;
         match input {
-            AgentInput::Message { from, message } => self.receive(now, &from, message),
+            AgentInput::Message { from, message } => match validation::check(&message) {
+                Ok(()) => self.receive(now, &from, message),
+                Err(rule) => {
+                    tracing::error!(%from, "a message was dropped, because {rule}");
+                    return self.handle(now, AgentInput::LinkBroken { peer: from });
+                }
+            },
             AgentInput::LinkBroken { peer } => {
                 self.members.values_mut().for_each(|member| member.link_broke(&peer));
                 if let Some(coordinator) = self.election.coordinator_mut() {

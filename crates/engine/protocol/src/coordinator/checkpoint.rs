@@ -12,7 +12,7 @@ use super::context::{EpochEnd, JobContext};
 use super::part_orders;
 use super::telemetry::SaveStep;
 use crate::tree::Tree;
-use crate::{Broadcast, MachineCut, PartOrder, Product, ToCoordinator};
+use crate::{Broadcast, MachineCut, PartOrder, Product, ToCoordinator, validation};
 
 pub struct Checkpoint {
     id: CheckpointId,
@@ -61,9 +61,13 @@ impl Checkpoint {
             context.telemetry.note_saving(context.now, self.id, SaveStep::Cut);
             self.plan = Some((sums, orders));
         }
-        let is_made =
-            |(_, orders): &mut (_, Vec<_>)| self.made.len() == orders.len() && self.states.len() == machines;
-        Ok(self.plan.take_if(is_made).map(|(sums, orders)| self.manifest(last, tree, sums, orders)))
+        let is_made = |(_, orders): &mut (_, Vec<_>)| {
+            self.made.keys().copied().eq(0..orders.len() as u32) && self.states.len() == machines
+        };
+        let Some((sums, orders)) = self.plan.take_if(is_made) else { return Ok(None) };
+        let manifest = self.manifest(last, tree, sums, orders);
+        validation::check_manifest(&manifest).map_err(|rule| EpochEnd::Failure(rule.into()))?;
+        Ok(Some(manifest))
     }
 
     /// How long the mean worker took to copy out its state.

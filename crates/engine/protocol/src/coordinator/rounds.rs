@@ -11,6 +11,7 @@ use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
 use super::pace::PaceController;
 use crate::round::Tally;
+use crate::validation::{Verdict, require};
 use crate::{Measurement, Poll, Report, Work};
 
 /// A round wakes every worker, so the more there are, the less often it comes.
@@ -137,6 +138,7 @@ impl Rounds {
     /// Ends the round, if everyone has reported.
     pub fn conclude(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
         let Some(report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
+        self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
         let (before, pace) = (self.gvt(), self.pace.pace());
         self.gvt.advance(context.now, &report);
         let span = self.gvt() - before;
@@ -161,6 +163,16 @@ impl Rounds {
             self.churn();
         }
         Ok(())
+    }
+
+    fn check(&self, measurements: &[Measurement]) -> Verdict {
+        let loads = || measurements.iter().map(|measurement| &measurement.load);
+        require(loads().all(|load| load.worker < self.workers), "a report came from no worker")?;
+        let mut tiles = loads().flat_map(|load| &load.tiles);
+        require(
+            tiles.all(|load| (load.tile as usize) < self.owners.len()),
+            "a report has a tile that the model has not",
+        )
     }
 
     fn plan_moves(&mut self, measurements: Vec<Measurement>, context: &JobContext) -> Result<(), EpochEnd> {

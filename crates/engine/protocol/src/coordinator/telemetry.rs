@@ -101,7 +101,7 @@ impl Telemetry {
                 (manifest.statistics.clone(), Vec::new(), Vec::new(), clock)
             }
         };
-        statistics.recoveries += u64::from(is_recovery);
+        statistics.recoveries = statistics.recoveries.saturating_add(is_recovery.into());
         (statistics.workers, statistics.machines) =
             (work.workers_per_machine.iter().sum(), tree.members.len() as u32);
         let text = format!(

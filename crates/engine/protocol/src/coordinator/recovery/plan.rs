@@ -15,6 +15,7 @@ use super::findings::{Findings, Machine};
 use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::task::ModelInfo;
 use crate::tree::Tree;
+use crate::validation::MOST_WORKERS_ON_A_MACHINE;
 use crate::{Source, Standing, Work};
 
 /// A worker's timeout grows to at most this many times the setting.
@@ -58,6 +59,13 @@ pub fn plan_epoch(
 ) -> Result<EpochPlan, EpochEnd> {
     let members: Vec<&Machine> = findings.machines.iter().filter(|machine| machine.is_member()).collect();
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
+        (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
+            // Another build may lay the model out otherwise, which matters only once something has been computed.
+            if manifest.gvt > manifest.spec.start {
+                return Err(EpochEnd::Failure("the checkpoint does not fit the model".into()));
+            }
+            first_manifest(findings, launch, Some(manifest))
+        }
         (Some(manifest), _) => (Manifest::clone(manifest), None),
         (None, Some(launch)) => first_manifest(findings, launch, base.ahead.as_deref()),
         (None, None) => unreachable!("only a run that has work begins at its start"),
@@ -82,6 +90,11 @@ pub fn plan_epoch(
             copies,
             absent: context.roster.absent(),
         }));
+    }
+    let workers = launch.as_ref().and_then(|launch| launch.settings.workers).unwrap_or(0);
+    if workers.div_ceil(manifest.machines_planned.max(1)) > MOST_WORKERS_ON_A_MACHINE {
+        let reason = format!("a machine can run at most {MOST_WORKERS_ON_A_MACHINE} workers");
+        return Err(EpochEnd::Fatal(StopReason::NoRoom(reason)));
     }
     Ok(EpochPlan {
         start: launch.map(|launch| share_out(launch, &manifest, &members, &findings.holders)),
@@ -146,7 +159,7 @@ fn share_out(
     // A machine runs as many workers as was planned, however many others have left or joined.
     let planned = manifest.machines_planned;
     let workers_on = |(rank, member): (u32, &&Machine)| match settings.workers {
-        None => member.cores.max(1),
+        None => member.cores.clamp(1, MOST_WORKERS_ON_A_MACHINE),
         Some(workers) if rank < planned => workers / planned + u32::from(rank < workers % planned),
         Some(workers) => (workers / planned).max(1),
     };
