@@ -102,6 +102,31 @@ reached only the first pair, saw that their manifest named no absent machine as 
 number that had been used. The GVT did not fall in this seed, but could have. A restatement names only its own members, so it
 is no longer taken as proof that the absent machines lack its pieces.
 
+### After recovery was rewritten
+
+The checker was [made stricter](simulator.md#a-second-look-at-the-checker) by someone who had not written the new recovery.
+None of these lost a row or made a GVT fall.
+
+1. **A repair named the GVT of a checkpoint that had lost pieces** (by reading, and then seed 2,009,038). A stopped run's own
+   manifest was lost, and a further one that had never been published was found without all its pieces. The repair
+   restated it, and so raised the published GVT to a point from which the run could not go on. The entry now keeps its
+   checkpoint. Planted again as `stop-on-an-unsaved-manifest`.
+2. **A cut-off coordinator stopped a run that the rest could have finished** (seed 526, once the excuse for a coordinator in
+   trouble was taken out). It abdicated only once, for 2.5 s, and etcd happened to be failing just then. Two cut-off machines in
+   a row would have done the same. Abdicating every time would let two such machines take turns for ever, and a list of those
+   that have had a turn would go stale when a partition heals. So a challenge now says how many machines its writer can reach,
+   and a coordinator with no run at work gives way to any greater number than its own (`protocol/src/reach.rs`).
+3. **A run stood still for 40 s behind a one-way partition** (seed 3,018,671). The coordinator's disk was full, so it was no
+   member, and its probe never reached the member that it was cut off from. That member's heartbeats still came. A member that
+   leaves a probe unanswered during a stall now ends the epoch.
+4. **A repeated submission or a cancel could be confirmed from one disk** (by reading), if a new record had found the run
+   stopped or finished there. The answer now waits for a repair, or gives the reason for the stop.
+5. **A lasting fault was logged in every epoch** (58 of the first 872 seeds). A full disk and a damaged file were logged at each
+   inventory, and two reasons for ending an epoch that took turns were each taken for news.
+6. **A peer's message could panic an agent, or hang it** (by reading). Tile, worker, table and rank numbers were used as
+   indices, a list of members that named one twice made an agent pass a broadcast to itself for ever, and a second `Begin` or
+   `Tiles` started the workers again. `protocol/src/validation.rs` has the rules, and the fuzz target `agent` tries them.
+
 ### Seen, and not fixed
 
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of

@@ -1,6 +1,6 @@
 # Fuzzing the decoders
 
-`testing/fuzz` has 16 targets: agents' messages, a worker's assignment, orders and notices, supervisors' reports, the record,
+`testing/fuzz` has 17 targets: agents' messages, a whole agent, a worker's assignment, orders and notices, supervisors' reports, the record,
 submissions, frames, tiles, state pieces, manifests, file names, row blocks, Parquet parts, scenarios, and the files of the
 three import formats. A target fails on a panic, on memory past its limit (1 to 256 MiB), or when what it accepted does not
 survive the next step: a message must encode again, a tile must move again, a scenario must run its first events. HTTP is
@@ -14,6 +14,8 @@ attacked through real agents, in `crates/cli/tests/cluster/intruders.rs`.
   the first check.
 - **Samples for messages are zeros.** Postcard reads zeros as a valid value of nearly any type, so no sample has to follow
   the protocol as it changes. From them libFuzzer went from 636 to 3,868 edges of the agents' messages in a minute.
+- **A whole agent is fuzzed by replay.** A message that decodes does harm only in the right state. So the simulator records all
+  that an agent is given in a run with a recovery, and the target replays that with one real message damaged, and 300 steps more.
 - At first 92 to 95% of mutated messages were accepted, which I took for depth. They were breeding tails of junk that the
   decoder never reads. With half of the rounds starting from the samples again, 64% are.
 

@@ -62,6 +62,33 @@ That check was added late, and found bugs 15, 16 and 19 of [bugs-found.md](bugs-
   seeds. We think that is because each link is in order, so such reports come before the new epoch's first answer. An
   agent that takes in old *orders* is caught by the sixth seed.
 
+## A second look at the checker
+
+The checker was rewritten together with recovery, by the same author, and was then reviewed by someone else.
+
+**It could not see the very bug that the rewrite was for.** It let a file be deleted if a checkpoint at least as far on had
+ever been complete. But after etcd is lost, that checkpoint may be the one that is being deleted, from its last disk. A deletion
+is now judged by what that machine's own agent has been told is saved (`world/removals.rs`). Planted as `tidy-by-epoch`.
+
+**Any trouble on the coordinator's machine excused any stop**, and any fault at all excused "failed again and again". The first
+now holds only if the sound machines could not go on either, or if etcd was failing, so that they could not say so. The second
+holds only while some machine's workers keep dying. In return, a false stop counts only if it reaches the record or a client,
+since a deposed coordinator may decide what it likes.
+
+These checks are new:
+
+- A confirmed submission, resumption or cancel is on `copies` disks, and a used id takes no other scenario.
+- No agent denies a confirmed run, or lists the runs without it and without naming its holders as unheard, while a listed host has
+  its manifest, reachable or not. A machine that is not listed, or whose disk was swapped after the census, counts only once it
+  has been up for 8 s, since nothing could tell the cluster of it sooner.
+- A checkpoint's pieces have their copies before its manifest is written anywhere.
+- No epoch passes over a further checkpoint that its members hold whole, and no old stop comes back after a resumption.
+- A fault is logged once, and a quarter of the seeds go on until the register has been left alone for 35 s.
+
+A quarter of the seeds now have a machine fall behind or die, and then a blackout with old or empty disks and one slow boot. One
+in a hundred begins with over 32 earlier runs, and one in a hundred has a city on many machines whose workers share cores, where
+the default planner differs from the other. These are added to a seed's plain plan, which stays as it was.
+
 ## Changes to the checks after a failure
 
 Nearly every failure was fixed in the system. These were put down to the simulator.
@@ -75,6 +102,8 @@ Nearly every failure was fixed in the system. These were put down to the simulat
 - A repair that is given up is not judged as a stop.
 - A slow network was allowed to excuse a stall. That was wrong: it hid a real weakness in failure detection, so the
   excuse was taken out again and the system fixed (`9f88452`).
+- The check of a confirmed cancel took a disk's latest manifest to be the one with the highest number, which after a lost record
+  it need not be (seed 3,013,010). It now goes by the order in which epochs were recorded.
 - For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
   at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
   delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).

@@ -71,7 +71,7 @@ those seconds the newcomer found a run saved by another build, and stopped it fo
 a shortage of machines whenever any host is absent.
 
 With the count disabled, the simulator's cases of a single upgrade still passed, which we had not expected. Once the links
-are cut, a lone coordinator hears a minority, and abdicates for that reason. But it does so only once until something is
+are cut, a lone coordinator hears a minority, and abdicates for that reason. But at the time it did so only once until something was
 saved, and seed 630 was shut out. So the count stays, and that fault is among the planted bugs.
 
 The rule cannot help if the newcomer has already written a record that the others cannot read. That is left as a duty of

@@ -19,7 +19,7 @@ fn plan(seed: u64) -> Plan {
         "seed = 1\noutput.tables = ['events']\nphold = { lps = 12, lookahead = 100, mean_delay = 1000, end = 40_000 }",
     );
     let settings = tidewarp_checkpoint::Settings {
-        checkpoint_interval: Duration::from_millis(100),
+        checkpoint_interval: Some(Duration::from_millis(100)),
         churn: 0.2,
         ..Default::default()
     };
