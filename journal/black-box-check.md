@@ -104,3 +104,15 @@ Three stories passed the old code at first, or missed their point. `long-dead` c
 could tell that the dead machines held nothing; the cut has to fall between a recovery and the next checkpoint, so the story now has both.
 In `empty-disk` the first machine's disk was a complete checkpoint by chance, so the story now picks a machine that lacks a part.
 And `many-runs` submitted so soon after the cut that the old code forgot other runs than the newest; it now reads thirty of them first.
+
+### What it found in the new code
+
+1. **A finished run ran again** (`ids`, at `12bb83d`). A disk had the run's last manifest but not all its pieces, so a fresh record
+   entered it as running. Clients who had seen it finished were told that it was catching up, and a new run was refused because the
+   cluster was busy with it. Mended in `3e523b7`.
+2. **A stop no longer named a lost part** (`disks` at `ecb7bed`, and seed 203), only a piece of state. Mended in `3e523b7`.
+
+Seed 203 also showed a gap in the check and in the documents. When the only machine left lacks the last manifest, the stopped run's status
+has no tables, and its list of parts gives 410, as they already did at `49da2ab`. The judge crashed on the first, and took the second for a breach,
+though 410 is the documented answer for a stopped run. Each is now allowed only with a reason that names the manifest, and counts as a stop that a
+fault must justify.

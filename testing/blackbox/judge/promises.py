@@ -54,6 +54,7 @@ def runs_known(history):
 def stops(history):
     """Every way in which a client was told that the run had stopped, with the reason that it was given."""
     told = [(e, e.answer["reason"]) for e in answers(history) if e.answer["state"] == "stopped"]
+    told += [(e, e.answer) for e in history("parts") if e.status == 410]
     told += [(e, e.detail) for e in history("stream") if e.ending == "stopped"]
     told += [(e, e.said) for e in history("follow") if e.exit_code != 0]
     return told + [(e, e.said) for e in history("results") if e.exit_code != 0 and not e.killed]
@@ -105,7 +106,9 @@ def a_finished_folder_holds_exactly_the_runs_rows(history, oracle):
 @promise
 def exactly_the_rows_below_the_gvt_are_saved(history, oracle):
     for entry in answers(history, "status"):
-        if (gvt := entry.answer["published_gvt"]) is not None:
+        if "tables" not in entry.answer:
+            yield entry.answer["state"] == "stopped" and "manifest" in entry.answer["reason"], entry
+        elif (gvt := entry.answer["published_gvt"]) is not None:
             yield all(table["rows"] == oracle.rows_before(table["name"], gvt) for table in entry.answer["tables"]), entry
 
 
@@ -222,6 +225,9 @@ def an_unsure_agent_says_503(history, oracle):
     for entry in history("status", "parts"):
         if entry.status == 200:
             yield entry.answer["state"] == "finished" or not finished(entry.began), entry
+        elif entry.kind == "parts" and entry.status == 410:
+            # This tells of a stop, and must be justified like any other. Only the lack of a manifest may prevent a list.
+            yield "manifest" in entry.answer and not finished(entry.began), entry
         elif entry.status:
             yield entry.status == 503, entry
     for entry in history("stream"):

@@ -162,7 +162,7 @@ class Run:
                 return rows_saved(new) > rows_saved(before)
             return new["published_gvt"] > max(before["published_gvt"], before["start"])
 
-        return self.status("the run to advance", lambda new: further(new) or new["state"] != "running")
+        return self.status("the run to advance", lambda new: new["state"] != "running" or further(new))
 
     def note(self, fault, *machines):
         """Records a fault that is now in force."""
