@@ -36,7 +36,7 @@ fn summarise(choice: Result<Base, NoBase>) -> Choice {
 #[test]
 fn a_run_goes_on_from_the_furthest_whole_checkpoint_unless_more_was_published() {
     // The entry is at 50. Then come the checkpoints that are whole, and those that are not.
-    let cases: [(Goal, Standing, &[Time], &[Time], Choice); 14] = [
+    let cases: [(_, _, &[Time], &[Time], _); 14] = [
         (GoOn, Current, &[30, 50], &[], Ok((Some(50), None, Current))),
         (GoOn, Current, &[50, 70], &[], Ok((Some(70), None, Current))),
         (GoOn, Current, &[50], &[70], Ok((Some(50), Some(70), Current))),
