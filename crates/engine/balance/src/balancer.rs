@@ -60,7 +60,7 @@ impl Balancer {
         planner: Planner,
         memory_budget: u64,
     ) -> Self {
-        let tiles = map.tiles as usize;
+        let tiles = map.tiles();
         let layout = Layout::new(&map, workers_per_machine);
         Self {
             metric,

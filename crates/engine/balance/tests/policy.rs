@@ -26,7 +26,11 @@ fn uneven_map(tiles: u32) -> TileGeometry {
     let position = |tile: u64| {
         [tile, !tile].map(|name| (mix(name) % 1000) as f32 * if tile % 10 < 9 { 0.1 } else { 1.0 })
     };
-    TileGeometry { tiles, positions: Some((0..tiles.into()).map(position).collect()) }
+    TileGeometry {
+        sizes: vec![64; tiles as usize],
+        borders: Vec::new(),
+        positions: Some((0..tiles.into()).map(position).collect()),
+    }
 }
 
 #[test]
@@ -61,24 +65,28 @@ fn any_number_of_workers_gets_a_torus_that_shares_out_hot_spots() {
 
 #[test]
 fn every_map_and_topology_is_placed_evenly() {
-    let in_one_spot = TileGeometry { tiles: 500, positions: Some(vec![[f32::NAN, 0.0]; 500]) };
+    let in_one_spot = TileGeometry {
+        sizes: vec![64; 500],
+        borders: Vec::new(),
+        positions: Some(vec![[f32::NAN, 0.0]; 500]),
+    };
     let maps = [
         square_map(1),
         square_map(3),
         square_map(20),
         uneven_map(3000),
         in_one_spot,
-        TileGeometry { tiles: 1000, positions: None },
+        TileGeometry { sizes: vec![64; 1000], borders: Vec::new(), positions: None },
     ];
     for map in &maps {
         for topology in [&[1][..], &[0, 2, 0], &[4, 3], &[32, 0, 32], &[300, 300]] {
             for placement in PLACEMENTS {
                 let counts = counts(&place(map, topology, placement), topology);
-                let limit = 1.25 * f64::from(map.tiles) / counts.len() as f64 + 2.0;
+                let limit = 1.25 * f64::from(map.tiles() as u32) / counts.len() as f64 + 2.0;
                 assert!(
                     counts.iter().all(|&count| count as f64 <= limit),
                     "{} {topology:?} {placement}",
-                    map.tiles
+                    (map.tiles() as u32)
                 );
             }
         }
@@ -87,7 +95,14 @@ fn every_map_and_topology_is_placed_evenly() {
 
 #[test]
 fn a_model_without_a_map_starts_in_ranges() {
-    assert!(place(&TileGeometry { tiles: 1000, positions: None }, &[4, 3], Placement::Auto).is_sorted());
+    assert!(
+        place(
+            &TileGeometry { sizes: vec![64; 1000], borders: Vec::new(), positions: None },
+            &[4, 3],
+            Placement::Auto
+        )
+        .is_sorted()
+    );
 }
 
 #[test]
@@ -124,7 +139,7 @@ fn newcomers_get_their_share() {
 
 /// Four workers with 100 tiles each, of this size on the first worker and that on the others.
 fn plan_for_memory(metric: Metric, first: u64, others: u64) -> Result<[u64; 4], tidewarp_balance::NoRoom> {
-    let map = TileGeometry { tiles: 400, positions: None };
+    let map = TileGeometry { sizes: vec![64; 400], borders: Vec::new(), positions: None };
     let mut owners = place(&map, &[2, 2], Placement::Compact);
     let bytes = |tile: u32| if tile < 100 { first } else { others };
     let report = |worker: WorkerId| {

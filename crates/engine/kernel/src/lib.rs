@@ -43,9 +43,7 @@ impl<M: Model> Simulation for M {
     }
 
     fn map(&self) -> TileGeometry {
-        let spec = Model::spec(self);
-        let tiles = spec.tiles();
-        TileGeometry { tiles, positions: (0..tiles).map(|tile| self.position(spec.lps_of(tile))).collect() }
+        Model::spec(self).geometry(self)
     }
 
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel> {

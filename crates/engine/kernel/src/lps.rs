@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Journal, LpId, Memory, Model, QueueChange, prefetch, prefetch_run};
+use tidewarp_model::{Journal, LpId, LpSet, Memory, Model, QueueChange, prefetch, prefetch_run};
 
 use crate::codec::{Garbled, Reader, Writer};
 
@@ -12,7 +12,7 @@ use crate::codec::{Garbled, Reader, Writer};
 const PREFETCHED_LPS: usize = 80;
 
 pub struct Lps<M: Model> {
-    first: LpId,
+    pub ids: LpSet,
     pub states: Vec<M::State>,
     /// Where each LP's cells begin, and then where the last one's end.
     cell_starts: Vec<u32>,
@@ -27,32 +27,23 @@ pub struct Changes {
 }
 
 impl<M: Model> Lps<M> {
-    pub fn zeroed(model: &M, constants: &M::TileConstants, ids: Range<LpId>) -> Self {
+    pub fn zeroed(model: &M, constants: &M::TileConstants, ids: LpSet) -> Self {
         let mut cell_starts = vec![0];
-        for lp in ids.clone() {
+        for lp in ids.iter() {
             cell_starts.push(cell_starts[cell_starts.len() - 1] + model.cells(constants, lp) as u32);
         }
         Self {
-            first: ids.start,
             states: vec![M::State::zeroed(); ids.len()],
             cells: vec![M::Cell::zeroed(); cell_starts[ids.len()] as usize],
             queues: vec![Vec::new(); ids.len()],
             cell_starts,
+            ids,
         }
     }
 
-    pub fn ids(&self) -> Range<LpId> {
-        self.first..self.first + self.states.len() as LpId
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn index(&self, lp: LpId) -> usize {
-        lp.wrapping_sub(self.first) as usize
-    }
-
-    #[inline]
-    pub fn contains(&self, lp: LpId) -> bool {
-        self.index(lp) < self.states.len()
+        self.ids.index(lp)
     }
 
     #[inline(always)]
@@ -126,7 +117,7 @@ impl<M: Model> Lps<M> {
 impl<M: Model> Clone for Lps<M> {
     fn clone(&self) -> Self {
         Self {
-            first: self.first,
+            ids: self.ids.clone(),
             states: self.states.clone(),
             cell_starts: self.cell_starts.clone(),
             cells: self.cells.clone(),

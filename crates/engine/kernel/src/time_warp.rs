@@ -72,7 +72,7 @@ impl<M: Model> TimeWarp<M> {
     /// Says whether the event is for another worker.
     #[inline(always)]
     fn deliver(&mut self, event: Envelope<M::Event>) -> bool {
-        let tile = self.scratch.spec.tile_of(event.lp);
+        let tile = self.scratch.spec.tile_of(&*self.scratch.model, event.lp);
         let slot = self.slots[tile as usize] as usize;
         let Some(here) = self.tiles.get_mut(slot) else { return self.outboxes.put(tile, event) };
         self.next_times[slot] = self.next_times[slot].min(event.time);
@@ -154,7 +154,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
             if let Some(to) = self.outboxes.foreign_owner(self.tiles[slot].id) {
                 let mut tile = self.remove(slot);
                 tile.collect_fossils(self.gvt);
-                let lps = self.scratch.spec.lps_of(tile.id).len() as u32;
+                let lps = tile.lp_count();
                 let bytes = tile.encode(&mut self.scratch.writer);
                 released.push(Released { to, lps, next_time: tile.pending.earliest(), bytes });
             }

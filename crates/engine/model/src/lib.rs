@@ -64,25 +64,29 @@
 
 mod context;
 pub mod hash;
+mod lp_set;
 mod prefetch;
 mod scenario;
 mod spec;
 mod tiles;
+mod tiling;
 
 use std::ops::Range;
 
 pub use bytemuck::{Pod, Zeroable};
 pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
+pub use lp_set::LpSet;
 pub use prefetch::{prefetch, prefetch_run};
 pub use scenario::*;
 pub use spec::{Column, ColumnKind, ModelSpec, Table, Total, TotalFormat};
-pub use tiles::{TileGeometry, TileLoad, WorkerId};
+pub use tiles::{TileLoad, WorkerId};
+pub use tiling::{Border, TileGeometry, Tiling};
 
 /// Virtual time, in ticks of the model's choosing.
 pub type Time = u64;
 /// The number of a logical process, from 0.
 pub type LpId = u32;
-/// The number of a tile: a run of consecutive LPs that is measured, moved and saved together.
+/// The number of a tile: a set of LPs that is measured, moved and saved together.
 pub type TileId = u32;
 
 /// A simulation model. Set the types that you do not need to `()`.
@@ -112,8 +116,14 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// The run's size, span and output.
     fn spec(&self) -> ModelSpec;
 
+    /// The model's own tiles, which [`ModelSpec::own_tiles`] must count. Without them, tiles are ranges of LPs.
+    #[inline(always)]
+    fn tiling(&self) -> Option<&impl Tiling> {
+        None::<&std::convert::Infallible>
+    }
+
     /// Builds the constants of the tile that holds these LPs.
-    fn constants(&self, _lps: Range<LpId>) -> Self::TileConstants {
+    fn constants(&self, _lps: &LpSet) -> Self::TileConstants {
         Self::TileConstants::default()
     }
 
@@ -127,7 +137,7 @@ pub trait Model: Sized + Send + Sync + 'static {
         0
     }
 
-    /// Where the tile that holds these LPs lies, in any units that are equal on both axes. Without
+    /// Where the tile that is this range of LPs lies, in any units that are equal on both axes. Without
     /// positions, tiles with close numbers are taken to be neighbours.
     fn position(&self, _lps: Range<LpId>) -> Option<[f32; 2]> {
         None

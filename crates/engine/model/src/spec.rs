@@ -4,14 +4,17 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LpId, TileId, Time};
+use crate::Time;
 
 /// A run's size, span and output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ModelSpec {
     pub lps: u32,
-    /// A tile holds `2^tile_bits` consecutive LPs, so number neighbours close together.
+    /// A tile holds `2^tile_bits` consecutive LPs, unless the model has tiles of its own.
     pub tile_bits: u32,
+    /// How many tiles the model's [`crate::Tiling`] has, if it has one.
+    #[serde(default)]
+    pub own_tiles: Option<u32>,
     pub start: Time,
     /// Events run for `start <= time < end`. At most `Time::MAX / 2`.
     pub end: Time,
@@ -32,7 +35,8 @@ impl ModelSpec {
     pub fn new(lps: u32, span: Range<Time>, typical_delay: Time) -> Self {
         Self {
             lps,
-            tile_bits: (lps / 256).max(1).ilog2().min(6),
+            tile_bits: Self::usual_tile_bits(lps),
+            own_tiles: None,
             start: span.start,
             end: span.end,
             lookahead: 1,
@@ -43,23 +47,15 @@ impl ModelSpec {
         }
     }
 
+    /// Tiles of 64 LPs, or of fewer if that would make under 256 tiles.
+    pub fn usual_tile_bits(lps: u32) -> u32 {
+        (lps / 256).max(1).ilog2().min(6)
+    }
+
     /// A time as a user would read it. The closing rows' `end + 1` is shown as the end.
     pub fn format_time(&self, time: Time) -> String {
         let time = time.min(self.end);
         if self.time_of_day { crate::format_clock(time) } else { format!("tick {time}") }
-    }
-
-    pub fn tiles(&self) -> u32 {
-        self.lps.div_ceil(1 << self.tile_bits)
-    }
-
-    pub fn tile_of(&self, lp: LpId) -> TileId {
-        lp >> self.tile_bits
-    }
-
-    pub fn lps_of(&self, tile: TileId) -> Range<LpId> {
-        let first = tile << self.tile_bits;
-        first..first.saturating_add(1 << self.tile_bits).min(self.lps)
     }
 }
 

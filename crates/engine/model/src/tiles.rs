@@ -7,14 +7,6 @@ use crate::TileId;
 /// The number of a worker. Workers are numbered machine by machine.
 pub type WorkerId = u32;
 
-/// The tiles of a run, and where each lies.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TileGeometry {
-    pub tiles: u32,
-    /// Without positions, tiles with close numbers are taken to be neighbours.
-    pub positions: Option<Vec<[f32; 2]>>,
-}
-
 /// The work done for one tile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TileLoad {

@@ -77,11 +77,12 @@ impl<'a, M: Model> Oracle<'a, M> {
     /// Builds and starts every LP.
     pub fn new(model: &'a M) -> Result<Self, Fault> {
         let spec = model.spec();
-        let terrains: Vec<_> = (0..spec.tiles()).map(|tile| model.constants(spec.lps_of(tile))).collect();
+        let terrains: Vec<_> =
+            (0..spec.tiles()).map(|tile| model.constants(&spec.lps_of(model, tile))).collect();
         let mut cells = Vec::new();
         let new_lp = |id| {
             let first = cells.len();
-            let count = model.cells(&terrains[spec.tile_of(id) as usize], id);
+            let count = model.cells(&terrains[spec.tile_of(model, id) as usize], id);
             cells.resize(first + count, Zeroable::zeroed());
             Lp { state: Zeroable::zeroed(), cells: first..cells.len(), queues: Vec::new() }
         };
@@ -106,7 +107,7 @@ impl<'a, M: Model> Oracle<'a, M> {
     /// Lets the processor wait for the memory of several events at once. It has no effect on the results.
     fn prefetch(&self) {
         for event in self.calendar.upcoming().take(FORESEEN_EVENTS as usize) {
-            let constants = &self.terrains[self.spec.tile_of(event.lp) as usize];
+            let constants = &self.terrains[self.spec.tile_of(self.model, event.lp) as usize];
             let cells = &self.cells[self.lps[event.lp as usize].cells.clone()];
             self.model.prefetch(constants, event.lp, cells, &event.content);
         }
@@ -130,7 +131,7 @@ impl<'a, M: Model> Oracle<'a, M> {
     #[inline]
     fn call(&mut self, id: LpId, phase: Phase, method: impl FnOnce(&mut Context<M>)) -> Result<(), Fault> {
         let Lp { state, cells, queues } = &mut self.lps[id as usize];
-        let constants = &self.terrains[self.spec.tile_of(id) as usize];
+        let constants = &self.terrains[self.spec.tile_of(self.model, id) as usize];
         let memory = Memory { id, constants, state, cells: &mut self.cells[cells.clone()], queues };
         memory.run(phase, self.now, &mut self.journal, &mut self.effects, method);
         self.journal.clear();

@@ -84,7 +84,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
         }
     }
 
-    fn constants(&self, _lps: std::ops::Range<LpId>) -> usize {
+    fn constants(&self, _lps: &tidewarp_model::LpSet) -> usize {
         self.tile_bytes
     }
 

@@ -17,7 +17,7 @@ pub struct TileGrid {
 
 impl TileGrid {
     pub fn new(map: &TileGeometry) -> Self {
-        let tiles = map.tiles as usize;
+        let tiles = map.tiles();
         let positions = match &map.positions {
             Some(positions) => positions.clone(),
             None => (0..tiles).map(|tile| [tile as f32, 0.0]).collect(),

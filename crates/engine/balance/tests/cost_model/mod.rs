@@ -56,7 +56,7 @@ pub struct Outcome {
 
 pub fn square_map(side: usize) -> TileGeometry {
     let positions = (0..side * side).map(|tile| [(tile % side) as f32, (tile / side) as f32]).collect();
-    TileGeometry { tiles: (side * side) as u32, positions: Some(positions) }
+    TileGeometry { sizes: vec![64; side * side], borders: Vec::new(), positions: Some(positions) }
 }
 
 /// Every pair of touching tiles on a square map.

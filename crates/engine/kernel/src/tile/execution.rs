@@ -82,7 +82,7 @@ impl<M: Model> Tile<M> {
     /// Undoes all work at or after a time.
     pub fn retreat(&mut self, time: Time, scratch: &mut Scratch<M>) {
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        for lp in self.lps.ids() {
+        for lp in self.lps.ids.iter() {
             self.roll_back(lp, |done| done.time >= time, 0, scratch);
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
@@ -116,7 +116,7 @@ impl<M: Model> Tile<M> {
 
     #[inline(always)]
     fn dispatch(&mut self, event: Envelope<M::Event>, horizon: Time, scratch: &mut Scratch<M>) {
-        if !self.lps.contains(event.lp) {
+        if scratch.spec.tile_of(&*scratch.model, event.lp) != self.id {
             scratch.outgoing.push(event);
         } else if event.time < horizon {
             scratch.due_events.push(event);

@@ -102,7 +102,7 @@ impl<M: Model> Tile<M> {
     pub fn create(id: TileId, scratch: &mut Scratch<M>) -> Self {
         let mut tile = Self::blank(id, scratch);
         let Scratch { model, spec, effects, spare_journal, .. } = scratch;
-        for lp in tile.lps.ids() {
+        for lp in tile.lps.ids.iter() {
             let memory = tile.lps.memory(lp, &tile.constants);
             memory.run(Phase::Start, spec.start, spare_journal, effects, |context| model.start(context));
             for event in effects.sent.drain(..).map(|sent| Envelope::new(spec.start, &sent)) {
@@ -116,8 +116,8 @@ impl<M: Model> Tile<M> {
     }
 
     fn blank(id: TileId, scratch: &Scratch<M>) -> Self {
-        let ids = scratch.spec.lps_of(id);
-        let constants = scratch.model.constants(ids.clone());
+        let ids = scratch.spec.lps_of(&*scratch.model, id);
+        let constants = scratch.model.constants(&ids);
         Self {
             id,
             pending: Pending::new(),
@@ -131,6 +131,10 @@ impl<M: Model> Tile<M> {
             meter: Meter::zeroed(),
             settled_bytes: 0,
         }
+    }
+
+    pub fn lp_count(&self) -> u32 {
+        self.lps.ids.len() as u32
     }
 
     pub fn collect_fossils(&mut self, gvt: Time) {

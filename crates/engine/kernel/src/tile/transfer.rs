@@ -77,9 +77,9 @@ impl<M: Model> Tile<M> {
     fn close(&self, past: &mut Past<M>, scratch: &mut Scratch<M>, cut: &mut Cut) {
         let Scratch { model, spec, effects, spare_journal, .. } = scratch;
         past.events.sort_unstable_by_key(|&event| (event.lp, event));
-        let mut events = past.events.iter().peekable();
-        for lp in past.lps.ids() {
-            let own = std::iter::from_fn(|| events.next_if(|event| event.lp == lp));
+        for lp in past.lps.ids.iter() {
+            let from_own = &past.events[past.events.partition_point(|event| event.lp < lp)..];
+            let own = from_own.iter().take_while(|event| event.lp == lp);
             let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
             let memory = past.lps.memory(lp, &self.constants);
             memory.run(Phase::Close, spec.end, spare_journal, effects, |context| {
@@ -120,7 +120,7 @@ impl<M: Model> Tile<M> {
         tile.lps.decode(reader)?;
         for _ in 0..reader.count()? {
             let event: Envelope<M::Event> = reader.value()?;
-            if !tile.lps.contains(event.lp) {
+            if !tile.lps.ids.contains(event.lp) {
                 return Err(Garbled);
             }
             tile.pending.push(event);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
-use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
+use tidewarp_model::{TileGeometry, Time, WorkerId};
 
 use crate::tree::Tree;
 use crate::worker::nanoseconds;
@@ -38,7 +38,7 @@ pub struct Telemetry {
 
 struct Notes {
     overview: Overview,
-    spec: ModelSpec,
+    lps_of_tile: Vec<u32>,
     tiles: TileMap,
     timeline: Vec<TimelineRow>,
     machine_of_worker: Vec<u32>,
@@ -131,14 +131,15 @@ impl Telemetry {
         let tiles = TileMap {
             positions: map.positions.clone(),
             owners: work.owners.clone(),
-            loads: vec![0; map.tiles as usize],
+            loads: vec![0; map.tiles()],
         };
         let machine_of_worker = (0..)
             .zip(&work.workers_per_machine)
             .flat_map(|(rank, &count)| vec![rank; count as usize])
             .collect();
-        let spec = manifest.spec.clone();
-        let notes = self.notes.insert(Notes { overview, spec, tiles, timeline, machine_of_worker, clock });
+        let lps_of_tile = map.sizes.clone();
+        let notes =
+            self.notes.insert(Notes { overview, lps_of_tile, tiles, timeline, machine_of_worker, clock });
         notes.add_incident(now, text);
         if notes.overview.statistics.planned_ns == 0 {
             notes.overview.statistics.planned_ns = nanoseconds(notes.elapsed(now));
@@ -188,7 +189,7 @@ impl Telemetry {
     pub fn note_measurements(&mut self, now: Duration, measurements: &[Measurement], owners: &[WorkerId]) {
         let Some(notes) = &mut self.notes else { return };
         let wall_ms = notes.elapsed(now).as_millis() as u64;
-        let Notes { overview, spec, tiles, timeline, machine_of_worker, .. } = notes;
+        let Notes { overview, lps_of_tile, tiles, timeline, machine_of_worker, .. } = notes;
         tiles.owners.copy_from_slice(owners);
         overview.machines.iter_mut().for_each(|machine| machine.tiles = 0);
         for Measurement { load, events_undone, clock, memory_bytes, rss_bytes } in measurements {
@@ -198,7 +199,7 @@ impl Telemetry {
                 gvt: overview.gvt,
                 worker: load.worker.into(),
                 machine: machine_of_worker[load.worker as usize].into(),
-                lps: load.tiles.iter().map(|tile| spec.lps_of(tile.tile).len() as u64).sum(),
+                lps: load.tiles.iter().map(|tile| u64::from(lps_of_tile[tile.tile as usize])).sum(),
                 events_committed: load.tiles.iter().map(|tile| tile.committed_events).sum(),
                 events_undone: *events_undone,
                 committed_ns: load.tiles.iter().map(|tile| tile.committed_ns).sum(),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use tidewarp_model::{
-    Context, EarlierRun, LpId, Model, ModelSpec, Scenario, ScenarioError, Time, Total, TotalFormat,
+    Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Time, Total, TotalFormat,
 };
 use tidewarp_traffic::{Departure, Settings};
 
@@ -57,9 +57,9 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
         }
     }
 
-    fn constants(&self, lps: Range<LpId>) -> Self::TileConstants {
+    fn constants(&self, lps: &LpSet) -> Self::TileConstants {
         self.graph.get_or_init(|| Graph::new(&self.roads));
-        (self.roads.base.guide(lps.clone()), self.routes.as_ref().map(|run| Plans::read(run, lps)))
+        (self.roads.base.guide(lps), self.routes.as_ref().map(|run| Plans::read(run, lps.span())))
     }
 
     fn constants_bytes((guide, plans): &Self::TileConstants) -> usize {

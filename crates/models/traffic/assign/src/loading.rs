@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use tidewarp_model::{EarlierRun, LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Time};
 use tidewarp_traffic::{Incident, Link, Network, Settings, Traffic};
 
 use crate::plans::{LongRoutes, Plan, Timetable};
@@ -84,7 +84,7 @@ impl<N: BaseNetwork> Network for Routed<N> {
         changed.map(Time::from).fold(self.roads.base.least_delay_ms(), Time::min)
     }
 
-    fn links(&self, lps: Range<LpId>) -> Vec<Link> {
+    fn links(&self, lps: &LpSet) -> Vec<Link> {
         let mut links = self.roads.links(lps);
         if self.storage_percent > TRUE_STORAGE {
             links.iter_mut().for_each(|link| {
@@ -98,7 +98,8 @@ impl<N: BaseNetwork> Network for Routed<N> {
         self.roads.base.incidents(link)
     }
 
-    fn guide(&self, lps: Range<LpId>) -> Guide {
+    fn guide(&self, lps: &LpSet) -> Guide {
+        let lps = lps.span();
         let long_routes =
             self.long_routes.get_or_init(|| LongRoutes::read(&self.plans, 0..self.intersections()));
         let mut straight_on = vec![Vec::new(); lps.len()];

@@ -10,7 +10,8 @@ use bytemuck::{Pod, Zeroable, cast};
 use tidewarp_model::ColumnKind::{U32, U64};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{
-    Context, EarlierRun, LpId, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total, TotalFormat,
+    Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total,
+    TotalFormat,
 };
 use tidewarp_traffic::Settings;
 
@@ -99,9 +100,9 @@ impl<N: BaseNetwork> Model for Replanning<N> {
         ModelSpec { totals: Tally::NAMES.map(|name| Total::new(name, TotalFormat::Count)).into(), ..spec }
     }
 
-    fn constants(&self, lps: Range<LpId>) -> Plans {
+    fn constants(&self, lps: &LpSet) -> Plans {
         self.router();
-        Plans::read(&self.plans, lps)
+        Plans::read(&self.plans, lps.span())
     }
 
     fn constants_bytes(plans: &Plans) -> usize {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_import::Imported;
-use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Time};
 use tidewarp_traffic::{City, Link, MAX_DEGREE, Network, RoadClass, Settings};
 
 /// A network that a study can start from. Its `next_exit` makes no use of the guide, so an origin can follow
@@ -109,14 +109,14 @@ impl<N: Network> Roads<N> {
     }
 
     /// As [`Network::links`].
-    pub fn links(&self, lps: Range<LpId>) -> Vec<Link> {
-        let mut links = self.base.links(lps.clone());
+    pub fn links(&self, lps: &LpSet) -> Vec<Link> {
+        let mut links = self.base.links(lps);
         for link in &mut links {
             *link = self.changes.get(&link.id).map_or(*link, |change| change.applied_to(*link));
         }
         let added = self.changes.iter().filter(|(_, change)| change.added_as.is_some());
         let added = added.map(|(&id, change)| change.added_link(id));
-        links.extend(added.filter(|link| lps.contains(&link.from) || lps.contains(&link.to)));
+        links.extend(added.filter(|link| lps.contains(link.from) || lps.contains(link.to)));
         links
     }
 
@@ -141,7 +141,7 @@ impl<N: Network> Roads<N> {
             let length = (east * east + north * north).sqrt().max(f64::MIN_POSITIVE);
             [east / length, north / length]
         };
-        let links = self.links(lps.clone());
+        let links = self.links(&lps.clone().into());
         let mut exits = vec![Vec::new(); lps.len()];
         let is_added =
             |link: &Link| self.changes.get(&link.id).is_some_and(|change| change.added_as.is_some());

@@ -1,9 +1,8 @@
 //! A compiled network, as the traffic model sees it.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ops::Range;
 
-use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Time};
 use tidewarp_traffic::{Circle, Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
@@ -34,7 +33,7 @@ enum Extent {
 /// The departures of a tile's intersections.
 #[derive(Default)]
 pub struct Timetable {
-    first: LpId,
+    lps: LpSet,
     departures: Vec<Vec<Departure<Route>>>,
 }
 
@@ -82,10 +81,10 @@ impl Network for Imported {
         self.least_travel_ms.into()
     }
 
-    fn links(&self, lps: Range<LpId>) -> Vec<Link> {
-        let leaving =
-            self.file.leaving(lps.clone()).map(|id| self.link(id)).filter(|link| !lps.contains(&link.to));
-        self.file.entering(lps.clone()).map(|id| self.link(id)).chain(leaving).collect()
+    fn links(&self, lps: &LpSet) -> Vec<Link> {
+        let entering = lps.iter().flat_map(|lp| self.file.entering(lp..lp + 1)).map(|id| self.link(id));
+        let leaving = lps.iter().flat_map(|lp| self.file.leaving(lp..lp + 1)).map(|id| self.link(id));
+        entering.chain(leaving.filter(|link| !lps.contains(link.to))).collect()
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
@@ -99,10 +98,10 @@ impl Network for Imported {
         self.incidents.iter().filter(|(_, extent)| affects(extent)).map(|(incident, _)| *incident).collect()
     }
 
-    fn guide(&self, lps: Range<LpId>) -> Timetable {
+    fn guide(&self, lps: &LpSet) -> Timetable {
         Timetable {
-            first: lps.start,
-            departures: lps.map(|lp| self.file.departures(lp, self.seed)).collect(),
+            lps: lps.clone(),
+            departures: lps.iter().map(|lp| self.file.departures(lp, self.seed)).collect(),
         }
     }
 
@@ -115,7 +114,7 @@ impl Network for Imported {
     }
 
     fn departure(&self, guide: &Timetable, origin: LpId, index: u32) -> Option<Departure<Route>> {
-        guide.departures[(origin - guide.first) as usize].get(index as usize).copied()
+        guide.departures[guide.lps.index(origin)].get(index as usize).copied()
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewarp_model::{LpId, Pod, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, Pod, Scenario, ScenarioError, Setting, Tiling, Time};
 
 use crate::{Incident, Settings};
 
@@ -33,7 +33,13 @@ pub trait Network: Sized + Send + Sync + 'static {
         false
     }
 
-    /// Where a tile lies, for placing it beside its neighbours.
+    /// Tiles that no short link leaves, and their number. Without them, tiles are ranges of intersections.
+    #[inline(always)]
+    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
+        None::<(&std::convert::Infallible, _)>
+    }
+
+    /// Where a range of intersections lies, for placing a tile beside its neighbours.
     fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
         let mean =
             |axis: usize| lps.clone().map(|lp| self.location(lp)[axis]).sum::<f64>() / lps.len() as f64;
@@ -44,12 +50,12 @@ pub trait Network: Sized + Send + Sync + 'static {
     fn least_delay_ms(&self) -> Time;
 
     /// Every link with one end or both among these intersections, once each, in any order.
-    fn links(&self, lps: Range<LpId>) -> Vec<Link>;
+    fn links(&self, lps: &LpSet) -> Vec<Link>;
 
     /// The incidents that change this link's capacity.
     fn incidents(&self, link: &Link) -> Vec<Incident>;
 
-    fn guide(&self, _lps: Range<LpId>) -> Self::Guide {
+    fn guide(&self, _lps: &LpSet) -> Self::Guide {
         Self::Guide::default()
     }
 
@@ -79,7 +85,7 @@ pub trait Network: Sized + Send + Sync + 'static {
         const AT_A_TIME: u32 = 4096;
         (0..self.intersections()).step_by(AT_A_TIME as usize).flat_map(|first| {
             let lps = first..self.intersections().min(first.saturating_add(AT_A_TIME));
-            self.links(lps.clone()).into_iter().filter(move |link| lps.contains(&link.to))
+            self.links(&lps.clone().into()).into_iter().filter(move |link| lps.contains(&link.to))
         })
     }
 }

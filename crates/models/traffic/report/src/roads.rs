@@ -177,7 +177,7 @@ impl<N: Network> AnyNetwork for N {
     }
 
     fn links_at(&self, intersection: LpId) -> Vec<Link> {
-        self.links(intersection..intersection + 1)
+        self.links(&(intersection..intersection + 1).into())
     }
 
     fn place(&self, intersection: LpId) -> Point {

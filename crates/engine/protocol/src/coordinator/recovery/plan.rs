@@ -165,7 +165,7 @@ fn share_out(
     };
     let workers_per_machine: Vec<u32> = (0..).zip(members).map(workers_on).collect();
 
-    let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles as usize];
+    let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles()];
     let mut sources = Vec::new();
     for state in &manifest.state {
         let rank = members.iter().position(|member| member.address == state.machine);

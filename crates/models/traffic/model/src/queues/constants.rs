@@ -1,8 +1,6 @@
 //! A tile's roads, laid out for the handler.
 
-use std::ops::Range;
-
-use tidewarp_model::{LpId, Time};
+use tidewarp_model::{LpId, LpSet, Time};
 
 use crate::incident::capacity_at;
 use crate::{Incident, Link, Network, Settings, Signal};
@@ -42,7 +40,7 @@ pub struct IncidentList(u16);
 
 #[derive(Default)]
 pub struct TileConstants<Guide> {
-    first: LpId,
+    lps: LpSet,
     /// Where each intersection's approaches and exits begin, and then where the last one's end.
     starts: Vec<[u32; 2]>,
     approaches: Vec<Approach>,
@@ -52,14 +50,13 @@ pub struct TileConstants<Guide> {
 }
 
 impl<Guide> TileConstants<Guide> {
-    pub fn new<N: Network<Guide = Guide>>(network: &N, settings: &Settings, lps: Range<LpId>) -> Self {
-        let links = network.links(lps.clone());
-        let index = |lp: LpId| lps.contains(&lp).then(|| (lp - lps.start) as usize);
+    pub fn new<N: Network<Guide = Guide>>(network: &N, settings: &Settings, lps: &LpSet) -> Self {
+        let links = network.links(lps);
 
         let mut starts = vec![[0, 0]; lps.len() + 1];
         for link in &links {
             for (side, lp, place) in [(0, link.to, link.approach), (1, link.from, link.exit)] {
-                if let Some(index) = index(lp) {
+                if let Some(index) = lps.find(lp) {
                     starts[index + 1][side] = starts[index + 1][side].max(u32::from(place) + 1);
                 }
             }
@@ -73,22 +70,22 @@ impl<Guide> TileConstants<Guide> {
         let mut incident_lists = vec![Vec::new()];
         for link in &links {
             let incidents = IncidentList::intern(network.incidents(link), &mut incident_lists);
-            if let Some(index) = index(link.to) {
+            if let Some(index) = lps.find(link.to) {
                 approaches[starts[index][0] as usize + usize::from(link.approach)] =
                     Approach::new(link, incidents, settings);
             }
-            if let Some(index) = index(link.from) {
+            if let Some(index) = lps.find(link.from) {
                 let Link { to, free_flow_ms, approach, .. } = *link;
                 exits[starts[index][1] as usize + usize::from(link.exit)] =
                     Exit { to, free_flow_ms, storage: link.places() as i32, approach, incidents };
             }
         }
-        Self { first: lps.start, starts, approaches, exits, incident_lists, guide: network.guide(lps) }
+        Self { lps: lps.clone(), starts, approaches, exits, incident_lists, guide: network.guide(lps) }
     }
 
     #[inline]
     pub fn links_at(&self, lp: LpId) -> (&[Approach], &[Exit]) {
-        let index = (lp - self.first) as usize;
+        let index = self.lps.index(lp);
         let (start, end) = (self.starts[index], self.starts[index + 1]);
         (
             &self.approaches[start[0] as usize..end[0] as usize],

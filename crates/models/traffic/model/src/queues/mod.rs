@@ -14,7 +14,9 @@ mod tables;
 
 use std::ops::Range;
 
-use tidewarp_model::{Context, LpId, Model, ModelSpec, Scenario, ScenarioError, Time, prefetch};
+use tidewarp_model::{
+    Context, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Tiling, Time, prefetch,
+};
 
 use crate::{Network, Settings};
 use constants::TileConstants;
@@ -55,6 +57,7 @@ impl<N: Network> Model for Traffic<N> {
     fn spec(&self) -> ModelSpec {
         ModelSpec {
             lookahead: self.network.least_delay_ms(),
+            own_tiles: self.network.tiling().map(|(_, tiles)| tiles),
             time_of_day: true,
             tables: tables::tables(&self.settings),
             totals: tables::totals(&self.settings),
@@ -66,7 +69,12 @@ impl<N: Network> Model for Traffic<N> {
         }
     }
 
-    fn constants(&self, lps: Range<LpId>) -> Self::TileConstants {
+    #[inline(always)]
+    fn tiling(&self) -> Option<&impl Tiling> {
+        self.network.tiling().map(|(tiling, _)| tiling)
+    }
+
+    fn constants(&self, lps: &LpSet) -> Self::TileConstants {
         TileConstants::new(&self.network, &self.settings, lps)
     }
 

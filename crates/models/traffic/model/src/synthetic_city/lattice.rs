@@ -45,6 +45,8 @@ pub struct Lattice {
     /// The rows that span the whole width. There is one at least.
     pub full_rows: u32,
     band_bits: u32,
+    /// Just under `2^64` over the length of a band. Multiplying by it is quicker than dividing.
+    band_reciprocal: u64,
 }
 
 impl Lattice {
@@ -52,7 +54,9 @@ impl Lattice {
         let width = (f64::from(count) * aspect).sqrt();
         let band_bits = if width >= 32.0 && f64::from(count) / width >= 32.0 { 3 } else { 0 };
         let columns = (((width / f64::from(1 << band_bits) + 0.5) as u32) << band_bits).clamp(1, count);
-        Self { count, columns, full_rows: (count / (columns << band_bits)) << band_bits, band_bits }
+        let band_length = columns << band_bits;
+        let band_reciprocal = u64::MAX / u64::from(band_length);
+        Self { count, columns, full_rows: (count / band_length) << band_bits, band_bits, band_reciprocal }
     }
 
     /// The width and the mean height, in blocks.
@@ -66,8 +70,8 @@ impl Lattice {
 
     #[inline]
     pub fn point(&self, number: LpId) -> Point {
-        let band_length = self.columns << self.band_bits;
-        let (band, place) = (number / band_length, number % band_length);
+        let band = ((u128::from(self.band_reciprocal) * u128::from(u64::from(number) + 1)) >> 64) as u32;
+        let place = number - band * (self.columns << self.band_bits);
         [place >> self.band_bits, band << self.band_bits | place & (self.band_rows() - 1)]
     }
 

@@ -6,20 +6,23 @@ mod district;
 mod lattice;
 mod routing;
 mod streets;
+mod tiles;
 
 use std::ops::Range;
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
 
 use crate::{Circle, Departure, Incident, Link, Network, Settings};
 use demand::{Demand, Timetable};
 use lattice::Point;
 use routing::Route;
 use streets::Streets;
+use tiles::CityTiles;
 
 pub struct City {
     streets: Streets,
+    tiles: CityTiles,
     demand: Demand,
     incidents: Vec<(Circle, Incident)>,
 }
@@ -49,7 +52,7 @@ impl Network for City {
         let demand = Demand::read(&root.get("demand"), settings, streets.lattice)?;
         let incident = |table: &Setting| Ok((Circle::read(table)?, Incident::read(table)?));
         let incidents = root.get("incident").list()?.iter().map(incident).collect::<Result<_, _>>()?;
-        Ok(Self { streets, demand, incidents })
+        Ok(Self { tiles: CityTiles::new(streets.lattice), streets, demand, incidents })
     }
 
     fn intersections(&self) -> u32 {
@@ -61,7 +64,12 @@ impl Network for City {
         self.streets.location(self.streets.lattice.point(intersection))
     }
 
-    /// Without the jitter of the streets, so that tiles line up in rows and columns.
+    #[inline(always)]
+    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
+        Some((&self.tiles, self.tiles.count()))
+    }
+
+    /// In blocks, without the jitter of the streets.
     fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
         Some(self.streets.lattice.point(lps.start).map(|coordinate| coordinate as f32))
     }
@@ -70,7 +78,7 @@ impl Network for City {
         self.streets.least_delay_ms()
     }
 
-    fn links(&self, lps: Range<LpId>) -> Vec<Link> {
+    fn links(&self, lps: &LpSet) -> Vec<Link> {
         self.streets.links(lps)
     }
 
@@ -85,7 +93,7 @@ impl Network for City {
         covering.map(|(_, incident)| *incident).collect()
     }
 
-    fn guide(&self, lps: Range<LpId>) -> Timetable {
+    fn guide(&self, lps: &LpSet) -> Timetable {
         self.demand.timetable(lps)
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewarp_model::{LpId, ScenarioError, Setting, Time};
+use tidewarp_model::{LpSet, ScenarioError, Setting, Time};
 
 use super::district::{Plan, SIDE, is_arterial};
 use super::lattice::{Heading, Lattice, MAX_SIDE, Point};
@@ -87,15 +87,16 @@ impl Streets {
     }
 
     pub fn least_delay_ms(&self) -> Time {
-        let between_quads = 2.0 * MEAN_BLOCK_M - BLOCK_M.end - (JITTER_M.end - JITTER_M.start);
-        let shortest_m = if self.short_links > 0.0 { SHORT_BLOCK_M.start } else { between_quads };
-        FREEWAY.free_flow_ms(shortest_m as f32).into()
+        match self.short_links > 0.0 {
+            true => FREEWAY.free_flow_ms(SHORT_BLOCK_M.start as f32).into(),
+            false => least_delay_between_quads_ms(),
+        }
     }
 
     /// Intersections stand in quads of two by two. A quad's width depends on its column and its height on
     /// its row, unless it is squeezed, which makes two of the eight streets for each quad short.
     pub fn location(&self, point: Point) -> [f64; 2] {
-        // Quads start at odd coordinates, so that short links join tiles too.
+        // Quads start at odd coordinates.
         let quad = point.map(|coordinate| coordinate.div_ceil(2));
         let roll = self.quad_rng.roll_at(quad);
         [0, 1].map(|axis| {
@@ -138,16 +139,15 @@ impl Streets {
         is_enclosed.then(|| &self.plans[self.plan_rng.roll_at(corner) as usize % PLANS])
     }
 
-    pub fn links(&self, lps: Range<LpId>) -> Vec<Link> {
+    pub fn links(&self, lps: &LpSet) -> Vec<Link> {
         let mut links = Vec::with_capacity(5 * lps.len());
-        for lp in lps.clone() {
+        for lp in lps.iter() {
             let here = self.lattice.point(lp);
             let location = self.location(here);
             for heading in Heading::ALL {
                 let there = heading.step(here);
-                // A street with both ends in the range is seen from its west or south end only.
-                if !self.lattice.contains(there)
-                    || (there < here && lps.contains(&self.lattice.number(there)))
+                // A street with both ends in the set is seen from its west or south end only.
+                if !self.lattice.contains(there) || (there < here && lps.contains(self.lattice.number(there)))
                 {
                     continue;
                 }
@@ -221,6 +221,11 @@ impl Streets {
             Signal { cycle_s: 2 * half_s, offset_s, green_s: half_s - LOST_S }
         })
     }
+}
+
+pub fn least_delay_between_quads_ms() -> Time {
+    let shortest_m = 2.0 * MEAN_BLOCK_M - BLOCK_M.end - (JITTER_M.end - JITTER_M.start);
+    FREEWAY.free_flow_ms(shortest_m as f32).into()
 }
 
 pub fn is_freeway(line: u32) -> bool {

@@ -29,11 +29,13 @@ fn exactly_the_trips_asked_for_depart_in_order_in_any_shape() {
 
 #[test]
 fn departures_do_not_depend_on_how_the_city_is_tiled() {
-    let city = read(SMALL, &["demand.trips=20000"]).unwrap().network;
-    let whole = city.guide(0..city.intersections());
-    for lps in (0..city.intersections() - 37).step_by(37).map(|first| first..first + 37) {
-        let part = city.guide(lps.clone());
-        for (origin, index) in lps.flat_map(|origin| (0..4).map(move |index| (origin, index))) {
+    let model = read(SMALL, &["demand.trips=20000"]).unwrap();
+    let (city, spec) = (&model.network, tidewarp_model::Model::spec(&model));
+    let ranges = (0..city.intersections() - 37).step_by(37).map(|first| (first..first + 37).into());
+    let whole = city.guide(&(0..city.intersections()).into());
+    for lps in ranges.chain((0..spec.tiles()).map(|tile| spec.lps_of(&model, tile))) {
+        let part = city.guide(&lps);
+        for (origin, index) in lps.iter().flat_map(|origin| (0..4).map(move |index| (origin, index))) {
             assert_eq!(city.departure(&part, origin, index), city.departure(&whole, origin, index));
         }
     }

@@ -97,8 +97,8 @@ impl Network for Roads {
         DRIVE_MS
     }
 
-    fn links(&self, lps: Range<LpId>) -> Vec<Link> {
-        self.links.iter().filter(|link| lps.contains(&link.from) || lps.contains(&link.to)).copied().collect()
+    fn links(&self, lps: &tidewarp_model::LpSet) -> Vec<Link> {
+        self.links.iter().filter(|link| lps.contains(link.from) || lps.contains(link.to)).copied().collect()
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {

@@ -11,7 +11,7 @@ use crate::{SMALL, read};
 #[test]
 fn doubled_and_lost_events_cause_neither_a_fault_nor_an_endless_loop() {
     let model = read(SMALL, &["city.intersections=200", "demand.trips=40000", "queues.stuck=20s"]).unwrap();
-    let (spec, constants) = (model.spec(), model.constants(0..200));
+    let (spec, constants) = (model.spec(), model.constants(&(0..200).into()));
     let blank = |id| (Zeroable::zeroed(), vec![Zeroable::zeroed(); model.cells(&constants, id)], Vec::new());
     let mut lps: Vec<_> = (0..200).map(blank).collect();
     let mut pending: BinaryHeap<_> = (0..200).map(|id| Reverse((spec.start, id, None))).collect();

@@ -36,7 +36,7 @@ pub fn shape_overrides((intersections, aspect, rivers): (u32, f64, u32)) -> Vec<
 
 pub fn departures(city: &City) -> Vec<(LpId, Departure<[u32; 2]>)> {
     let all = 0..city.intersections();
-    let guide = city.guide(all.clone());
+    let guide = city.guide(&all.clone().into());
     let from = |origin| {
         (0..).map_while(|index| Some((origin, city.departure(&guide, origin, index)?))).collect::<Vec<_>>()
     };
@@ -112,7 +112,7 @@ fn both_ends_of_a_link_agree_on_it() {
     let by_id: HashMap<u32, Link> = city.all_links().map(|link| (link.id, link)).collect();
     assert_eq!(by_id.len(), city.all_links().count());
     for lp in (0..500).map(|draw| (mix(draw) % 20_000) as LpId) {
-        assert!(city.links(lp..lp + 1).iter().all(|link| by_id[&link.id] == *link));
+        assert!(city.links(&(lp..lp + 1).into()).iter().all(|link| by_id[&link.id] == *link));
     }
 }
 
@@ -157,13 +157,35 @@ fn only_bridges_cross_a_river() {
 }
 
 #[test]
-fn tiles_are_squares_in_rows_and_columns() {
-    let model = plain_city(&["city.aspect=2"]);
-    let ([width, height], spec) = (model.network.size_m(), model.spec());
-    assert_near(width / height, 2.0, 0.1);
-    for link in model.network.all_links() {
-        let [from, to] =
-            [link.from, link.to].map(|lp| model.position(spec.lps_of(spec.tile_of(lp))).unwrap());
-        assert!([0.0, 8.0].contains(&((from[0] - to[0]).abs() + (from[1] - to[1]).abs())));
+fn tiles_lie_in_rows_and_columns_and_no_short_link_leaves_one() {
+    let shapes = [(4, 1.0), (5, 0.001), (37, 1.0), (1500, 1.0), (5003, 0.3), (20_011, 2.0), (30_000, 1000.0)];
+    for (count, aspect) in shapes {
+        let size = [format!("city.intersections={count}"), format!("city.aspect={aspect:?}")];
+        let model = plain_city(&[&size[0], &size[1], "city.short_links=0.5"]);
+        let spec = model.spec();
+        let geometry = spec.geometry(&model);
+        assert_eq!(geometry.sizes.iter().sum::<u32>(), count);
+        for (tile, &size) in (0..).zip(&geometry.sizes) {
+            let lps = spec.lps_of(&model, tile);
+            assert!(size > 0 && lps.len() == size as usize);
+            assert!(lps.iter().all(|lp| lp < count && spec.tile_of(&model, lp) == tile));
+        }
+        let borders: std::collections::HashMap<_, _> =
+            geometry.borders.iter().map(|border| (border.tiles, border.least_delay)).collect();
+        for link in model.network.all_links() {
+            let [from, to] = [link.from, link.to].map(|lp| spec.tile_of(&model, lp));
+            if from != to {
+                let least_delay = borders[&[from.min(to), from.max(to)]];
+                assert!(least_delay >= 4000 && u64::from(link.free_flow_ms.min(link.wave_ms)) >= least_delay);
+                let [from, to] = [from, to].map(|tile| geometry.positions.as_ref().unwrap()[tile as usize]);
+                assert!((from[0] == to[0]) != (from[1] == to[1]));
+            }
+        }
     }
+}
+
+#[test]
+fn the_aspect_is_the_width_over_the_height() {
+    let [width, height] = plain_city(&["city.aspect=2"]).network.size_m();
+    assert_near(width / height, 2.0, 0.1);
 }

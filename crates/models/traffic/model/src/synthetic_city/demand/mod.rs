@@ -11,13 +11,13 @@ mod wave;
 use std::ops::Range;
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{LpId, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, ScenarioError, Setting, Time};
 
 use super::lattice::{Lattice, Point};
 use super::{KeyedRng, fraction};
 use crate::Settings;
 use keys::{Curve, HotSpot, Role};
-use wave::{Origins, Pull, Timing, Wave};
+use wave::{LOT, Origins, Pull, Timing, Wave};
 
 /// The kinds of trip, from errands to long commutes: their part of all trips, and their relative length.
 const KINDS: [(f64, f64); 4] = [(0.30, 0.35), (0.40, 0.75), (0.22, 1.5), (0.08, 3.2)];
@@ -79,18 +79,21 @@ impl Demand {
         [first, mix(first)]
     }
 
-    pub fn timetable(&self, lps: Range<LpId>) -> Timetable {
+    pub fn timetable(&self, lps: &LpSet) -> Timetable {
         let mut departures = Vec::new();
-        for wave in &self.waves {
-            wave.deal(&self.lattice, &lps, self.wave_rng.roll(wave.trips.start.into()), &mut |lot, trips| {
-                for trip in trips {
-                    let rolls = self.rolls(trip);
-                    let origin = lot.start + (fraction(rolls[1], 2) * lot.len() as f64) as u32;
-                    if lps.contains(&origin) {
-                        departures.push((origin - lps.start, wave.timing.draw(rolls), trip));
+        for run in runs_covering(lps) {
+            for wave in &self.waves {
+                let phase = self.wave_rng.roll(wave.trips.start.into());
+                wave.deal(&self.lattice, &run, phase, &mut |lot, trips| {
+                    for trip in trips {
+                        let rolls = self.rolls(trip);
+                        let origin = lot.start + (fraction(rolls[1], 2) * lot.len() as f64) as u32;
+                        if let Some(index) = lps.find(origin) {
+                            departures.push((index as u32, wave.timing.draw(rolls), trip));
+                        }
                     }
-                }
-            });
+                });
+            }
         }
         Timetable::new(lps, &departures)
     }
@@ -220,18 +223,25 @@ impl Planner<'_> {
     }
 }
 
+/// A few ranges that hold all these LPs, and some others. No two touch the same lot.
+fn runs_covering(lps: &LpSet) -> Vec<Range<LpId>> {
+    let mut sorted: Vec<LpId> = lps.iter().collect();
+    sorted.sort_unstable();
+    sorted.chunk_by(|one, next| next - one < LOT).map(|run| run[0]..run[run.len() - 1] + 1).collect()
+}
+
 /// The trips that start in a tile, by origin and then by time. The rest of a trip follows from its number.
 #[derive(Default)]
 pub struct Timetable {
-    first: LpId,
+    lps: LpSet,
     /// Where each origin's trips begin, and then where the last one's end.
     starts: Vec<u32>,
     trips: Vec<u32>,
 }
 
 impl Timetable {
-    /// Each departure is a position among `lps`, a time and a trip.
-    fn new(lps: Range<LpId>, departures: &[(u32, Time, u32)]) -> Self {
+    /// Each departure is an index in `lps`, a time and a trip.
+    fn new(lps: &LpSet, departures: &[(u32, Time, u32)]) -> Self {
         let mut starts = vec![0_u32; lps.len() + 1];
         departures.iter().for_each(|&(origin, ..)| starts[origin as usize] += 1);
         (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
@@ -241,11 +251,11 @@ impl Timetable {
             keys[starts[origin as usize] as usize] = u128::from(time) << 32 | u128::from(trip);
         }
         starts.windows(2).for_each(|run| keys[run[0] as usize..run[1] as usize].sort_unstable());
-        Self { first: lps.start, starts, trips: keys.iter().map(|&key| key as u32).collect() }
+        Self { lps: lps.clone(), starts, trips: keys.iter().map(|&key| key as u32).collect() }
     }
 
     pub fn trip(&self, origin: LpId, index: u32) -> Option<u32> {
-        let origin = (origin - self.first) as usize;
+        let origin = self.lps.index(origin);
         self.trips[self.starts[origin] as usize..self.starts[origin + 1] as usize]
             .get(index as usize)
             .copied()

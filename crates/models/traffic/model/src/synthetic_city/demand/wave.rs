@@ -9,7 +9,7 @@ use crate::synthetic_city::fraction;
 use crate::synthetic_city::lattice::Lattice;
 
 /// The intersections in a square of a large city.
-const LOT: u32 = 64;
+pub const LOT: u32 = 64;
 /// A curve of at least this standard deviation, in blocks, is taken to be flat across a lot.
 const FLAT_ACROSS_A_LOT: f64 = 16.0;
 

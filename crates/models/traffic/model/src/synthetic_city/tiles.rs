@@ -1,0 +1,100 @@
+//! The city's tiles: rectangles of whole quads, so that every short link lies inside a tile.
+//!
+//! Quads start at odd coordinates, and so do tiles. The first column and row of tiles are one block wide.
+
+use std::ops::Range;
+
+use tidewarp_model::{Border, LpId, ModelSpec, TileGeometry, TileId, Tiling};
+
+use super::lattice::{Lattice, Point};
+use super::streets::least_delay_between_quads_ms;
+
+pub struct CityTiles {
+    lattice: Lattice,
+    /// A whole tile is `2^side_bits` blocks long on each axis.
+    side_bits: [u32; 2],
+    /// The first tile of each row of tiles, and then the number of tiles. The last rows may be short.
+    row_starts: Vec<TileId>,
+}
+
+impl CityTiles {
+    pub fn new(lattice: Lattice) -> Self {
+        let bits = ModelSpec::usual_tile_bits(lattice.count).max(2);
+        let mut tiles = Self { lattice, side_bits: [bits.div_ceil(2), bits / 2], row_starts: vec![0] };
+        // With any point, the lattice holds all those to its south and west.
+        let exists = |tiles: &Self, at| lattice.contains(tiles.extent(at).map(|blocks| blocks.start));
+        for row in 0.. {
+            match (0..).take_while(|&column| exists(&tiles, [column, row])).count() {
+                0 => break,
+                length => tiles.row_starts.push(tiles.count() + length as u32),
+            }
+        }
+        tiles
+    }
+
+    pub fn count(&self) -> u32 {
+        self.row_starts[self.row_starts.len() - 1]
+    }
+
+    /// A tile's column and row among the tiles.
+    fn place(&self, tile: TileId) -> Point {
+        let row = self.row_starts.partition_point(|&first| first <= tile) - 1;
+        [tile - self.row_starts[row], row as u32]
+    }
+
+    fn tile_at(&self, [column, row]: Point) -> Option<TileId> {
+        let (tile, end) = (self.row_starts[row as usize] + column, *self.row_starts.get(row as usize + 1)?);
+        (tile < end).then_some(tile)
+    }
+
+    /// The columns and rows of blocks that the tile at a place covers, though the city may end sooner.
+    fn extent(&self, place: Point) -> [Range<u32>; 2] {
+        [0, 1].map(|axis| {
+            let end = (place[axis] << self.side_bits[axis]) + 1;
+            end.saturating_sub(1 << self.side_bits[axis])..end
+        })
+    }
+
+    fn points(&self, [columns, rows]: [Range<u32>; 2]) -> impl Iterator<Item = Point> {
+        columns.flat_map(move |x| rows.clone().map(move |y| [x, y])).filter(|&at| self.lattice.contains(at))
+    }
+
+    fn count_points(&self, extent: [Range<u32>; 2]) -> u32 {
+        let is_whole = self.lattice.contains([extent[0].end - 1, extent[1].end - 1]);
+        (if is_whole { extent[0].len() * extent[1].len() } else { self.points(extent).count() }) as u32
+    }
+
+    /// With the next tile to the east or the north. Every street that crosses is taken to be as busy.
+    fn border(&self, tile: TileId, axis: usize) -> Option<Border> {
+        let mut place = self.place(tile);
+        place[axis] += 1;
+        let (next, mut edge) = (self.tile_at(place)?, self.extent(place));
+        edge[axis].end = edge[axis].start + 1;
+        let traffic = self.count_points(edge) as f32;
+        Some(Border { tiles: [tile, next], least_delay: least_delay_between_quads_ms(), traffic })
+    }
+}
+
+impl Tiling for CityTiles {
+    #[inline(always)]
+    fn tile_of(&self, lp: LpId) -> TileId {
+        let point = self.lattice.point(lp);
+        let along = |axis: usize| (point[axis] + (1 << self.side_bits[axis]) - 1) >> self.side_bits[axis];
+        self.row_starts[along(1) as usize] + along(0)
+    }
+
+    fn lps_of(&self, tile: TileId) -> Vec<LpId> {
+        self.points(self.extent(self.place(tile))).map(|point| self.lattice.number(point)).collect()
+    }
+
+    /// Positions are in blocks, without the jitter of the streets, so that tiles line up in rows and columns.
+    fn geometry(&self) -> TileGeometry {
+        let extents = || (0..self.count()).map(|tile| self.extent(self.place(tile)));
+        let borders = |tile| [0, 1].into_iter().filter_map(move |axis| self.border(tile, axis));
+        TileGeometry {
+            sizes: extents().map(|extent| self.count_points(extent)).collect(),
+            positions: Some(extents().map(|extent| extent.map(|blocks| blocks.end as f32)).collect()),
+            borders: (0..self.count()).flat_map(borders).collect(),
+        }
+    }
+}
