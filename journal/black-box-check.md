@@ -116,3 +116,8 @@ Seed 203 also showed a gap in the check and in the documents. When the only mach
 has no tables, and its list of parts gives 410, as they already did at `49da2ab`. The judge crashed on the first, and took the second for a breach,
 though 410 is the documented answer for a stopped run. Each is now allowed only with a reason that names the manifest, and counts as a stop that a
 fault must justify.
+
+At `3e523b7`, on four cores, the short form kept every promise in 184 s, as did seeds 203 and 211 to 214 and the lost-record stories of
+seeds 211 to 216. The stories `memory` and `earlier` failed in that pass, which ran six or seven stories at once: each run was still saving
+rows when the three minutes for a hang were up. Played once more with the four cores to themselves, both passed. So give the long form
+no more `--jobs` than its default.
