@@ -126,6 +126,9 @@ None of these lost a row or made a GVT fall.
 6. **A peer's message could panic an agent, or hang it** (by reading). Tile, worker, table and rank numbers were used as
    indices, a list of members that named one twice made an agent pass a broadcast to itself for ever, and a second `Begin` or
    `Tiles` started the workers again. `protocol/src/validation.rs` has the rules, and the fuzz target `agent` tries them.
+7. **A run that was found finished on one disk stopped when that disk went** (seeds 4,005,662, 4,013,793 and 4,018,407), although an
+   earlier checkpoint was whole on the others. No client of the new record had been told that it had finished, so it now goes
+   back to catching up.
 
 ### Seen, and not fixed
 

@@ -104,6 +104,8 @@ Nearly every failure was fixed in the system. These were put down to the simulat
   excuse was taken out again and the system fixed (`9f88452`).
 - The check of a confirmed cancel took a disk's latest manifest to be the one with the highest number, which after a lost record
   it need not be (seed 3,013,010). It now goes by the order in which epochs were recorded.
+- The check of a new checkpoint's copies failed when a paused coordinator woke and wrote a manifest whose state a later checkpoint
+  had rightly replaced (seeds 4,006,724 and 4,012,721). A copy whose deletion has passed its own check now counts.
 - For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
   at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
   delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).

@@ -52,6 +52,7 @@ impl World<'_> {
         let result = task.run(&machine.disk, &self.catalog);
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
+        self.machines[id].tidied.extend(removed);
         self.read_logs(id);
         result
     }

@@ -17,7 +17,7 @@ use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
 use tidewarp_rows::RowDigest;
 
-use super::machine::{MachineId, machine_at};
+use super::machine::{Machine, MachineId, machine_at};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -233,10 +233,19 @@ impl World<'_> {
     }
 
     /// A new checkpoint's pieces have all their copies before its manifest is written anywhere, since any disk that has
-    /// that manifest may later be believed.
+    /// that manifest may later be believed. By the time that a deposed coordinator writes it, they may have been replaced.
     pub(super) fn check_new_checkpoint(&self, manifest: &Manifest) {
-        let short = manifest.pieces().find(|piece| !self.has_copies(manifest, &piece.id.to_string()));
-        assert!(short.is_none(), "{short:?} was listed with too few durable copies");
+        let since = self.checker.epochs_up_to(manifest.id.epoch);
+        for name in manifest.pieces().map(|piece| piece.id.to_string()) {
+            let had_it = |it: &&Machine| {
+                it.disk.holds(&name) || it.disk.has_lost(&name, since) || it.tidied.contains(&name)
+            };
+            let copies = self.machines.iter().filter(had_it).count();
+            assert!(
+                copies >= manifest.settings.copies as usize,
+                "{name} was listed with too few durable copies"
+            );
+        }
     }
 
     /// The system cannot know of a fault that struck after the epoch took its inventory, so such a copy still counts.

@@ -1,5 +1,6 @@
 //! A machine: a disk, and an agent process that comes and goes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub struct Machine {
     pub disk_changed_at: Duration,
     /// The checkpoints that its latest agent has been told are saved.
     pub told_saved: Vec<Arc<Manifest>>,
+    /// The files that its agents have deleted, each of which was found to have been replaced.
+    pub tidied: BTreeSet<String>,
     lives: u32,
 }
 

@@ -39,20 +39,19 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
     assert!(sweep(plans.take(120), fault, &[Mark::CoordinatorDeposed]) >= 5);
 }
 
+/// GVT is held back only at a checkpoint that lies before the end, so the piece must be lost in the midst of the run.
 #[test]
 fn workers_may_retreat_while_recomputing() {
-    let fault = PlannedFault {
-        after: None,
-        delay: Duration::from_secs(30),
-        fault: Fault::LostPiece,
-        may_follow_finish: true,
-    };
-    let plans = (1..).map(Plan::draw_plain).filter(|plan| {
-        let has_many_cuts =
-            plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
-        plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
-    });
-    assert!(sweep(plans.take(120), fault, &[Mark::Recomputing, Mark::Retreat]) >= 5);
+    for (milliseconds, may_follow_finish) in [(30_000, true), (600, false), (1500, false)] {
+        let delay = Duration::from_millis(milliseconds);
+        let fault = PlannedFault { after: None, delay, fault: Fault::LostPiece, may_follow_finish };
+        let plans = (1..).map(Plan::draw_plain).filter(|plan| {
+            let has_many_cuts =
+                plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
+            plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
+        });
+        assert!(sweep(plans.take(120), fault, &[Mark::Recomputing, Mark::Retreat]) >= 5);
+    }
 }
 
 /// The first run finishes, a second takes minutes, and the fault strikes early in that. The simulation ends once the
@@ -88,4 +87,11 @@ fn false_alarms_on_a_slow_network_do_not_keep_a_run_from_saving() {
 #[test]
 fn a_fresh_register_does_not_trust_the_holders_in_a_restatement() {
     pass([1_033_530].into_iter());
+}
+
+#[test]
+fn blackouts_that_once_failed_pass() {
+    for seed in [3_013_010, 3_018_671, 4_005_662, 4_006_724, 4_012_721, 4_013_793, 4_018_407] {
+        simulate(Plan::draw(seed), &mut Unscripted, false);
+    }
 }

@@ -8,7 +8,7 @@ use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::recovery::{Goal, plan_epoch};
 use super::stage::Stage;
-use crate::{AgentOutput, Refusal, timing};
+use crate::{AgentOutput, Entry, Refusal, timing};
 
 pub struct RepairJob {
     history: HistoryId,
@@ -52,6 +52,12 @@ impl RepairJob {
     /// A run never counts as finished with part of its results missing.
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {
         let finished = context.record.entry(self.run()).filter(|entry| entry.outcome == Outcome::Finished);
+        // No client of this record has been told that it had finished, so it may catch up from an earlier checkpoint.
+        if let Some(entry) = finished.filter(|entry| entry.is_unconfirmed()) {
+            let entry = Entry { outcome: Outcome::Running, ..entry.clone() };
+            let refusal = Refusal::NotYet("the run is being taken up from the disks".into());
+            return context.events.extend([JobEvent::Enter(entry), JobEvent::GaveUp(refusal)]);
+        }
         if let Some(entry) = finished {
             context.outbox.push(AgentOutput::Stopping { run: self.run(), reason: reason.clone() });
             context.events.push(JobEvent::Enter(entry.after_stopping(reason.clone(), context.record.epoch)));
