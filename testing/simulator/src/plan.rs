@@ -192,6 +192,8 @@ impl Plan {
     /// The default planner has ways of its own on a map, among many machines whose workers share cores.
     fn crowd(&mut self, rng: &mut Rng) {
         (self.cluster.machines, self.cluster.cores) = (rng.within(8..=12) as usize, 1);
+        // The planner acts only once each worker has committed some tens of milliseconds of work, several times over.
+        self.cluster.work_time = Duration::from_millis(5);
         self.subject = Subject::draw_map(rng);
         self.settings = Settings {
             workers: Some(2 * self.cluster.machines as u32),
