@@ -105,7 +105,7 @@ is no longer taken as proof that the absent machines lack its pieces.
 ### After recovery was rewritten
 
 The checker was [made stricter](simulator.md#a-second-look-at-the-checker) by someone who had not written the new recovery.
-None of these lost a row or made a GVT fall.
+None of these lost a row or made a GVT fall, but the eighth left fewer copies than were promised.
 
 1. **A repair named the GVT of a checkpoint that had lost pieces** (by reading, and then seed 2,009,038). A stopped run's own
    manifest was lost, and a further one that had never been published was found without all its pieces. The repair
@@ -129,6 +129,9 @@ None of these lost a row or made a GVT fall.
 7. **A run that was found finished on one disk stopped when that disk went** (seeds 4,005,662, 4,013,793 and 4,018,407), although an
    earlier checkpoint was whole on the others. No client of the new record had been told that it had finished, so it now goes
    back to catching up.
+8. **A run could lose its settings, and go on with two copies where three were asked for** (seed 5,006,976). If a new coordinator's
+   first epoch found no manifest, the job took the default settings and kept them when a manifest came. The checker had taken the
+   number of copies from the manifest itself, so only the new check of a confirmed command saw it. It now compares the two.
 
 ### Seen, and not fixed
 

@@ -106,6 +106,8 @@ Nearly every failure was fixed in the system. These were put down to the simulat
   it need not be (seed 3,013,010). It now goes by the order in which epochs were recorded.
 - The check of a new checkpoint's copies failed when a paused coordinator woke and wrote a manifest whose state a later checkpoint
   had rightly replaced (seeds 4,006,724 and 4,012,721). A copy whose deletion has passed its own check now counts.
+- The checker took an epoch's members from the holders of its scenario, which are out of date if that is lost (seed 5,016,448).
+  It now takes them from the broadcast that begins the epoch.
 - For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
   at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
   delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).

@@ -111,6 +111,11 @@ impl World<'_> {
     }
 
     fn observe_message(&mut self, message: &Message) {
+        if let Message::ToAgent { epoch, body: ToAgent::Broadcast(Broadcast::Begin { members, .. }) } =
+            message
+        {
+            self.checker.members.insert(*epoch, members.iter().map(|member| machine_at(member)).collect());
+        }
         match message {
             Message::Enrol { epoch, .. } => self.enter_phase(Mark::Enrolment, *epoch, 0),
             Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {

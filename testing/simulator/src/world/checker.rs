@@ -17,7 +17,7 @@ use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
 use tidewarp_rows::RowDigest;
 
-use super::machine::{Machine, MachineId, machine_at};
+use super::machine::{Machine, MachineId};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -39,6 +39,7 @@ pub struct Checker {
     pub complete: BTreeSet<CheckpointId>,
     /// The runs of which a command has been confirmed, in order.
     pub acknowledged: Vec<RunId>,
+    pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,
     /// The faults that each machine has logged since anything last happened.
@@ -165,7 +166,7 @@ impl World<'_> {
         let since = self.checker.epochs_up_to(saved.id.epoch);
         let is_calm = self.is_calm() && self.now >= self.injector.calm_at + 2 * super::stops::SETTLING;
         let holders: Vec<MachineId> = match saved.id.sequence {
-            0 => saved.scenario.holders.iter().map(|holder| machine_at(holder)).collect(),
+            0 => self.checker.members[&saved.id.epoch].clone(),
             _ if is_calm => self.survivors(),
             _ => return,
         };
@@ -190,6 +191,7 @@ impl World<'_> {
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
         self.check_nothing_further(&saved);
+        assert_eq!(saved.settings.copies, self.plan.settings.copies, "the run has lost its settings");
         if self.check_copies(
             &saved,
             matches!(saved.outcome, Outcome::Stopped { .. }) || self.confirms_a_finish(),
@@ -271,11 +273,10 @@ impl World<'_> {
             made.any(|earlier| earlier.pieces().any(|piece| piece.id.to_string() == name))
         };
         let since = self.checker.epochs_up_to(manifest.id.epoch);
-        let members = manifest.scenario.holders.iter().map(|holder| &self.machines[machine_at(holder)].disk);
+        let members = self.checker.members[&manifest.id.epoch].iter().map(|&it| &self.machines[it].disk);
         for name in short.chain([first]) {
             assert!(was_saved(&name), "a stopped run lists a piece that was never saved");
-            let is_scenario_lost = !self.has_copies(manifest, &manifest.scenario.id.to_string());
-            let is_in_reach = !is_scenario_lost && members.clone().any(|disk| disk.has_held(&name, since));
+            let is_in_reach = members.clone().any(|disk| disk.has_held(&name, since));
             assert!(!is_in_reach, "{name} was in reach, and was left with too few durable copies");
         }
         false

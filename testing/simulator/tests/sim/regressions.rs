@@ -91,7 +91,9 @@ fn a_fresh_register_does_not_trust_the_holders_in_a_restatement() {
 
 #[test]
 fn blackouts_that_once_failed_pass() {
-    for seed in [3_013_010, 3_018_671, 4_005_662, 4_006_724, 4_012_721, 4_013_793, 4_018_407] {
+    for seed in
+        [3_013_010, 3_018_671, 4_005_662, 4_006_724, 4_012_721, 4_013_793, 4_018_407, 5_006_976, 5_016_448]
+    {
         simulate(Plan::draw(seed), &mut Unscripted, false);
     }
 }

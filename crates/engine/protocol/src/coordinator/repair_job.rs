@@ -70,7 +70,7 @@ impl RepairJob {
             Stage::Waiting { .. } => self.stage.recover_if_due(self.history, timing::BRIEF_GRACE, context),
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
-                self.patience = findings.settings().patience;
+                self.patience = findings.settings().map_or(self.patience, |settings| settings.patience);
                 let entry = context.record.entry(self.history.run);
                 let base = findings.choose_base(Goal::Repair, entry, context.roster)?;
                 let plan = plan_epoch(findings, base, None, context)?;

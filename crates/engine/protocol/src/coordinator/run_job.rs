@@ -126,7 +126,7 @@ impl RunJob {
             }
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
-                let settings = self.settings.get_or_insert_with(|| findings.settings()).clone();
+                self.settings = self.settings.take().or_else(|| findings.settings());
                 let entry = context.record.entry(self.history.run);
                 let goal = match self.intent {
                     Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
@@ -141,7 +141,7 @@ impl RunJob {
                     Some(Launch {
                         scenario,
                         info,
-                        settings,
+                        settings: self.settings.clone().expect("work comes from a command or a manifest"),
                         follows_failure: self.follows_failure,
                         slow_failures: self.setbacks.slow_failures,
                     })

@@ -72,10 +72,10 @@ impl Findings {
             .find_map(|machine| roster.failure_of(&machine.address, machine.incarnation, self.epoch))
     }
 
-    /// Those that the user chose last.
-    pub fn settings(&self) -> Settings {
+    /// Those that the user chose last, if any manifest is in reach.
+    pub fn settings(&self) -> Option<Settings> {
         let latest = self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id));
-        latest.map(|manifest| manifest.settings.clone()).unwrap_or_default()
+        latest.map(|manifest| manifest.settings.clone())
     }
 
     pub fn choose_base(&self, goal: Goal, entry: Option<&Entry>, roster: &Roster) -> Result<Base, EpochEnd> {
