@@ -23,14 +23,15 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
-use crate::agent::{AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Workers};
+use crate::agent::{
+    AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Site, Workers,
+};
 use crate::http::{Context, Server};
 use crate::listener;
 use crate::os::SharedStorage;
 use crate::os::bucket::Bucket;
 use crate::os::disk::RealDisk;
 use crate::transport::net;
-use crate::worker::Setup;
 
 /// How long an agent's last life may take to let go of its folder and its port.
 const HANDOVER: Duration = Duration::from_secs(5);
@@ -96,14 +97,14 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let links =
         Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
     identity.hosts.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
-    let setup = Setup {
-        agent_pid: std::process::id(),
+    let site = Site {
         agent_url: format!(
             "{}://{}",
             if options.local.is_some() { "http" } else { "https" },
             identity.address
         ),
-        credentials: options.credentials,
+        credentials_folder: options.credentials,
+        credentials: credentials.clone(),
         listen: identity.listen.ip(),
         first_port: options.local.is_none().then(|| identity.listen.port().saturating_add(1 + Host::PORTS)),
     };
@@ -140,7 +141,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         io::Result::Ok(())
     })?;
     main.block_on(async {
-        let workers = Workers::new(handle.clone(), &setup)?;
+        let workers = Workers::new(handle.clone(), site)?;
         let outputs = Io { handle, links, workers, register, disk, catalog, tasks: tasks.handle().clone() };
         Driver::new(agent, outputs).run(inbox).await;
         Ok(())

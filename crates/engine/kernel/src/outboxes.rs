@@ -73,7 +73,9 @@ impl<E: Pod + Ord> Outboxes<E> {
             annihilate(outbox);
             let earliest_sent = outbox.iter().map(|event| event.sent).min();
             let events = bytemuck::cast_slice(outbox).to_vec();
-            outbox.shrink_to(2 * outbox.len());
+            if outbox.capacity() > 8 * (outbox.len() + 2) {
+                outbox.shrink_to(2 * outbox.len());
+            }
             outbox.clear();
             Some(Batch { to, earliest_sent: earliest_sent?, events, event_bytes: size_of::<Envelope<E>>() })
         };

@@ -13,4 +13,4 @@ pub(crate) use handle::Handle;
 pub(crate) use links::{Greeting, Lane, Links};
 pub use options::AgentOptions;
 pub(crate) use options::{Identity, LogFormat};
-pub(crate) use workers::Workers;
+pub(crate) use workers::{Site, Workers};

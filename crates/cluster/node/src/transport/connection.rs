@@ -34,7 +34,7 @@ impl Connection {
         net::tune(&socket, PATIENCE)?;
         // TCP says that it is writable only after a write was refused, so always asking costs no wake-ups.
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        // The worker counts what waits here against its own budget.
+        // The relay limits what waits here.
         tls.set_buffer_limit(None);
         Ok(Self {
             socket,

@@ -1,8 +1,12 @@
-//! Sockets, and the frames that cross them. Nothing here knows what a frame means.
+//! Sockets and shared memory, and the frames that cross them. Nothing here knows what a frame means.
 
 mod connection;
+pub(crate) mod descriptors;
 pub(crate) mod drain;
 pub(crate) mod framing;
 pub(crate) mod net;
-pub(crate) mod peer_sockets;
+pub(crate) mod packet;
+mod peer_sockets;
+pub(crate) mod relay;
+pub(crate) mod shared;
 pub(crate) mod unauthenticated;

@@ -2,36 +2,35 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, Bytes};
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::transport::descriptors;
 use crate::transport::drain::drain;
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
-
-pub(super) const AGENT: Token = Token(usize::MAX - 1);
 
 pub(super) struct AgentLink {
     socket: UnixStream,
     splitter: Splitter,
     unsent: VecDeque<Bytes>,
-    /// A local socket says that it is writable whenever its peer reads, so that is asked only when it matters.
-    awaits_room: bool,
 }
 
 impl AgentLink {
     pub(super) fn inherit() -> io::Result<Self> {
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         socket.peer_addr().map_err(|_| io::Error::other("only an agent can start a worker"))?;
-        Ok(Self { socket, splitter: Splitter::default(), unsent: VecDeque::new(), awaits_room: false })
+        Ok(Self { socket, splitter: Splitter::default(), unsent: VecDeque::new() })
     }
 
-    /// Blocks, and so is for use before [`Self::register`].
+    /// These block, and so are for use before [`Self::stop_blocking`].
+    pub(super) fn wait_for_descriptors(&mut self) -> io::Result<[OwnedFd; 2]> {
+        descriptors::receive(&self.socket)
+    }
+
     pub(super) fn wait_for<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         framing::decode(&self.wait_for_bytes()?)
     }
@@ -44,9 +43,13 @@ impl AgentLink {
         Ok(frame)
     }
 
-    pub(super) fn register(&mut self, registry: &Registry) -> io::Result<()> {
-        self.socket.set_nonblocking(true)?;
-        registry.register(&mut SourceFd(&self.socket.as_raw_fd()), AGENT, Interest::READABLE)
+    pub(super) fn stop_blocking(&mut self) -> io::Result<()> {
+        self.socket.set_nonblocking(true)
+    }
+
+    /// Whether a full socket has left something to be flushed again.
+    pub(super) fn is_blocked(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
     pub(super) fn buffered_bytes(&self) -> usize {
@@ -71,7 +74,7 @@ impl AgentLink {
         self.unsent.push_back(framing::encode(value).into());
     }
 
-    pub(super) fn flush(&mut self, registry: &Registry) -> io::Result<()> {
+    pub(super) fn flush(&mut self) -> io::Result<()> {
         while let Some(bytes) = self.unsent.front_mut() {
             match self.socket.write(bytes) {
                 Ok(count) if count == bytes.len() => drop(self.unsent.pop_front()),
@@ -79,12 +82,6 @@ impl AgentLink {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             }
-        }
-        if self.awaits_room == self.unsent.is_empty() {
-            self.awaits_room = !self.awaits_room;
-            let interest =
-                if self.awaits_room { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
-            registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), AGENT, interest)?;
         }
         Ok(())
     }

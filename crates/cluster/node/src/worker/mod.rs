@@ -1,62 +1,55 @@
-//! The worker process: one thread that takes turns between its sockets and its simulation.
+//! The worker process: one thread that takes turns between its inbox and its simulation.
 
 mod agent_link;
 
 use std::io;
-use std::net::{IpAddr, TcpListener};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
-use mio::{Events, Poll};
-use rustix::event::{PollFd, PollFlags, Timespec};
+use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
-use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
+use tidewarp_model::WorkerId;
 use tidewarp_process::Priority;
 use tidewarp_protocol::{Assignment, Host, Rest, Worker, WorkerOutput};
 
-use self::agent_link::{AGENT, AgentLink};
+use self::agent_link::AgentLink;
 use crate::os::host_sample::HostSampler;
-use crate::transport::peer_sockets::{Arrival, LISTENER, PeerSockets};
-use crate::transport::{framing, net};
+use crate::transport::framing;
+use crate::transport::packet::Packet;
+use crate::transport::relay::Batching;
+use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
 
-/// One read takes in whatever a socket usually has.
-const READ_BYTES: usize = 128 << 10;
-const MOST_PORTS_TRIED: usize = 1024;
+const READ_BYTES: usize = 64 << 10;
+/// How soon a full inbox, or a full socket to the agent, is tried again.
+const RETRY: Duration = Duration::from_micros(300);
+/// A worker with a core to itself watches for this long before it sleeps, since waking it takes about as long.
+const SPIN: Duration = Duration::from_micros(50);
 
-/// The first frame from the agent. The second is the [`Assignment`] with its files emptied, then comes each file
-/// as it is, and the rest are orders. Decoding a file from a frame would need memory for it twice.
+/// The first frame from the agent, after the descriptors of the shared memory. The second is the [`Assignment`] with
+/// its files emptied, then comes each file as it is, and the rest are orders. Decoding a file from a frame would need
+/// memory for it twice.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
     pub agent_url: String,
-    pub credentials: PathBuf,
-    pub listen: IpAddr,
-    /// Where the machine's workers' ports begin, for firewalls to know. With `None` the system chooses.
-    pub first_port: Option<u16>,
-}
-
-impl Setup {
-    /// A worker of the last epoch may not yet have let go of this slot's port, and then a later one will do.
-    fn listener(&self, slot: u32) -> io::Result<TcpListener> {
-        let Some(first) = self.first_port else { return net::listen((self.listen, 0).into()) };
-        let ports = (first..=u16::MAX).skip(slot as usize).take(MOST_PORTS_TRIED);
-        let mut attempts = ports.map(|port| net::listen((self.listen, port).into()));
-        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
-    }
+    pub credentials_folder: PathBuf,
+    pub layout: Layout,
+    /// Where other machines reach this one's workers.
+    pub relay_port: u16,
 }
 
 /// Serves the agent that started this process, until that kills it. Standard input is a socket to the agent.
 ///
-/// `catalog` is given the agent's URL and the folder of its credentials, with which models can read earlier runs.
+/// `catalog` is given the agent's URL and the folder of credentials, with which a model can read earlier runs.
 pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
     let began = Instant::now();
     // Models may panic while speculating, and the kernel catches that. Any other panic is reported below.
     std::panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
-    let serve = std::panic::AssertUnwindSafe(|| serve(catalog, began));
+    let serve = std::panic::AssertUnwindSafe(|| Ok(Process::start(catalog, began)?.serve()?));
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
 }
 
@@ -64,101 +57,108 @@ thread_local! {
     static LAST_PANIC: std::cell::Cell<String> = const { std::cell::Cell::new(String::new()) };
 }
 
-fn serve(catalog: impl FnOnce(&str, &Path) -> Catalog, began: Instant) -> anyhow::Result<()> {
-    let mut poll = Poll::new()?;
-    let mut agent = AgentLink::inherit()?;
-    let setup: Setup = agent.wait_for()?;
-    // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
-    tidewarp_process::die_with_parent(setup.agent_pid)?;
-    tidewarp_process::lower_priority(Priority::Simulation);
-    // Otherwise `top` would show the name of the link that it was started through.
-    rustix::thread::set_name(c"tidewarp-worker")?;
-    let mut assignment: Assignment = agent.wait_for()?;
-    for file in assignment.scenario.files.values_mut() {
-        *file = agent.wait_for_bytes()?.into();
-    }
-    agent.register(poll.registry())?;
+struct Process {
+    worker: Worker,
+    id: WorkerId,
+    slot: usize,
+    /// The workers on this machine.
+    local: Range<WorkerId>,
+    agent: AgentLink,
+    segment: Arc<Segment>,
+    endpoint: Endpoint,
+    host: Machine,
+}
 
-    let listener = setup.listener(assignment.slot).context("cannot listen for other workers")?;
-    let port = listener.local_addr()?.port();
-    let credentials = Credentials::load(&setup.credentials)?;
-    let mut channels =
-        PeerSockets::new(poll.registry(), listener, &credentials, assignment.epoch, assignment.worker)?;
-    let mut host = Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 };
-    let catalog = catalog(&setup.agent_url, &setup.credentials);
-    let mut worker = Worker::new(assignment, &catalog, port).map_err(|reason| anyhow!(reason))?;
-
-    let (mut events, mut buffer) = (Events::with_capacity(1024), vec![0; READ_BYTES]);
-    let mut orders_wait = false;
-    loop {
-        if std::mem::take(&mut orders_wait) {
-            agent.receive(&mut buffer, |frame| {
-                worker.handle_order(framing::decode(frame)?, &mut host);
-                Ok(())
-            })?;
-            // An answer to a poll holds up the whole round, so it does not wait for the next slice of work.
-            dispatch(&mut worker, &mut channels, &mut agent, &poll)?;
+impl Process {
+    fn start(catalog: impl FnOnce(&str, &Path) -> Catalog, began: Instant) -> anyhow::Result<Self> {
+        let mut agent = AgentLink::inherit()?;
+        let descriptors = agent.wait_for_descriptors()?;
+        let setup: Setup = agent.wait_for()?;
+        // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
+        tidewarp_process::die_with_parent(setup.agent_pid)?;
+        tidewarp_process::lower_priority(Priority::Simulation);
+        // Otherwise `top` would show the name of the link that it was started through.
+        rustix::thread::set_name(c"tidewarp-worker")?;
+        let mut assignment: Assignment = agent.wait_for()?;
+        for file in assignment.scenario.files.values_mut() {
+            *file = agent.wait_for_bytes()?.into();
         }
-        host.buffered_bytes = channels.buffered_bytes() + agent.buffered_bytes();
-        let rest = worker.work(&mut host);
-        let any_broke = dispatch(&mut worker, &mut channels, &mut agent, &poll)?;
-        let timeout = match rest {
-            _ if any_broke => Some(Duration::ZERO),
-            Rest::None => Some(Duration::ZERO),
-            Rest::Until(time) => Some(time.saturating_sub(host.now())),
-            Rest::UntilInput => None,
-        };
-        wait(&mut poll, &mut events, timeout)?;
-        for event in &events {
-            match event.token() {
-                AGENT => orders_wait = true,
-                LISTENER => channels.accept(),
-                _ => channels.handle(event, &mut buffer, |arrival| match arrival {
-                    Arrival::Frame { from, bytes } => worker.handle_frame(from, bytes),
-                    Arrival::Broken(peer) => worker.handle_broken_channel(peer),
-                }),
+        agent.stop_blocking()?;
+
+        let catalog = catalog(&setup.agent_url, &setup.credentials_folder);
+        let segment = Arc::new(Segment::open(setup.layout, descriptors)?);
+        let (id, slot, local) = (assignment.worker, assignment.slot as usize, assignment.local_workers());
+        Ok(Self {
+            host: Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 },
+            worker: Worker::new(assignment, &catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
+            id,
+            slot,
+            local,
+            agent,
+            endpoint: Endpoint::new(segment.clone(), slot),
+            segment,
+        })
+    }
+
+    fn serve(mut self) -> io::Result<()> {
+        let mut buffer = vec![0; READ_BYTES];
+        loop {
+            let signals = self.segment.bell(self.slot).take();
+            // Frames come first, so that a report counts them.
+            if signals.has(Signal::Frames) {
+                self.endpoint.receive(|packet| self.worker.handle_frame(packet.from, packet.frame));
+            }
+            if signals.has(Signal::Orders) {
+                self.agent.receive(&mut buffer, |frame| {
+                    self.worker.handle_order(framing::decode(frame)?, &mut self.host);
+                    Ok(())
+                })?;
+                // An answer to a poll holds up the whole round, so it does not wait for the next slice of work.
+                self.dispatch()?;
+            }
+            self.host.buffered_bytes = self.endpoint.unsent_bytes() + self.agent.buffered_bytes();
+            let rest = self.worker.work(&mut self.host);
+            self.dispatch()?;
+            Batching(&self.segment).wake_relay_if_ready();
+            match rest {
+                Rest::None => {}
+                Rest::Until(time) => self.sleep(Some(time.saturating_sub(self.host.began.elapsed()))),
+                Rest::UntilInput => self.sleep(None),
             }
         }
     }
-}
 
-/// Sends all that the worker has to say, and returns whether that showed a channel to be broken.
-fn dispatch(
-    worker: &mut Worker,
-    channels: &mut PeerSockets,
-    agent: &mut AgentLink,
-    poll: &Poll,
-) -> io::Result<bool> {
-    let mut any_broke = false;
-    while let Some(output) = worker.poll_output() {
-        match output {
-            WorkerOutput::Notice(notice) => agent.queue(&notice),
-            WorkerOutput::Frame { to, bytes } => {
-                let endpoint = || worker.endpoint(to).map(|(machine, port)| (machine.clone(), port));
-                if channels.send(to, bytes, endpoint).is_err() {
-                    worker.handle_broken_channel(to);
-                    any_broke = true;
+    /// Sends all that the worker has to say.
+    fn dispatch(&mut self) -> io::Result<()> {
+        while let Some(output) = self.worker.poll_output() {
+            match output {
+                WorkerOutput::Notice(notice) => self.agent.queue(&notice),
+                WorkerOutput::Frame { to, bytes } => {
+                    let slot = self.local.contains(&to).then(|| (to - self.local.start) as usize);
+                    let receiver = slot.unwrap_or(self.segment.layout.relay());
+                    self.endpoint.queue(receiver, Packet { from: self.id, to, frame: &bytes });
                 }
             }
         }
-    }
-    agent.flush(poll.registry())?;
-    Ok(any_broke)
-}
-
-/// `epoll_wait` rounds up to milliseconds, so a short wait is spent in `ppoll`, which does not.
-fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
-    if let Some(short) = timeout.filter(|time| !time.is_zero() && *time < Duration::from_millis(5)) {
-        let short = Timespec { tv_sec: 0, tv_nsec: short.subsec_nanos().into() };
-        if rustix::event::poll(&mut [PollFd::new(poll.registry(), PollFlags::IN)], Some(&short)) == Ok(0) {
-            events.clear();
-            return Ok(());
+        if self.endpoint.flush() {
+            Batching(&self.segment).note_posted(self.slot);
         }
-        timeout = Some(Duration::ZERO);
+        self.agent.flush()
     }
-    match poll.poll(events, timeout) {
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
-        result => result,
+
+    fn sleep(&self, timeout: Option<Duration>) {
+        let bell = self.segment.bell(self.slot);
+        if !self.segment.layout.is_crowded {
+            let began = Instant::now();
+            while !bell.is_raised() && began.elapsed() < SPIN {
+                std::hint::spin_loop();
+            }
+        }
+        if bell.prepare_to_sleep() {
+            Batching(&self.segment).wake_relay_if_ready();
+            let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
+            bell.sleep(timeout.into_iter().chain(retry).min());
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What passes between a worker, its agent, and the process around it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,16 @@ pub struct Assignment {
     pub owners: Vec<WorkerId>,
     /// `None` at the start of a run.
     pub saved_tiles: Option<Vec<Bytes>>,
+}
+
+impl Assignment {
+    /// The workers on the same machine, this one among them.
+    pub fn local_workers(&self) -> Range<WorkerId> {
+        let first = self.worker - self.slot;
+        let mut ends =
+            self.machines.iter().scan(0, |end, (_, workers)| Some(*end + workers).inspect(|sum| *end = *sum));
+        first..ends.find(|&end| end > self.worker).unwrap_or(first)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! A worker's channels to others: numbered frames, the clocks that ride on them, and their counts for GVT.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{EpochId, Pacing};
@@ -12,6 +12,9 @@ use crate::{Report, encode};
 
 /// After this many flushes with no events for it, a neighbour is told not to wait for this worker any more.
 const QUIET_FLUSHES: u32 = 16;
+/// At most this many workers wait on its clock. In a model with no locality it sends to all, and a few of them, chosen
+/// by chance, are enough to keep everyone in step.
+const MOST_NEIGHBOURS: usize = 16;
 /// Larger batches are split, so that the receiver's buffer stays small.
 const FRAME_BYTES: usize = 1 << 20;
 
@@ -40,6 +43,7 @@ fn as_list_of_bytes<S: serde::Serializer>(list: &[&[u8]], serializer: S) -> Resu
     serializer.collect_seq(list.iter().map(|bytes| Item(bytes)))
 }
 
+#[derive(Clone)]
 struct Channel {
     frames_sent: u64,
     frames_received: u64,
@@ -63,7 +67,11 @@ impl Default for Channel {
 pub struct FrameLedger {
     epoch: EpochId,
     pacing: Pacing,
-    channels: BTreeMap<WorkerId, Channel>,
+    /// By worker.
+    channels: Vec<Channel>,
+    /// The workers that wait on this one's clock, and those on whose clocks it waits.
+    told: Vec<WorkerId>,
+    heard: Vec<WorkerId>,
     /// The next report's account of frames. Its round is the one after the present colour.
     account: Report,
     /// Whether a tile has come from a worker that was a round ahead.
@@ -71,8 +79,16 @@ pub struct FrameLedger {
 }
 
 impl FrameLedger {
-    pub fn new(epoch: EpochId, pacing: Pacing) -> Self {
-        Self { epoch, pacing, channels: BTreeMap::new(), account: Report::empty(1), early_tiles: false }
+    pub fn new(epoch: EpochId, pacing: Pacing, workers: usize) -> Self {
+        Self {
+            epoch,
+            pacing,
+            channels: vec![Channel::default(); workers],
+            told: Vec::new(),
+            heard: Vec::new(),
+            account: Report::empty(1),
+            early_tiles: false,
+        }
     }
 
     pub fn round(&self) -> u64 {
@@ -89,12 +105,12 @@ impl FrameLedger {
     }
 
     pub fn slowest_clock(&self) -> Time {
-        self.channels.values().map(|channel| channel.clock_heard).min().unwrap_or(Time::MAX)
+        self.heard.iter().map(|&from| self.channels[from as usize].clock_heard).min().unwrap_or(Time::MAX)
     }
 
     /// Whether some neighbour is being held back by a clock that is out of date.
     pub fn owes_clock(&self, clock: Time, step: Time) -> bool {
-        self.channels.values().any(|channel| channel.clock_told / step < clock / step)
+        self.told.iter().any(|&to| self.channels[to as usize].clock_told / step < clock / step)
     }
 
     /// Checks and counts a frame. One from another epoch is ignored.
@@ -103,12 +119,12 @@ impl FrameLedger {
         if frame.epoch != self.epoch {
             return Ok(None);
         }
-        let channel = self.channels.entry(from).or_default();
+        let channel = self.channels.get_mut(from as usize).ok_or("comes from no worker")?;
         if frame.sequence != channel.frames_received {
             return Err("is out of sequence");
         }
         channel.frames_received += 1;
-        channel.clock_heard = frame.clock;
+        enlist(&mut self.heard, from, std::mem::replace(&mut channel.clock_heard, frame.clock), frame.clock);
         self.account.count_received(frame.colour, 1);
         self.early_tiles |= !frame.tiles.is_empty() && frame.colour > self.round();
         Ok(Some(frame))
@@ -125,15 +141,19 @@ impl FrameLedger {
         for batch in batches {
             let mut chunks = batch.events.chunks(FRAME_BYTES.next_multiple_of(batch.event_bytes)).peekable();
             self.account.earliest_sent = self.account.earliest_sent.min(batch.earliest_sent);
-            self.channels.entry(batch.to).or_default().quiet_flushes = 0;
+            let channel = &mut self.channels[batch.to as usize];
+            channel.quiet_flushes = 0;
+            let has_room = self.told.len() < MOST_NEIGHBOURS || self.pacing == Pacing::LockStep;
+            let is_neighbour = channel.clock_told != Time::MAX || has_room;
             while let Some(events) = chunks.next() {
-                let clock = chunks.peek().is_none().then_some(clock);
+                let clock = (is_neighbour && chunks.peek().is_none()).then_some(clock);
                 outputs.push_back(self.frame(batch.to, clock, events, Vec::new()));
             }
         }
         let mut news = Vec::new();
-        for (&to, channel) in &mut self.channels {
-            if channel.clock_told != Time::MAX && channel.clock_told / step != clock / step {
+        for &to in &self.told {
+            let channel = &mut self.channels[to as usize];
+            if channel.clock_told / step != clock / step {
                 channel.quiet_flushes += 1;
                 let parts = channel.quiet_flushes > QUIET_FLUSHES && self.pacing != Pacing::LockStep;
                 news.push((to, if parts { Time::MAX } else { clock }));
@@ -161,8 +181,10 @@ impl FrameLedger {
     /// With no `clock`, the last one is repeated.
     fn frame(&mut self, to: WorkerId, clock: Option<Time>, events: &[u8], tiles: Vec<&[u8]>) -> WorkerOutput {
         let (epoch, colour) = (self.epoch, self.round());
-        let channel = self.channels.entry(to).or_default();
-        channel.clock_told = clock.unwrap_or(channel.clock_told);
+        let channel = &mut self.channels[to as usize];
+        if let Some(clock) = clock {
+            enlist(&mut self.told, to, std::mem::replace(&mut channel.clock_told, clock), clock);
+        }
         let bytes = encode(&Frame {
             epoch,
             sequence: channel.frames_sent,
@@ -176,5 +198,14 @@ impl FrameLedger {
         self.account.counters.frames += 1;
         self.account.counters.frame_bytes += bytes.len() as u64;
         WorkerOutput::Frame { to, bytes }
+    }
+}
+
+/// Keeps a list of the workers for which a clock is not `Time::MAX`.
+fn enlist(list: &mut Vec<WorkerId>, worker: WorkerId, old_clock: Time, new_clock: Time) {
+    match (old_clock == Time::MAX, new_clock == Time::MAX) {
+        (true, false) => list.push(worker),
+        (false, true) => list.retain(|&other| other != worker),
+        _ => {}
     }
 }

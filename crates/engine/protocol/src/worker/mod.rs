@@ -72,16 +72,16 @@ impl Worker {
         }
         kernel.commit(gvt);
         let machines = assignment.machines.into_iter();
+        let machine_of_worker: Vec<_> =
+            machines.flat_map(|(machine, workers)| vec![machine; workers as usize]).collect();
         Ok(Self {
             id,
             kernel,
-            ledger: FrameLedger::new(epoch, settings.pacing),
+            ledger: FrameLedger::new(epoch, settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, gvt, spec.end),
             budget: Budget::new(&settings, &scenario),
             spec,
-            machine_of_worker: machines
-                .flat_map(|(machine, workers)| vec![machine; workers as usize])
-                .collect(),
+            machine_of_worker,
             ports: Arc::default(),
             sweep: None,
             is_watchful: false,

@@ -1,8 +1,8 @@
-//! The channels between this worker and others, opened on first use.
+//! The channels between this machine's relay and others, opened on first use.
 //!
-//! Two workers share one connection, so that acknowledgements ride on frames. The dialler greets, the listener
+//! Two relays share one connection, so that acknowledgements ride on frames. The dialler greets, the listener
 //! greets back, and only then do frames flow; until then nothing is lost by dialling again. When both dial at once,
-//! as neighbours usually do, the lower-numbered worker's connection is the one that gets its answer.
+//! as neighbours usually do, the lower-numbered machine's connection is the one that gets its answer.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -19,7 +19,6 @@ use tidewarp_checkpoint::Address;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
-use tidewarp_model::WorkerId;
 
 use super::connection::Connection;
 use crate::transport::net;
@@ -27,26 +26,29 @@ use crate::transport::net;
 pub(crate) const LISTENER: Token = Token(usize::MAX - 2);
 /// Connections that have not said who they are. A further one closes the oldest.
 const MOST_STRANGERS: usize = 512;
-/// A worker whose connection is closed by a flood of strangers dials again.
+/// A relay whose connection is closed by a flood of strangers dials again.
 const MOST_DIALS: u32 = 8;
 
+/// A machine's position among the members.
+type Rank = u32;
+
 pub(crate) enum Arrival<'a> {
-    Frame { from: WorkerId, bytes: &'a [u8] },
-    Broken(WorkerId),
+    Batch { from: Rank, bytes: &'a [u8] },
+    Broken(Rank),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Greeting {
     epoch: EpochId,
-    from: WorkerId,
-    to: WorkerId,
+    from: Rank,
+    to: Rank,
 }
 
 #[derive(Clone, Copy)]
 enum Role {
     Stranger,
-    Dialling(WorkerId),
-    Open(WorkerId),
+    Dialling(Rank),
+    Open(Rank),
 }
 
 enum Channel {
@@ -65,13 +67,13 @@ enum Channel {
 
 pub(crate) struct PeerSockets {
     epoch: EpochId,
-    me: WorkerId,
+    me: Rank,
     registry: Registry,
     listener: TcpListener,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     connections: Slab<(Role, Connection)>,
-    channels: HashMap<WorkerId, Channel>,
+    channels: HashMap<Rank, Channel>,
     /// Oldest first.
     strangers: VecDeque<usize>,
     machines: HashMap<Address, SocketAddr>,
@@ -84,7 +86,7 @@ impl PeerSockets {
         listener: std::net::TcpListener,
         credentials: &Credentials,
         epoch: EpochId,
-        me: WorkerId,
+        me: Rank,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
@@ -111,22 +113,22 @@ impl PeerSockets {
     /// Fails when the channel breaks. After that, frames for it are dropped without a word.
     pub(crate) fn send(
         &mut self,
-        to: WorkerId,
-        frame: Vec<u8>,
+        to: Rank,
+        frame: &[u8],
         endpoint: impl FnOnce() -> Option<(Address, u16)>,
     ) -> io::Result<()> {
         let sent = match self.channels.get_mut(&to) {
             Some(Channel::Open { slot }) => {
                 let (_, connection) = &mut self.connections[*slot];
-                connection.queue(&frame).and_then(|()| connection.flush())
+                connection.queue(frame).and_then(|()| connection.flush())
             }
             Some(Channel::Dialling { held, .. }) => {
                 self.held_bytes += frame.len();
-                held.push(frame);
+                held.push(frame.into());
                 Ok(())
             }
             Some(Channel::Broken) => Ok(()),
-            None => self.locate(endpoint()).and_then(|address| self.dial(to, address, 1, vec![frame])),
+            None => self.locate(endpoint()).and_then(|address| self.dial(to, address, 1, vec![frame.into()])),
         };
         sent.inspect_err(|_| drop(self.abandon(to)))
     }
@@ -177,12 +179,12 @@ impl PeerSockets {
                 .receive(buffer, closed, |bytes| {
                     // Frames may follow hard on the answer to our greeting.
                     if let (Role::Open(from), _) | (Role::Dialling(_), Some(from)) = (*role, greeter) {
-                        deliver(Arrival::Frame { from, bytes });
+                        deliver(Arrival::Batch { from, bytes });
                         return Ok(());
                     }
                     let Greeting { epoch, from, to } =
                         WORKER_GREETING.decode(bytes).map_err(|unreadable| {
-                            tracing::warn!("refusing a worker: its {unreadable}");
+                            tracing::warn!("refusing a relay: its {unreadable}");
                             io::Error::other(unreadable)
                         })?;
                     let expected =
@@ -207,7 +209,7 @@ impl PeerSockets {
 
     /// Makes a greeted connection the channel to `peer`, unless another has the better claim. The loser is left for
     /// its dialler to close, which would otherwise take the closing for a failure.
-    fn open(&mut self, slot: usize, peer: WorkerId) -> io::Result<()> {
+    fn open(&mut self, slot: usize, peer: Rank) -> io::Result<()> {
         let accepted = matches!(self.connections[slot].0, Role::Stranger);
         match self.channels.get(&peer) {
             Some(Channel::Open { .. }) => return Ok(()),
@@ -242,13 +244,7 @@ impl PeerSockets {
         Ok(address)
     }
 
-    fn dial(
-        &mut self,
-        peer: WorkerId,
-        address: SocketAddr,
-        dials: u32,
-        held: Vec<Vec<u8>>,
-    ) -> io::Result<()> {
+    fn dial(&mut self, peer: Rank, address: SocketAddr, dials: u32, held: Vec<Vec<u8>>) -> io::Result<()> {
         let tls = ClientConnection::new(self.client.clone(), tidewarp_credentials::node_name());
         let tls = tls.map_err(io::Error::other)?.into();
         let slot = self.enrol(Role::Dialling(peer), TcpStream::connect(address)?, tls)?;
@@ -258,7 +254,7 @@ impl PeerSockets {
         Ok(())
     }
 
-    fn greet(&mut self, slot: usize, to: WorkerId) -> io::Result<()> {
+    fn greet(&mut self, slot: usize, to: Rank) -> io::Result<()> {
         let greeting = WORKER_GREETING.encode(&Greeting { epoch: self.epoch, from: self.me, to });
         self.connections[slot].1.queue(&greeting)
     }
@@ -269,7 +265,7 @@ impl PeerSockets {
     }
 
     /// Marks a channel broken, and returns what it was.
-    fn abandon(&mut self, peer: WorkerId) -> Option<Channel> {
+    fn abandon(&mut self, peer: Rank) -> Option<Channel> {
         let channel = self.channels.insert(peer, Channel::Broken)?;
         if let Channel::Dialling { held, .. } = &channel {
             self.held_bytes -= total_bytes(held);

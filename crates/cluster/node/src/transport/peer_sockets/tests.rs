@@ -10,12 +10,12 @@ struct End {
     poll: Poll,
     channels: PeerSockets,
     port: u16,
-    frames: Vec<(WorkerId, Vec<u8>)>,
-    broken: Vec<WorkerId>,
+    frames: Vec<(Rank, Vec<u8>)>,
+    broken: Vec<Rank>,
 }
 
 impl End {
-    fn new(credentials: &Credentials, number: u32, me: WorkerId) -> Self {
+    fn new(credentials: &Credentials, number: u32, me: Rank) -> Self {
         let poll = Poll::new().unwrap();
         let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let port = listener.local_addr().unwrap().port();
@@ -30,8 +30,8 @@ impl End {
         Self { poll, channels, port, frames: Vec::new(), broken: Vec::new() }
     }
 
-    fn send(&mut self, to: WorkerId, port: u16, frame: &[u8]) {
-        self.channels.send(to, frame.to_vec(), || Some(("127.0.0.1:1".into(), port))).unwrap();
+    fn send(&mut self, to: Rank, port: u16, frame: &[u8]) {
+        self.channels.send(to, frame, || Some(("127.0.0.1:1".into(), port))).unwrap();
     }
 
     fn turn(&mut self) {
@@ -43,7 +43,7 @@ impl End {
                 continue;
             }
             self.channels.handle(event, &mut [0; 50_000], |arrival| match arrival {
-                Arrival::Frame { from, bytes } => self.frames.push((from, bytes.to_vec())),
+                Arrival::Batch { from, bytes } => self.frames.push((from, bytes.to_vec())),
                 Arrival::Broken(peer) => self.broken.push(peer),
             });
         }
@@ -70,7 +70,7 @@ fn two_workers_end_up_on_one_connection_whoever_dials_when() {
         let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
         for me in [first, 1 - first] {
             let port = ends[1 - me].port;
-            frames.iter().for_each(|frame| ends[me].send(1 - me as WorkerId, port, frame));
+            frames.iter().for_each(|frame| ends[me].send(1 - me as Rank, port, frame));
             (0..head_start).for_each(|turn| ends[(me + turn) % 2].turn());
         }
         let settled = |end: &End| end.frames.len() == frames.len() && end.channels.connections.len() == 1;
@@ -83,7 +83,7 @@ fn two_workers_end_up_on_one_connection_whoever_dials_when() {
 }
 
 #[test]
-fn nothing_is_taken_from_another_epoch_or_cluster_or_for_another_worker() {
+fn nothing_is_taken_from_another_epoch_or_cluster_or_for_another_machine() {
     let ours = credentials();
     for (theirs, epoch, to) in [(&ours, 1, 1), (&credentials(), 2, 1), (&ours, 2, 5)] {
         let mut ends = [End::new(theirs, epoch, 0), End::new(&ours, 2, 1)];

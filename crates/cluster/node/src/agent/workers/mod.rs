@@ -1,0 +1,144 @@
+//! The agent's worker processes, with the shared memory and the relay that join them to others.
+
+mod process;
+
+use std::io;
+use std::net::{IpAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use process::{Spawner, WorkerProcess};
+use tidewarp_credentials::Credentials;
+use tidewarp_protocol::{AgentInput, Assignment, Notice, Order};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::handle::{Event, Handle};
+use crate::transport::relay::{Plan, Relay};
+use crate::transport::shared::{Layout, Segment, Signal};
+use crate::transport::{framing, net};
+use crate::worker::Setup;
+
+const MOST_PORTS_TRIED: usize = 64;
+
+/// What is the same for every epoch.
+pub(crate) struct Site {
+    pub agent_url: String,
+    pub credentials_folder: PathBuf,
+    pub credentials: Credentials,
+    pub listen: IpAddr,
+    /// Where the relays' ports begin, for firewalls to know. With `None` the system chooses, and all the agents are on
+    /// this machine.
+    pub first_port: Option<u16>,
+}
+
+impl Site {
+    /// The last epoch's relay may not yet have let go of its port, and then a later one will do.
+    fn listener(&self) -> io::Result<TcpListener> {
+        let Some(first) = self.first_port else { return net::listen((self.listen, 0).into()) };
+        let mut attempts =
+            (first..=u16::MAX).take(MOST_PORTS_TRIED).map(|port| net::listen((self.listen, port).into()));
+        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+        attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
+    }
+
+    fn layout(&self, assignment: &Assignment) -> io::Result<Layout> {
+        let workers = assignment.local_workers().len();
+        let in_all = || assignment.machines.iter().map(|&(_, workers)| workers as usize).sum();
+        let on_these_cores = if self.first_port.is_some() { workers } else { in_all() };
+        Ok(Layout { workers, is_crowded: on_these_cores > std::thread::available_parallelism()?.get() })
+    }
+}
+
+pub(crate) struct Workers {
+    agent: Handle,
+    site: Site,
+    spawner: Spawner,
+    /// Rises when all are stopped, so that their late messages can be told from those of their successors.
+    pub generation: u64,
+    group: Option<Group>,
+}
+
+/// The workers of one epoch. Dropping it kills them, and stops their relay.
+struct Group {
+    setup: Setup,
+    segment: Arc<Segment>,
+    ports: Arc<OnceLock<Arc<[u16]>>>,
+    orders: Vec<mpsc::UnboundedSender<Bytes>>,
+    tasks: JoinSet<()>,
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        self.segment.signal(self.segment.layout.relay(), Signal::Stop);
+    }
+}
+
+impl Workers {
+    pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
+        Ok(Self { agent, site, spawner: Spawner::start()?, generation: 0, group: None })
+    }
+
+    pub(crate) fn start(&mut self, assignment: Box<Assignment>) {
+        let (epoch, worker, generation) = (assignment.epoch, assignment.worker, self.generation);
+        let agent = self.agent.clone();
+        let report_end = async move |end: io::Result<String>| {
+            let reason = end.unwrap_or_else(|error| format!("it could not be started: {error}"));
+            tracing::warn!(%epoch, worker, reason, "worker ended");
+            let input = AgentInput::WorkerExited { epoch, worker, reason };
+            agent.post(Event::FromWorker { generation, input }).await;
+        };
+        let group = match self.group.take().map_or_else(|| self.form_group(&assignment), Ok) {
+            Ok(group) => self.group.insert(group),
+            Err(error) => return drop(tokio::spawn(async move { report_end(Err(error)).await })),
+        };
+        let (orders, queue) = mpsc::unbounded_channel();
+        group.orders.push(orders);
+        let (setup, segment, spawner) = (group.setup.clone(), group.segment.clone(), self.spawner.clone());
+        let process = WorkerProcess { agent: self.agent.clone(), generation, setup, segment };
+        group.tasks.spawn(async move { report_end(process.run(spawner, assignment, queue).await).await });
+    }
+
+    /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
+    pub(crate) fn order(&self, order: &Order) {
+        let Some(group) = &self.group else { return };
+        if let Order::Go { ports } = order {
+            group.ports.set(ports.clone()).ok();
+        }
+        let frame = Bytes::from(framing::encode(order));
+        for orders in &group.orders {
+            orders.send(frame.clone()).ok();
+        }
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.generation += 1;
+        self.group = None;
+        self.agent.worker_pids.lock().clear();
+    }
+
+    fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
+        let (epoch, worker, generation) = (assignment.epoch, assignment.worker, self.generation);
+        let (layout, listener) = (self.site.layout(assignment)?, self.site.listener()?);
+        let setup = Setup {
+            agent_pid: std::process::id(),
+            agent_url: self.site.agent_url.clone(),
+            credentials_folder: self.site.credentials_folder.clone(),
+            layout,
+            relay_port: listener.local_addr()?.port(),
+        };
+        let (segment, ports) = (Arc::new(Segment::create(layout)?), Arc::new(OnceLock::new()));
+        let (machines, own_workers) = (assignment.machines.clone(), assignment.local_workers());
+        let plan = Plan { epoch, machines, own_workers, ports: ports.clone() };
+        let relay = Relay::new(plan, segment.clone(), listener, &self.site.credentials)?;
+        let (agent, runtime) = (self.agent.clone(), tokio::runtime::Handle::current());
+        std::thread::Builder::new().name("relay".into()).spawn(move || {
+            if let Err(reason) = relay.run() {
+                let input = AgentInput::Notice { epoch, worker, notice: Notice::Trouble(reason) };
+                runtime.spawn(async move { agent.post(Event::FromWorker { generation, input }).await });
+            }
+        })?;
+        Ok(Group { setup, segment, ports, orders: Vec::new(), tasks: JoinSet::new() })
+    }
+}

@@ -1,0 +1,127 @@
+//! The shared memory of one machine in one epoch, and what lies where in it.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use memmap2::{MmapOptions, MmapRaw};
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use serde::{Deserialize, Serialize};
+
+use super::bell::{Bell, Signal};
+use super::ring::{CONTROL_WORDS, Ring};
+
+/// Each bell has a cache line to itself.
+const BELL_WORDS: usize = 16;
+/// An inbox is written all the way round, so a large one drives the tiles out of a cache that many workers share.
+const CROWDED_INBOX_BYTES: usize = 128 << 10;
+const INBOX_BYTES: usize = 512 << 10;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub workers: usize,
+    /// Whether the workers take turns on the machine's cores.
+    pub is_crowded: bool,
+}
+
+impl Layout {
+    /// The relay's number among the endpoints.
+    pub(crate) fn relay(self) -> usize {
+        self.workers
+    }
+
+    fn bell_bytes(self) -> usize {
+        (self.workers + 1) * BELL_WORDS * size_of::<u32>()
+    }
+
+    /// Where an endpoint's inbox begins, in words. The first line holds [`Segment::unrelayed_since`].
+    fn inbox_start(self, endpoint: usize) -> usize {
+        let words = |bytes| CONTROL_WORDS + bytes / size_of::<u64>();
+        let of_worker = words(if self.is_crowded { CROWDED_INBOX_BYTES } else { INBOX_BYTES });
+        8 + of_worker * endpoint.min(self.workers)
+            + words(INBOX_BYTES) * endpoint.saturating_sub(self.workers)
+    }
+
+    fn bytes(self) -> usize {
+        self.bell_bytes() + self.inbox_start(self.workers + 1) * size_of::<u64>()
+    }
+}
+
+pub(crate) struct Segment {
+    pub layout: Layout,
+    memory: MmapRaw,
+    file: OwnedFd,
+    /// The relay waits for sockets too, so it is woken through a descriptor.
+    relay_waker: OwnedFd,
+}
+
+impl Segment {
+    pub(crate) fn create(layout: Layout) -> io::Result<Self> {
+        let file = memfd_create("tidewarp-frames", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        ftruncate(&file, layout.bytes() as u64)?;
+        fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
+        Self::open(layout, [file, eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?])
+    }
+
+    /// Takes the [`Segment::descriptors`] of a segment that another process has created.
+    pub(crate) fn open(layout: Layout, [file, relay_waker]: [OwnedFd; 2]) -> io::Result<Self> {
+        let memory = MmapOptions::new().map_raw(&file)?;
+        if memory.len() != layout.bytes() {
+            return Err(io::Error::other("the shared memory is not of the size that was announced"));
+        }
+        Ok(Self { layout, memory, file, relay_waker })
+    }
+
+    pub(crate) fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
+        [self.file.as_fd(), self.relay_waker.as_fd()]
+    }
+
+    pub(crate) fn bell(&self, endpoint: usize) -> Bell<'_> {
+        Bell(&self.atomics().0[endpoint * BELL_WORDS])
+    }
+
+    /// Gives an endpoint a signal, and wakes it if need be.
+    pub(crate) fn signal(&self, endpoint: usize, signal: Signal) {
+        let bell = self.bell(endpoint);
+        match bell.raise(signal) {
+            false => {}
+            true if endpoint == self.layout.relay() => {
+                _ = rustix::io::write(&self.relay_waker, &1u64.to_ne_bytes())
+            }
+            true => bell.wake(),
+        }
+    }
+
+    /// Whether a worker has given the relay frames that it has not yet sent.
+    pub(crate) fn has_posted(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 1]
+    }
+
+    /// When the oldest of those frames was posted, in nanoseconds on the machine's clock, or 0.
+    pub(crate) fn unrelayed_since(&self) -> &AtomicU64 {
+        &self.atomics().1[0]
+    }
+
+    pub(super) fn inbox(&self, endpoint: usize) -> Ring<'_> {
+        Ring::new(&self.atomics().1[self.layout.inbox_start(endpoint)..self.layout.inbox_start(endpoint + 1)])
+    }
+
+    #[expect(unsafe_code, reason = "measured in journal/relay.md")]
+    fn atomics(&self) -> (&[AtomicU32], &[AtomicU64]) {
+        let (start, bell_bytes) = (self.memory.as_ptr(), self.layout.bell_bytes());
+        // SAFETY: the mapping lives as long as `self`, has the length that `open` checked, and cannot shrink, because
+        // its file is sealed. It begins on a page, and the two slices divide it at a multiple of 64 bytes, so both are
+        // aligned and they do not overlap. Any bits are a valid atomic, and every process touches this memory only
+        // through these two slices, so each word is accessed atomically and always at the same width.
+        unsafe {
+            (
+                std::slice::from_raw_parts(start.cast(), bell_bytes / size_of::<u32>()),
+                std::slice::from_raw_parts(
+                    start.add(bell_bytes).cast(),
+                    (self.memory.len() - bell_bytes) / size_of::<u64>(),
+                ),
+            )
+        }
+    }
+}
