@@ -20,8 +20,8 @@ and 341 links are over capacity; the published equilibria have 60, 63 and 335. `
 **The library.** `fast_paths` builds contraction hierarchies, which suit plans, where nearly every trip has
 its own pair of ends. It knows nothing of parallel links or centroids, so the router remembers the fastest link
 between two vertices, and gives each centroid a second vertex that can only be entered. On Lima the links into
-centroids are then driven exactly 29,565 times, once for each trip. One-to-all Dijkstra was not tried; it might
-win on tables with few zones.
+centroids are then driven exactly 29,565 times, once for each trip. One-to-all Dijkstra has since
+[replaced it for tables](import-speed.md).
 
 **Cost.** The published networks import in 2.4 s or less, which hid the cost of a round. A made-up grid of
 250,000 intersections, 822,000 links and 299,000 long trips showed it (a busy machine, one run each):

@@ -106,9 +106,49 @@ def test_a_new_bridge_is_compared_by_the_users_ids(page, one_bridge, two_bridges
     assert "new bridge" in card(page, "Where delay grew most").inner_text()
     expect(figure(page, "Mean delay").locator("+ small .good")).to_contain_text("−")
     expect(page.locator("#map-title")).to_have_text("Speed against the baseline")
+    # The new bridge has a queue only while trips still depart, and the map may open in the period after that.
+    page.get_by_label("Time").fill("3")
+    expect(page.locator("#period-label")).to_have_text("07:45–08:00")
     drawn = colours(page.locator("#map"))
     assert any(blue > 230 and red < 100 for red, _, blue in drawn), "somewhere is faster"
     assert any(red > 230 and blue < 100 for red, _, blue in drawn), "somewhere is slower"
+
+
+def test_a_sample_is_scaled_up_and_streets_are_named(page, tmp_path):
+    tidewarp("example", tmp_path / "town")
+    tidewarp("import", "gmns", tmp_path / "town/network", "--sample", "0.25", "--out", tmp_path / "quarter")
+    tidewarp("run", tmp_path / "quarter/scenario.toml", "--sequential", "--out", out := tmp_path / "morning")
+    show(page, out)
+    finished = json.loads((out / "summary.json").read_text())["model"]["trips_finished"]
+    assert number(figure(page, "Trips finished").inner_text()) == 4 * finished
+    assert number(figure(page, "Delay on links").inner_text()) == pytest.approx(
+        4 * sum(delays(out).values()), abs=0.5
+    )
+    expect(figure(page, "Scaled up")).to_have_text("× 4")
+    expect(page.locator(".warning").first).to_contain_text("25% sample")
+    link, hours, *_ = rows(page, "Worst bottlenecks")[0]
+    assert link[-2] == "Ferry Bridge" and number(hours[0]) == pytest.approx(
+        4 * max(delays(out).values()), abs=0.5
+    )
+
+
+@pytest.mark.parametrize("end", ["09:00", "45:00", "100:00", "400:00"])
+def test_the_charts_of_a_long_run_keep_their_time_axis(page, tmp_path, end):
+    tidewarp("run", SMALL, "--sequential", "--out", tmp_path, *TINY, "--set", f"end={end}")
+    page.add_init_script("""const pen = CanvasRenderingContext2D.prototype;
+        const { clearRect, fillText } = pen;
+        pen.clearRect = function (...area) {
+            this.canvas.texts = [];
+            clearRect.apply(this, area);
+        };
+        pen.fillText = function (text, ...place) {
+            this.canvas.texts?.push(String(text));
+            fillText.call(this, text, ...place);
+        };""")
+    show(page, tmp_path)
+    for title in ["Trips", "Under way", "Delay"]:
+        colours(canvas := card(page, title).locator("canvas"))
+        assert sum(":" in text for text in canvas.evaluate("(canvas) => canvas.texts")) >= 2, title
 
 
 def test_a_large_city_is_drawn_in_cells_with_its_jam_in_place(page, tmp_path):

@@ -17,9 +17,11 @@ const AXES = {
   mebibytes: { write: (mebibytes) => `${format.count(mebibytes)} MiB` },
   clock: {
     write: (ms) => format.clock(ms),
-    steps: [1, 10, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 86_400, 864_000].map(
-      (s) => s * 1000,
-    ),
+    // An axis on which even the longest step is too crowded gets no numbers at all.
+    steps: [
+      ...[1, 10, 60, 120, 300, 600, 900, 1800].map((seconds) => seconds * 1000),
+      ...[1, 2, 3, 6, 12, ...[...Array(12).keys()].map((power) => 24 * 2 ** power)].map((h) => h * 3_600_000),
+    ],
   },
   /** For bars numbered from 0. */
   named: (name) => ({

@@ -2,6 +2,7 @@
 
 mod assign;
 mod compare;
+mod example;
 mod import;
 
 use std::path::PathBuf;
@@ -11,7 +12,9 @@ use tidewarp_study::Purpose;
 
 #[derive(clap::Subcommand)]
 pub enum TrafficCommand {
-    /// Turns a real network and its demand, in GMNS, MATSim or TNTP files, into a scenario
+    /// Writes a small town, with counts and a project, to try the other commands on
+    Example(example::Options),
+    /// Turns a real network and its demand, in GMNS, MATSim, TNTP or OpenStreetMap files, into a scenario
     Import(Box<import::Options>),
     /// Lets drivers choose their routes, until hardly any could arrive sooner by another
     Assign(Box<assign::Options>),
@@ -22,6 +25,7 @@ pub enum TrafficCommand {
 impl Commands for TrafficCommand {
     fn carry_out(self, models: &Models) -> anyhow::Result<()> {
         match self {
+            Self::Example(options) => example::example(&options),
             Self::Import(options) => import::import(&options),
             Self::Assign(options) => assign::assign(&options, models),
             Self::Compare(options) => compare::compare(&options, models),

@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has a file of its own.
 
 mod cancel;
+mod completions;
 mod credentials;
 mod follow;
 pub mod report;
@@ -10,7 +11,7 @@ mod salvage;
 mod status;
 mod verify;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::earlier_runs::OwnAgent;
 use crate::{Commands, Models};
@@ -51,6 +52,8 @@ enum Command<C: Commands> {
     Own(C),
     /// Makes this machine part of a cluster. The same line works on every machine
     Agent(tidewarp_node::AgentOptions),
+    /// Prints a script that lets a shell complete commands and options
+    Completions(completions::Options),
     /// What an agent starts
     #[command(hide = true)]
     Worker,
@@ -69,6 +72,7 @@ impl<C: Commands> CommandLine<C> {
             Command::Verify(options) => verify::verify(options, &models),
             Command::Own(command) => command.carry_out(&models),
             Command::Report(options) => report::report::<C>(&options, &models),
+            Command::Completions(options) => completions::completions(&options, Self::command()),
             Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog(None)),
             Command::Worker => tidewarp_node::run_worker(|url, credentials| {
                 models.into_catalog(Some(OwnAgent::at(url, credentials)))

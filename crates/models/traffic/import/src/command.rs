@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use tidewarp_model::{Time, format_clock};
 
 use crate::checks::load::Load;
@@ -15,6 +16,8 @@ use crate::labels::{Labels, csv_table};
 use crate::network::FILE_KEY;
 use crate::options::Options;
 use crate::problem::{Notes, Place, Result};
+use crate::progress::Progress;
+use crate::provenance::Provenance;
 use crate::routing::assign;
 use crate::trial::Trial;
 use crate::units::{HOUR, LATEST};
@@ -22,7 +25,6 @@ use crate::units::{HOUR, LATEST};
 const SCENARIO_FILE: &str = "scenario.toml";
 const COMPILED_FILE: &str = "network.bin";
 const SKIPPED_FILE: &str = "skipped_trips.csv";
-const SPARE_TIME_PERCENT: Time = 25;
 
 /// What an import made, and what it had to assume or leave out.
 #[derive(Debug)]
@@ -35,7 +37,12 @@ pub struct Summary {
     pub notes: Vec<String>,
 }
 
+/// Shows its progress on standard error.
 pub fn import(options: &Options) -> Result<Summary> {
+    Progress::during(|progress| carry_out(options, progress))
+}
+
+fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
     // The user's own tables may well have these names, and a scenario may have been edited by hand.
     let outputs = [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE].into_iter().chain(Labels::TABLES);
@@ -45,8 +52,10 @@ pub fn import(options: &Options) -> Result<Summary> {
         );
     }
     let mut notes = Notes::new(options.settled_checks());
+    progress.begin("Reading the files");
     let Dataset { mut roads, mut demand, factors } = formats::read(options, &mut notes)?;
-    assign(&roads, &mut demand, options.rounds, factors.flow);
+    assign(&roads, &mut demand, options.rounds, factors.flow, progress);
+    progress.begin("Compiling");
     roads.restore_unwanted();
     let (input, load) = (Place::whole(&options.path), Load::of(&roads, &demand, factors.flow));
     load.check(&roads, &demand, &input, &mut notes)?;
@@ -58,17 +67,18 @@ pub fn import(options: &Options) -> Result<Summary> {
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let start =
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
-    let settings = |end| scenario_settings([start, end], factors, &roads.links[load.worst_link()].id);
+    let provenance = Provenance { sample: factors.flow.min(1.0), made_up: options.gravity.is_some() };
+    let settings =
+        |end| scenario_settings([start, end], factors, provenance, &roads.links[load.worst_link()].id);
     // The trial needs the memory more.
-    (demand.trips, demand.routes) = Default::default();
-    let trial = Trial::run(&settings(start + LATEST), compiled.clone())
+    demand.trips = Vec::new();
+    std::mem::take(&mut demand.routes).into_par_iter().for_each(drop);
+    let trial = Trial::run(&settings(start + LATEST), compiled.clone(), load.traversals, progress)
         .map_err(|error| input.error(format!("a trial run failed: {error}"), "check the links' figures"))?;
     for warning in &trial.warnings {
         notes.remark(format!("a trial run warns: {warning} (--period, --demand-scale)"));
     }
-    // Other seeds take a little more time or less.
-    let length = (trial.last_arrival - start) * SPARE_TIME_PERCENT / 100 + (trial.last_arrival - start);
-    let end = start + (length + 1).next_multiple_of(HOUR).min(LATEST);
+    let end = start + (trial.length + 1).next_multiple_of(HOUR).min(LATEST);
 
     let summary = Summary { scenario, intersections, links, trips, skipped, notes: notes.lines() };
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
@@ -91,8 +101,14 @@ fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str)
     fs::write(folder.join(SCENARIO_FILE), scenario)
 }
 
-fn scenario_settings(span: [Time; 2], Factors { flow, storage }: Factors, example: &str) -> String {
+fn scenario_settings(
+    span: [Time; 2],
+    Factors { flow, storage }: Factors,
+    provenance: Provenance,
+    example: &str,
+) -> String {
     let [start, end] = span.map(format_clock);
+    let provenance = provenance.settings();
     format!(
         r#"
 model = "traffic"
@@ -106,7 +122,7 @@ end = "{end}"
 [network]
 flow_factor = {flow:?}
 storage_factor = {storage:?}
-
+{provenance}
 # To close links for a period, or to narrow them with a capacity between 0 and 1:
 # [[incident]]
 # links = [{example:?}]

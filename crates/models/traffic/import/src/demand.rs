@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::ops::Range;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_model::hash::mix;
-use tidewarp_model::{Time, format_clock};
+use tidewarp_model::{Time, format_clock, parse_clock};
 
+use crate::roads::Roads;
 use crate::units::{HOUR, LATEST};
 
 /// The time within which a trip leaves. The scenario's seed draws the moment.
@@ -36,6 +38,15 @@ impl Period {
     pub fn moment(self, slice: u32, slices: u32, draw: u64) -> Time {
         let length = Time::from(self.length);
         Time::from(self.start) + (Time::from(slice) * length + draw % length.max(1)) / Time::from(slices)
+    }
+}
+
+impl FromStr for Period {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let span = text.split_once('-').and_then(|(from, to)| Some(parse_clock(from)?..parse_clock(to)?));
+        span.and_then(Self::checked).ok_or("write two rising times, such as 06:30-09:00")
     }
 }
 
@@ -68,6 +79,16 @@ pub enum Target {
     Node(usize),
     /// The route ends by driving this link.
     Link(usize),
+}
+
+impl Target {
+    /// The node that a search must reach, and the link that is driven from there.
+    pub fn last_node_and_link(self, roads: &Roads) -> (usize, Option<usize>) {
+        match self {
+            Self::Node(node) => (node, None),
+            Self::Link(link) => (roads.links[link].from, Some(link)),
+        }
+    }
 }
 
 /// A leg of a person's plan, counted from 1 over all modes.

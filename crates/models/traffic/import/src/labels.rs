@@ -7,6 +7,7 @@ use tidewarp_traffic::Network;
 use crate::compiled::{Compiled, LinkRecord};
 use crate::demand::Leg;
 use crate::network::{Imported, file_error, open};
+use crate::provenance::Provenance;
 use crate::roads::Point;
 
 pub struct Labels {
@@ -20,6 +21,7 @@ pub struct Labels {
     pub legs: Vec<Leg>,
     /// The zones of an origin-destination table. Empty for trips that came from plans.
     pub zones: Vec<ZoneLabel>,
+    pub provenance: Provenance,
     file: Compiled,
 }
 
@@ -38,6 +40,8 @@ pub struct IntersectionLabel {
 
 pub struct LinkLabel {
     pub id: String,
+    /// The name of its street, or nothing.
+    pub street: String,
     pub from: LpId,
     pub to: LpId,
     /// In the user's coordinates, from the upstream end. Empty if the files gave none.
@@ -50,6 +54,7 @@ pub struct StoredLabels {
     pub crs: Option<String>,
     pub intersections: Vec<IntersectionLabel>,
     pub shapes: Vec<Vec<Point>>,
+    pub streets: Vec<String>,
     pub zones: Vec<ZoneLabel>,
     pub legs: Vec<Leg>,
 }
@@ -63,21 +68,22 @@ impl Labels {
             return Ok(None);
         }
         let root = scenario.root()?;
-        Self::read(open(&root)?).map(Some).map_err(|problem| file_error(&root, problem))
+        let labels = Self::read(open(&root)?).map_err(|problem| file_error(&root, problem))?;
+        Ok(Some(Self { provenance: Provenance::read(&root)?, ..labels }))
     }
 
     pub(crate) fn read(file: Compiled) -> Result<Self, &'static str> {
-        let StoredLabels { crs, intersections, shapes, zones, legs } = file.labels()?;
-        let label = |((id, mut shape), number): ((String, Vec<Point>), u32)| {
+        let StoredLabels { crs, intersections, shapes, streets, zones, legs } = file.labels()?;
+        let label = |(((id, street), mut shape), number): (((String, String), Vec<Point>), u32)| {
             let LinkRecord { from, to, .. } = file.link(number);
             if shape.len() < 2 {
                 let ends = [from, to].map(|lp| intersections[lp as usize].position);
                 shape = ends.into_iter().collect::<Option<_>>().unwrap_or_default();
             }
-            LinkLabel { id, from, to, shape }
+            LinkLabel { id, street, from, to, shape }
         };
-        let links = file.link_ids()?.into_iter().zip(shapes).zip(0..).map(label).collect();
-        Ok(Self { crs, intersections, links, legs, zones, file })
+        let links = file.link_ids()?.into_iter().zip(streets).zip(shapes).zip(0..).map(label).collect();
+        Ok(Self { crs, intersections, links, legs, zones, provenance: Provenance::default(), file })
     }
 
     /// The names and contents of `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first
@@ -90,10 +96,10 @@ impl Labels {
         let links = self.links.iter().zip(0..).map(|(link, number)| {
             let [from, to] = [link.from, link.to].map(|lp| &self.intersections[lp as usize].id);
             let LinkRecord { length_m, free_flow_ms, capacity, lanes, .. } = self.file.link(number);
-            (number, &link.id, from, to, length_m, free_flow_ms, capacity, lanes)
+            let signal = self.file.link(number).signal().is_some();
+            (number, &link.id, from, to, length_m, free_flow_ms, capacity, lanes, &link.street, signal)
         });
-        let link_headings =
-            "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes";
+        let link_headings = "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes,street,signal";
         let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
         let persons = (!self.legs.is_empty()).then(|| csv_table("trip,person_id,leg", legs));
         let tables = [csv_table("lp,node_id,x,y", intersections), csv_table(link_headings, links)];

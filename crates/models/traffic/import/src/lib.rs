@@ -1,7 +1,7 @@
 //! Real road networks and their demand, for the traffic model.
 //!
-//! [`import`] reads GMNS, MATSim or TNTP files, routes the trips that have no route, and compiles it all into
-//! one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
+//! [`import`] reads GMNS, MATSim, TNTP or OpenStreetMap files, routes the trips that have no route, and compiles it all
+//! into one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
 //! user's ids and coordinates for the numbers in its output. `docs/guide/importing.md` is the user's guide.
 
 mod checks;
@@ -9,12 +9,17 @@ mod command;
 mod compiled;
 mod demand;
 mod formats;
+mod gravity;
+mod incidents;
 mod labels;
 mod layout;
 mod network;
 mod od_table;
 mod options;
 mod problem;
+mod profile;
+mod progress;
+mod provenance;
 mod roads;
 mod routing;
 mod trial;
@@ -26,3 +31,4 @@ pub use labels::{IntersectionLabel, Labels, LinkLabel, ZoneLabel};
 pub use network::{Imported, ImportedTraffic};
 pub use options::Options;
 pub use problem::{InputError, Place};
+pub use provenance::Provenance;

@@ -1,12 +1,14 @@
 //! A compiled network, as the traffic model sees it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Time};
-use tidewarp_traffic::{Circle, Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
+use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
+use crate::incidents;
+use crate::provenance::Provenance;
 use crate::units::HOUR;
 
 /// The key of `[files]` that names the compiled file.
@@ -20,14 +22,9 @@ pub struct Imported {
     seed: u64,
     factors: Factors,
     least_travel_ms: u32,
-    incidents: Vec<(Incident, Extent)>,
-}
-
-/// The links that an incident affects.
-enum Extent {
-    Links(BTreeSet<u32>),
-    /// Those whose middle is in a circle, on a map of this width and height.
-    Circle(Circle, [f64; 2]),
+    incidents: Vec<(Incident, BTreeSet<u32>)>,
+    /// One trip in so many departs. Only a trial run leaves any out.
+    thinning: u32,
 }
 
 /// The departures of a tile's intersections.
@@ -55,12 +52,15 @@ impl Network for Imported {
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let (file, network) = (open(root)?, root.get("network"));
+        // The model has no use for these keys, but must not call them unknown.
+        Provenance::read(root)?;
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
         Ok(Self {
             seed: settings.seed,
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
-            incidents: read_incidents(root, &file)?,
+            incidents: incidents::read(root, &file)?,
+            thinning: 1,
             file,
         })
     }
@@ -88,21 +88,17 @@ impl Network for Imported {
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
-        let affects = |extent: &Extent| match extent {
-            Extent::Links(links) => links.contains(&link.id),
-            Extent::Circle(circle, size) => {
-                let (tail, head) = (self.location(link.from), self.location(link.to));
-                circle.contains([0, 1].map(|axis| (tail[axis] + head[axis]) / 2.0), *size)
-            }
-        };
-        self.incidents.iter().filter(|(_, extent)| affects(extent)).map(|(incident, _)| *incident).collect()
+        let affecting = self.incidents.iter().filter(|(_, links)| links.contains(&link.id));
+        affecting.map(|(incident, _)| *incident).collect()
     }
 
     fn guide(&self, lps: &LpSet) -> Timetable {
-        Timetable {
-            lps: lps.clone(),
-            departures: lps.iter().map(|lp| self.file.departures(lp, self.seed)).collect(),
-        }
+        let departures = |lp| {
+            let mut departures = self.file.departures(lp, self.seed);
+            departures.retain(|departure| departure.trip.is_multiple_of(self.thinning));
+            departures
+        };
+        Timetable { lps: lps.clone(), departures: lps.iter().map(departures).collect() }
     }
 
     fn guide_bytes(guide: &Timetable) -> usize {
@@ -130,12 +126,19 @@ impl Network for Imported {
 impl Imported {
     /// All that were imported, whether or not they leave before the run's end.
     pub fn trips(&self) -> u32 {
-        self.file.trips()
+        self.file.trips().div_ceil(self.thinning)
+    }
+
+    /// Keeps one trip in so many, and narrows the roads to match.
+    pub(crate) fn thin(&mut self, thinning: u32) {
+        let Factors { flow, storage } = self.factors;
+        self.factors = Factors { flow: flow / f64::from(thinning), storage: storage / f64::from(thinning) };
+        self.thinning = thinning;
     }
 
     fn link(&self, id: u32) -> Link {
-        let LinkRecord { from, to, exit, approach, length_m, free_flow_ms, capacity, lanes } =
-            self.file.link(id);
+        let record = self.file.link(id);
+        let LinkRecord { from, to, exit, approach, length_m, free_flow_ms, capacity, lanes, .. } = record;
         // No two intersections may act on each other at once, yet connectors often take no time at all.
         let free_flow_ms = free_flow_ms.max(self.least_travel_ms);
         let headway_ms = (HOUR as f64 / (f64::from(capacity) * self.factors.flow)).round() as u32;
@@ -158,38 +161,7 @@ impl Imported {
             wave_ms: Link::wave_ms_for(length_m).max(self.least_travel_ms),
             headway_ms: headway_ms.clamp(1, 24 * HOUR as u32),
             storage: Link::storage_for(length_m, lanes * self.factors.storage as f32),
-            signal: None,
+            signal: record.signal(),
         }
     }
-}
-
-fn read_incidents(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, Extent)>, ScenarioError> {
-    let tables = root.get("incident").list()?;
-    if tables.is_empty() {
-        return Ok(Vec::new());
-    }
-    let mut named = HashMap::<String, Vec<u32>>::new();
-    for (id, link) in file.link_ids().map_err(|problem| file_error(root, problem))?.into_iter().zip(0..) {
-        named.entry(id).or_default().push(link);
-    }
-    let size =
-        [0, 1].map(|axis| (0..file.intersections()).map(|lp| file.location(lp)[axis]).fold(0.0, f64::max));
-    let extent = |table: &Setting| {
-        let links = table.get("links");
-        if table.get("radius").optional().is_some() && links.clone().optional().is_none() {
-            return Ok(Extent::Circle(Circle::read(table)?, size));
-        }
-        let mut numbers = BTreeSet::new();
-        for link in links.list()? {
-            let id = link.identifier()?;
-            let unknown =
-                || link.error(format!("no link open to cars has the id {id:?}; expected one from links.csv"));
-            numbers.extend(named.get(&id).ok_or_else(unknown)?);
-        }
-        if numbers.is_empty() {
-            return Err(links.error("expected a list of link ids, or else x, y and radius"));
-        }
-        Ok(Extent::Links(numbers))
-    };
-    tables.iter().map(|table| Ok((Incident::read(table)?, extent(table)?))).collect()
 }

@@ -1,10 +1,15 @@
-//! How the rows of an origin-destination table become whole trips, whatever their order.
+//! How the cells of origin-destination tables become whole trips, whatever their order.
 
+use std::collections::HashMap;
+
+use rayon::prelude::*;
 use tidewarp_model::hash::mix;
 
-use crate::demand::{Demand, Journey, Period, Reason, Target, Trip};
+use crate::demand::{Demand, Journey, Reason, Target, Trip};
 use crate::options::Options;
-use crate::problem::{Located, Result};
+use crate::problem::{InputError, Located, Place, Result};
+use crate::profile::Profile;
+use crate::roads::Roads;
 
 /// Far beyond any real demand; it turns a wrong column into an error instead of exhausted memory.
 const MOST_TRIPS: f64 = 500e6;
@@ -17,66 +22,131 @@ pub struct Zone {
     pub nodes: Vec<usize>,
 }
 
+impl Zone {
+    /// Every node, as a zone of its own.
+    pub fn for_each_node(roads: &Roads) -> Vec<Self> {
+        roads
+            .nodes
+            .iter()
+            .zip(0..)
+            .map(|(node, number)| Self { id: node.id.clone(), nodes: vec![number] })
+            .collect()
+    }
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Cell {
-    period: Period,
-    /// The origin's and the destination's positions among the zones.
+    /// A position among the profiles.
+    profile: u32,
+    /// The origin and the destination, as [`OdTable::zone`] numbers them.
     ends: [u32; 2],
     parts: u64,
 }
 
+/// The sum of any number of tables, under the names that they give their zones.
+#[derive(Default)]
 pub struct OdTable {
-    zones: Vec<Zone>,
-    /// For each zone, whether any row names it.
-    named: Vec<bool>,
+    /// Whether a table's headings say that its zones are nodes.
+    pub names_nodes: bool,
+    numbers: HashMap<String, u32>,
+    /// For each zone, where it first has any trips.
+    first_uses: Vec<Option<Place>>,
+    profiles: Vec<Profile>,
     cells: Vec<Cell>,
+    /// That of the table being added.
     scale: f64,
     total: f64,
 }
 
 impl OdTable {
-    /// The zones must be in an order that does not depend on the table's.
-    pub fn new(zones: Vec<Zone>, options: &Options) -> Self {
-        let scale = options.demand_scale.unwrap_or(1.0) * options.sample.unwrap_or(1.0);
-        Self { named: vec![false; zones.len()], zones, cells: Vec::new(), scale, total: 0.0 }
+    /// The cells that follow are multiplied by `scale`, and leave by this profile.
+    pub fn begin(&mut self, profile: Profile, scale: f64, options: &Options) {
+        self.profiles.push(profile);
+        self.scale = scale * options.demand_scale.unwrap_or(1.0) * options.sample.unwrap_or(1.0);
     }
 
-    pub fn add(&mut self, ends: [usize; 2], period: Period, volume: f64, at: &impl Located) -> Result<()> {
+    /// The number for a zone's name.
+    pub fn zone(&mut self, id: &str) -> u32 {
+        self.numbers.get(id).copied().unwrap_or_else(|| {
+            self.numbers.insert(id.into(), self.first_uses.len() as u32);
+            self.first_uses.push(None);
+            self.first_uses.len() as u32 - 1
+        })
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.numbers.keys()
+    }
+
+    pub fn add(&mut self, ends: [u32; 2], volume: f64, at: &impl Located) -> Result<()> {
         let trips = volume * self.scale;
         self.total += trips;
         if self.total > MOST_TRIPS {
             let problem = format!("the table passes {MOST_TRIPS} trips here");
             return Err(at.error(problem, "correct the volume, or lower --demand-scale"));
         }
-        ends.iter().for_each(|&zone| self.named[zone] = true);
-        let (ends, parts) = (ends.map(|zone| zone as u32), (trips * PARTS as f64).round() as u64);
-        self.cells.extend((parts > 0).then_some(Cell { period, ends, parts }));
+        let parts = (trips * PARTS as f64).round() as u64;
+        if parts > 0 {
+            for zone in ends {
+                self.first_uses[zone as usize].get_or_insert_with(|| at.place());
+            }
+            self.cells.push(Cell { profile: self.profiles.len() as u32 - 1, ends, parts });
+        }
         Ok(())
     }
 
-    pub fn into_trips(mut self) -> Demand {
-        self.cells.sort_unstable();
-        let named = self.zones.iter().zip(self.named).filter(|(_, named)| *named);
-        let zones = named.map(|(zone, _)| (zone.id.clone(), zone.nodes[0])).collect();
-        let mut demand = Demand { zones, ..Demand::default() };
-        // Rounding the running total, and not each pair, keeps every origin right to within one trip.
-        let mut running_total = PARTS / 2;
-        for alike in self.cells.chunk_by(|a, b| (a.period, a.ends) == (b.period, b.ends)) {
-            let first = running_total / PARTS;
-            running_total += alike.iter().map(|cell| cell.parts).sum::<u64>();
-            let (numbers, Cell { period, ends, .. }) = (first..running_total / PARTS, &alike[0]);
-            let [origin, destination] = ends.map(|zone| &self.zones[zone as usize]);
-            if ends[0] != ends[1] {
-                demand.trips.extend(numbers.map(|number| {
-                    let pick = |zone: &Zone, draw: u64| zone.nodes[(draw % zone.nodes.len() as u64) as usize];
-                    let target = Target::Node(pick(destination, mix(number)));
-                    let journey = Journey { origin: pick(origin, number), target };
-                    Trip { period: *period, journey, route: None, leg: None }
-                }));
-            } else if !numbers.is_empty() {
-                demand.skip(Reason::SamePlace, [&origin.id, &destination.id], numbers.end - first, None);
-            }
+    /// The zones must be in an order that does not depend on the tables'. `unknown` makes the error for a
+    /// name that has trips but is not among them.
+    pub fn into_trips(
+        mut self,
+        zones: &[Zone],
+        unknown: impl Fn(Place, &str) -> InputError,
+    ) -> Result<Demand> {
+        let named = || zones.iter().zip(0..).filter(|(zone, _)| self.numbers.contains_key(&zone.id));
+        let mut positions = vec![None; self.numbers.len()];
+        named().for_each(|(zone, position)| positions[self.numbers[&zone.id] as usize] = Some(position));
+        let strays = self.numbers.iter().filter(|&(_, &number)| positions[number as usize].is_none());
+        let strays =
+            strays.filter_map(|(id, &number)| Some((number, id, self.first_uses[number as usize].as_ref()?)));
+        if let Some((_, id, place)) = strays.min_by_key(|&(number, ..)| number) {
+            return Err(unknown(place.clone(), id));
         }
-        demand
+
+        let mut profiles = self.profiles.clone();
+        profiles.sort();
+        let ranks =
+            Vec::from_iter(self.profiles.iter().map(|own| profiles.partition_point(|other| other < own)));
+        for cell in &mut self.cells {
+            cell.profile = ranks[cell.profile as usize] as u32;
+            cell.ends = cell.ends.map(|zone| positions[zone as usize].expect("strays were refused"));
+        }
+        self.cells.par_sort_unstable();
+        let mut demand = whole_trips(&self.cells, zones, &profiles);
+        demand.zones = named().map(|(zone, _)| (zone.id.clone(), zone.nodes[0])).collect();
+        Ok(demand)
     }
+}
+
+/// The cells are sorted, and their ends are positions among the zones.
+fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile]) -> Demand {
+    let mut demand = Demand::default();
+    // Rounding the running total, and not each pair, keeps every origin right to within one trip.
+    let mut running_total = PARTS / 2;
+    for alike in cells.chunk_by(|a, b| (a.profile, a.ends) == (b.profile, b.ends)) {
+        let first = running_total / PARTS;
+        running_total += alike.iter().map(|cell| cell.parts).sum::<u64>();
+        let (numbers, Cell { profile, ends, .. }) = (first..running_total / PARTS, &alike[0]);
+        let [origin, destination] = ends.map(|zone| &zones[zone as usize]);
+        if ends[0] != ends[1] {
+            demand.trips.extend(numbers.map(|number| {
+                let pick = |zone: &Zone, draw: u64| zone.nodes[(draw % zone.nodes.len() as u64) as usize];
+                let target = Target::Node(pick(destination, mix(number)));
+                let journey = Journey { origin: pick(origin, number), target };
+                Trip { period: profiles[*profile as usize].part_of(number), journey, route: None, leg: None }
+            }));
+        } else if !numbers.is_empty() {
+            demand.skip(Reason::SamePlace, [&origin.id, &destination.id], numbers.end - first, None);
+        }
+    }
+    demand
 }

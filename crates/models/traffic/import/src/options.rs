@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
-use tidewarp_model::parse_clock;
 
 use crate::checks::Check;
 use crate::demand::Period;
@@ -15,6 +14,8 @@ pub enum Format {
     Gmns,
     /// A network and plans, in XML
     Matsim,
+    /// An OpenStreetMap extract, *.osm.pbf
+    Osm,
     /// *_net.tntp and *_trips.tntp
     Tntp,
 }
@@ -42,7 +43,7 @@ pub enum Centroids {
 #[derive(Clone, Debug, Parser)]
 pub struct Options {
     pub format: Format,
-    /// The folder that holds the files, which may be gzipped
+    /// The folder that holds the files, which may be gzipped; or the OpenStreetMap extract itself
     pub path: PathBuf,
     /// Where to write scenario.toml and what it needs
     #[arg(long, value_name = "DIR")]
@@ -50,12 +51,24 @@ pub struct Options {
     /// The file of links, if the folder has several or it has an unusual name
     #[arg(long, value_name = "FILE")]
     pub network: Option<PathBuf>,
-    /// The file of plans, or the origin-destination table
+    /// The file of plans; an origin-destination table, as CSV, OMX or TNTP; or a TOML list of tables
     #[arg(long, value_name = "FILE", visible_alias = "plans")]
     pub demand: Option<PathBuf>,
     /// When the trips of an origin-destination table leave, if not as its settings say or else 07:00-08:00
-    #[arg(long, value_name = "FROM-TO", value_parser = period)]
+    #[arg(long, value_name = "FROM-TO")]
     pub period: Option<Period>,
+    /// How the trips are shared among equal parts of the period, such as 1,3,4,2
+    #[arg(long, value_name = "WEIGHTS", value_delimiter = ',')]
+    pub profile: Vec<f64>,
+    /// The matrix of trips, in an OMX file that has several
+    #[arg(long, value_name = "NAME")]
+    pub matrix: Option<String>,
+    /// The lookup of zones' ids, in an OMX file that has several
+    #[arg(long, value_name = "NAME")]
+    pub lookup: Option<String>,
+    /// Makes up this many trips by a gravity model, for a network with no demand
+    #[arg(long, value_name = "TRIPS", value_parser = positive, conflicts_with = "demand")]
+    pub gravity: Option<f64>,
     /// Multiplies an origin-destination table
     #[arg(long, value_name = "FACTOR", value_parser = positive)]
     pub demand_scale: Option<f64>,
@@ -112,11 +125,6 @@ impl Options {
         let answered = answered.into_iter().filter_map(|(check, answered)| answered.then_some(check));
         self.accept.iter().copied().chain(answered).collect()
     }
-}
-
-fn period(text: &str) -> Result<Period, &'static str> {
-    let span = text.split_once('-').and_then(|(from, to)| Some(parse_clock(from)?..parse_clock(to)?));
-    span.and_then(Period::checked).ok_or("write two rising times, such as 06:30-09:00")
 }
 
 fn time_unit(text: &str) -> Result<TimeUnit, &'static str> {

@@ -78,6 +78,12 @@ pub trait Located {
     }
 }
 
+impl Located for Place {
+    fn place(&self) -> Place {
+        self.clone()
+    }
+}
+
 /// The assumptions and repairs of an import, so that none is silent.
 #[derive(Debug)]
 pub struct Notes {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use tidewarp_model::Time;
+use tidewarp_traffic::Signal;
 
 use crate::problem::{Located, Notes, Result};
 
@@ -27,16 +28,32 @@ pub struct Node {
 #[derive(Clone, Debug)]
 pub struct Link {
     pub id: String,
+    /// The name of its street, or nothing.
+    pub street: String,
     pub from: usize,
     pub to: usize,
     pub length_m: f64,
     pub free_flow_s: f64,
-    /// Vehicles an hour, over all lanes.
+    /// Vehicles an hour, over all lanes, while any signal is green.
     pub capacity: f64,
     pub lanes: f64,
     pub curve: Curve,
     /// From the upstream end. Empty for a straight line.
     pub shape: Vec<Point>,
+    pub signal: Option<Signal>,
+}
+
+impl Link {
+    /// The mean time to drive it alone, with the wait at its signal.
+    pub fn empty_s(&self) -> f64 {
+        self.free_flow_s + f64::from(self.signal.map_or(0, Signal::mean_wait_ms)) / 1000.0
+    }
+
+    /// Vehicles an hour, over whole cycles of its signal.
+    pub fn throughput(&self) -> f64 {
+        let green_share = |signal: Signal| f64::from(signal.green_s) / f64::from(signal.cycle_s);
+        self.capacity * self.signal.map_or(1.0, green_share)
+    }
 }
 
 /// How a static model slows a link: its time is multiplied by `1 + b * (volume / capacity)^power`.
@@ -187,7 +204,7 @@ impl Roads {
     /// and otherwise if they are in range, span no more than a country, and are not all whole numbers.
     pub fn in_degrees(&self) -> bool {
         if let Some(crs) = &self.crs {
-            return ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs.as_str());
+            return is_in_degrees(crs);
         }
         if self.coordinates == Coordinates::Flat {
             return false;
@@ -219,6 +236,17 @@ pub fn distance_along(line: &[Point], in_degrees: bool) -> f64 {
         libm::hypot((ends[1][0] - ends[0][0]) * east, (ends[1][1] - ends[0][1]) * north)
     };
     line.windows(2).map(step).sum()
+}
+
+/// The south-west and north-east corners of the box around some points.
+pub fn bounds(points: impl Iterator<Item = Point>) -> [Point; 2] {
+    points.fold([[f64::MAX; 2], [f64::MIN; 2]], |[low, high], [x, y]| {
+        [[low[0].min(x), low[1].min(y)], [high[0].max(x), high[1].max(y)]]
+    })
+}
+
+pub fn is_in_degrees(crs: &str) -> bool {
+    ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs)
 }
 
 /// A key that sorts ids which are whole numbers by their values.

@@ -7,34 +7,54 @@ use tidewarp_model::{Model, Scenario, Time};
 use tidewarp_sequential::{Oracle, Sequential};
 
 use crate::network::{FILE_KEY, ImportedTraffic};
+use crate::progress::Progress;
 
 const EVENTS_AT_A_TIME: u64 = 1 << 20;
+/// More take over a few seconds, so the trial then runs a sample of the trips, of half this size, on narrowed roads.
+const MOST_TRAVERSALS: u64 = 8_000_000;
+/// In a thinner sample, a street would hold too few vehicles to queue as it should.
+const MOST_THINNING: u64 = 20;
 
 pub struct Trial {
-    /// The run's start if there are no trips, and its end if some never arrive.
-    pub last_arrival: Time,
+    /// How long the scenario should last: what the last trip needed, and time to spare for other seeds.
+    pub length: Time,
     pub warnings: Vec<String>,
 }
 
 impl Trial {
-    pub fn run(scenario: &str, compiled: Bytes) -> Result<Self, Box<dyn Error>> {
+    pub fn run(
+        scenario: &str,
+        compiled: Bytes,
+        traversals: u64,
+        progress: &Progress,
+    ) -> Result<Self, Box<dyn Error>> {
         let mut scenario = Scenario::new("the trial", scenario, &["output.tables=[trips]"])?;
         scenario.files.insert(FILE_KEY.into(), compiled);
-        let model = ImportedTraffic::from_scenario(&scenario)?;
-        let (mut engine, spec) = (Oracle::new(&model)?, model.spec());
-        let (mut last_arrival, mut running) = (spec.start, true);
-        while running {
-            running = engine.advance(EVENTS_AT_A_TIME)?;
-            let trips = std::mem::take(&mut engine.rows()[0]);
-            last_arrival =
-                trips.chunks(spec.tables[0].width()).next_back().map_or(last_arrival, |row| row[0]);
+        let mut model = ImportedTraffic::from_scenario(&scenario)?;
+        let is_whole = traversals <= MOST_TRAVERSALS;
+        if !is_whole {
+            model.network.thin(traversals.div_ceil(MOST_TRAVERSALS / 2).min(MOST_THINNING) as u32);
         }
+        let (mut engine, spec, trips) = (Oracle::new(&model)?, model.spec(), model.network.trips());
+        let (mut last_arrival, mut arrived, mut running) = (spec.start, 0, true);
+        while running {
+            progress.show("Trial run", arrived as f64 / f64::from(trips));
+            running = engine.advance(EVENTS_AT_A_TIME)?;
+            let rows = std::mem::take(&mut engine.rows()[0]);
+            let mut rows = rows.chunks(spec.tables[0].width());
+            arrived += rows.len();
+            last_arrival = rows.next_back().map_or(last_arrival, |row| row[0]);
+        }
+
         let totals = || spec.totals.iter().zip(&engine.outcome().totals);
         let total =
             |name: &str| totals().find(|(total, _)| total.name == name).map_or(0, |(_, &value)| value);
+        // A sample clears somewhat sooner than the whole, and forces far more vehicles into its small links.
+        let spare_percent = if is_whole { 25 } else { 50 };
+        let warnings = is_whole.then(|| tidewarp_traffic::warnings(Some(trips.into()), total));
         Ok(Self {
-            last_arrival,
-            warnings: tidewarp_traffic::warnings(Some(model.network.trips().into()), total),
+            length: (last_arrival - spec.start) * (100 + spare_percent) / 100,
+            warnings: warnings.unwrap_or_default(),
         })
     }
 }

@@ -21,11 +21,12 @@ class Lines {
   static WIDTHS = 6;
   note = "Wider lines carry more vehicles.";
 
-  constructor({ ids, points }) {
+  constructor({ ids, streets, points }) {
     const numbers = unpack(points);
     let at = 0;
     this.courses = ids.map(() => numbers.subarray(at + 1, (at += 1 + 2 * numbers[at])));
     this.ids = ids;
+    this.streets = streets;
     this.count = ids.length;
     this.sorted = [0, 1].map((axis) => Uint32Array.from(this.courses, (course) => course[axis]).sort());
     const lengths = Float64Array.from(this.courses, (c) =>
@@ -35,7 +36,7 @@ class Lines {
   }
 
   name(mark) {
-    return `Link ${this.ids[mark]}`;
+    return `${this.streets[mark] ? `${this.streets[mark]}, link` : "Link"} ${this.ids[mark]}`;
   }
 
   /** The lowest and highest on each axis, leaving out a few links that lie far from the rest. */

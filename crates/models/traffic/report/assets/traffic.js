@@ -17,14 +17,22 @@ function table(parent, rows, columns, { visit, otherwise }) {
 
 const withRemark = (text, remark) => element("div", element("span.name", text), element("small", remark));
 
-function linkCell({ link, name }) {
-  const cell = withRemark(name.id, `${name.from} → ${name.to}`);
+function linkCell({ link, name, street }) {
+  const cell = withRemark(street || name.id, `${name.from} → ${name.to}`);
   return Object.assign(cell, { title: `${name.id}, which is link ${link} in the tables` });
+}
+
+/** Scales a sample's trips up. The sums of its links come scaled already. */
+function expandTrips({ trips, expansion }) {
+  for (const sums of trips.sums) Object.keys(sums).forEach((name) => (sums[name] *= expansion));
+  trips.delay_classes.trips = trips.delay_classes.trips.map((count) => count * expansion);
+  trips.crowded.forEach((row) => (row.trips *= expansion));
 }
 
 class TrafficReport {
   constructor(traffic, runs) {
     this.traffic = traffic;
+    traffic.mornings.forEach(expandTrips);
     this.mornings = traffic.mornings.map((morning, index) => ({
       ...morning,
       ...this.totals(morning, runs[index]),
@@ -32,13 +40,14 @@ class TrafficReport {
     [this.morning, this.baseline] = this.mornings;
     byId("traffic").hidden = false;
     this.showFigures();
+    if (this.morning.expansion !== 1) this.showExpansion();
     if (this.morning.flows.some(Boolean)) this.showLinks();
     else byId("links").replaceChildren(element("p.card", "There is no map, since `link_stats` has no rows."));
     if (this.morning.departures) this.showTrips();
     this.showUnfinished();
   }
 
-  totals({ trips, flows }, { summary }) {
+  totals({ trips, flows, expansion }, { summary }) {
     const [total, periods] = [(name) => sum(trips.sums, (sums) => sums[name]), flows.filter(Boolean)];
     const lastArrivals = trips.sums.findLastIndex(({ arrivals }) => arrivals);
     const isWhole = summary?.state === "finished";
@@ -52,8 +61,8 @@ class TrafficReport {
       linkDelayMs: periods.length ? sum(periods, (flow) => flow.delay_ms) : NaN,
       // A run gives these only at its end.
       unfinished: isWhole && total("departures") ? total("departures") - total("finished") : NaN,
-      forced: isWhole ? summary.model.forced_releases : NaN,
-      traversals: summary?.model.traversals,
+      forced: isWhole ? expansion * summary.model.forced_releases : NaN,
+      traversals: expansion * summary?.model.traversals,
     };
   }
 
@@ -95,6 +104,11 @@ class TrafficReport {
         figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark),
       );
     }
+  }
+
+  showExpansion() {
+    const factor = `× ${Number(this.morning.expansion.toPrecision(4))}`;
+    byId("traffic-figures").append(figure("Scaled up", factor, "all counts and totals, from a sample"));
   }
 
   showLinks() {

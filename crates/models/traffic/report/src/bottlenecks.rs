@@ -61,6 +61,7 @@ fn describe(Morning { roads, links, .. }: &Morning, number: u32, map: &Map) -> O
     Some(json!({
         "link": number,
         "name": roads.link_name(&link),
+        "street": roads.street(number),
         "at": map.on_page(roads.middle(&link)),
         "free_flow_ms": link.free_flow_ms,
         "vehicles": totals.vehicles,

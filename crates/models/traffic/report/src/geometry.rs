@@ -9,17 +9,19 @@ use flatgeobuf::{ColumnType, FgbCrs, FgbWriter, FgbWriterOptions, GeometryType};
 use crate::roads::LinkName;
 use crate::tallies::Morning;
 
-const COLUMNS: [(&str, ColumnType); 10] = [
+const COLUMNS: [(&str, ColumnType); 12] = [
     ("link", ColumnType::Long),
     ("link_id", ColumnType::String),
     ("from_node_id", ColumnType::String),
     ("to_node_id", ColumnType::String),
+    ("street", ColumnType::String),
     ("length_m", ColumnType::Float),
     ("free_flow_ms", ColumnType::Long),
     ("total_volume", ColumnType::Long),
     ("total_delay_ms", ColumnType::Long),
     ("worst_travel_ms", ColumnType::Long),
     ("longest_queue", ColumnType::Long),
+    ("expansion", ColumnType::Double),
 ];
 
 pub fn write(Morning { roads, links, .. }: &Morning, out: &mut dyn Write) -> Result<()> {
@@ -44,12 +46,14 @@ pub fn write(Morning { roads, links, .. }: &Morning, out: &mut dyn Write) -> Res
             ColumnValue::String(&id),
             ColumnValue::String(&from),
             ColumnValue::String(&to),
+            ColumnValue::String(roads.street(link.id)),
             ColumnValue::Float(link.length_m),
             ColumnValue::Long(link.free_flow_ms.into()),
             ColumnValue::Long(totals.vehicles.into()),
             ColumnValue::Long(totals.delay_ms as i64),
             ColumnValue::Long(totals.worst_ms.into()),
             ColumnValue::Long(totals.longest_queue.into()),
+            ColumnValue::Double(roads.expansion()),
         ];
         for (index, value) in values.iter().enumerate() {
             layer.property(index, COLUMNS[index].0, value)?;

@@ -21,6 +21,8 @@ const MOST_PERIODS: usize = 48;
 pub struct LinkTally {
     pub periods: Periods,
     marks: usize,
+    /// The sums are of simulated vehicles, and are multiplied by this as they are read out.
+    expansion: f64,
     shards: Vec<Mutex<Vec<LinkTotals>>>,
     /// By period and mark. Empty until a period's first row.
     flows: Vec<Mutex<Vec<Flow>>>,
@@ -65,6 +67,7 @@ impl LinkTally {
         Self {
             periods,
             marks: map.marks(),
+            expansion: roads.expansion(),
             shards,
             flows: (0..periods.count).map(|_| Mutex::default()).collect(),
         }
@@ -105,7 +108,7 @@ impl LinkTally {
     /// Zeros if there is no such link.
     pub fn totals(&self, link: u32) -> LinkTotals {
         let (shard, place) = locate(link);
-        self.shards.get(shard).map(|shard| shard.lock()[place]).unwrap_or_default()
+        self.shards.get(shard).map(|shard| shard.lock()[place].expanded(self.expansion)).unwrap_or_default()
     }
 
     /// Visits the links that anyone was delayed on, in order.
@@ -115,7 +118,7 @@ impl LinkTally {
             (first..)
                 .zip(shard.iter())
                 .filter(|(_, totals)| totals.delay_ms > 0)
-                .for_each(|(link, totals)| visit(link, totals));
+                .for_each(|(link, totals)| visit(link, &totals.expanded(self.expansion)));
         }
     }
 
@@ -123,7 +126,7 @@ impl LinkTally {
     pub fn periods_to_json(&self) -> Vec<Value> {
         let describe = |flows: &[Flow]| {
             let (mut all, mut marks) = (Flow::default(), Vec::with_capacity(2 * flows.len()));
-            for &flow in flows {
+            for flow in flows.iter().map(|flow| flow.expanded(self.expansion)) {
                 all += flow;
                 marks.push(flow.vehicles.try_into().unwrap_or(u32::MAX));
                 marks.extend((flow.vehicles > 0).then(|| flow.speed_percent()));
@@ -141,6 +144,15 @@ impl LinkTally {
 }
 
 impl LinkTotals {
+    fn expanded(self, by: f64) -> Self {
+        Self {
+            delay_ms: expanded(self.delay_ms, by),
+            vehicles: expanded(self.vehicles.into(), by).try_into().unwrap_or(u32::MAX),
+            longest_queue: expanded(self.longest_queue.into(), by).try_into().unwrap_or(u16::MAX),
+            ..self
+        }
+    }
+
     fn exists(&self) -> bool {
         self.free_flow_ms > 0
     }
@@ -160,6 +172,12 @@ impl LinkTotals {
 }
 
 impl Flow {
+    fn expanded(self, by: f64) -> Self {
+        let [vehicles, free_flow_ms, delay_ms] =
+            [self.vehicles, self.free_flow_ms, self.delay_ms].map(|sum| expanded(sum, by));
+        Self { vehicles, free_flow_ms, delay_ms }
+    }
+
     /// The time that its vehicles would have taken on empty roads, over the time that they took.
     fn speed_percent(&self) -> u32 {
         (100.0 * self.free_flow_ms as f64 / (self.free_flow_ms + self.delay_ms) as f64 + 0.5) as u32
@@ -172,6 +190,10 @@ impl AddAssign for Flow {
         self.free_flow_ms += other.free_flow_ms;
         self.delay_ms += other.delay_ms;
     }
+}
+
+fn expanded(sum: u64, by: f64) -> u64 {
+    (sum as f64 * by).round() as u64
 }
 
 fn locate(link: u32) -> (usize, usize) {

@@ -34,6 +34,7 @@ enum Marks {
 struct Lines {
     numbers: HashMap<LinkName, u32>,
     ids: Vec<String>,
+    streets: Vec<String>,
     /// For each line, how many points it has, and then their coordinates.
     points: Vec<u32>,
 }
@@ -88,7 +89,7 @@ impl Map {
     pub fn to_json(&self) -> Value {
         let mut json = match &self.marks {
             Marks::Lines(lines) => {
-                json!({ "size": self.size, "ids": lines.ids, "points": packed(&lines.points) })
+                json!({ "size": self.size, "ids": lines.ids, "streets": lines.streets, "points": packed(&lines.points) })
             }
             Marks::Cells { columns, rows } => {
                 json!({ "size": self.size, "columns": columns, "rows": rows, "side": RESOLUTION / CELLS_ON_A_SIDE })
@@ -113,6 +114,7 @@ impl Map {
                     lines.points.push(course.len() as u32);
                     lines.points.extend(course.into_iter().flat_map(|point| self.on_page(point)));
                     lines.ids.push(name.id.clone());
+                    lines.streets.push(roads.street(link.id).into());
                     lines.ids.len() as u32 - 1
                 });
             }

@@ -66,6 +66,11 @@ impl Roads {
         }
     }
 
+    /// The real vehicles that each simulated one stands for.
+    pub fn expansion(&self) -> f64 {
+        self.labels.as_ref().map_or(1.0, |labels| labels.provenance.expansion())
+    }
+
     pub fn is_imported(&self) -> bool {
         self.labels.is_some()
     }
@@ -129,6 +134,14 @@ impl Roads {
     pub fn link_name(&self, link: &Link) -> LinkName {
         let [from, to] = [link.from, link.to].map(|end| self.intersection_name(end));
         LinkName { id: self.link_id(link.id), from, to }
+    }
+
+    /// Nothing, if the files gave it no name.
+    pub fn street(&self, link: u32) -> &str {
+        self.labels
+            .as_ref()
+            .and_then(|labels| labels.links.get(link as usize))
+            .map_or("", |link| &link.street)
     }
 
     pub fn trip_name(&self, trip: u32) -> String {

@@ -96,6 +96,7 @@ impl Morning {
 
     fn to_json(&self, map: &Map) -> Value {
         let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
+        json["expansion"] = self.roads.expansion().into();
         let mut worst = Vec::new();
         thread::scope(|scope| {
             scope.spawn(|| worst = bottlenecks::worst(self, map));

@@ -47,7 +47,7 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
     { label: "goal", colour: COLOURS.green, dashed: true, values: history.map(() => logarithm(goal)) },
   ]);
   byIteration("Time on the road", "Vehicle-hours, by iteration", { y: { write: hoursText }, yRange: aroundValues }, [
-    { label: "all trips", colour: COLOURS.blue, values: history.map(({ travel_ms }) => travel_ms / 3_600_000) },
+    { label: "all trips", colour: COLOURS.blue, values: history.map(({ travel_ms }) => (study.expansion * travel_ms) / 3_600_000) },
   ]);
   const { start, end } = report.traffic.periods;
   const series = [{ label: "gap", colour: COLOURS.red }];

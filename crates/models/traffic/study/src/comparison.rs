@@ -9,6 +9,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, EarlierRun, Exit, Folder, Scenario, note};
 use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Iteration, Rule, Runner};
+use tidewarp_import::Provenance;
 use tidewarp_traffic::link_stats_table;
 
 use crate::interval::{Confidence, Interval, mean};
@@ -72,7 +73,7 @@ pub struct Seed {
     pub project: Case,
 }
 
-/// The base or the project under one seed.
+/// The base or the project under one seed. If the trips are a sample, its hours and volumes are scaled up.
 #[derive(Serialize, Deserialize)]
 pub struct Case {
     /// The means over the later half of its iterations.
@@ -162,18 +163,24 @@ impl Comparison {
         )?;
         runner.discard([&last.plans, &last.loading, &last.replanning])?;
         let averaged = &iterations[self.iterations / 2..];
+        let expansion = Provenance::of(runner.chain.scenario())?.expansion();
+        let hours = |iteration: &Iteration| expansion * iteration.vehicle_hours();
         Ok(Case {
-            vehicle_hours: mean(averaged.iter().map(Iteration::vehicle_hours)),
+            vehicle_hours: mean(averaged.iter().map(hours)),
             gap: mean(averaged.iter().map(|iteration| iteration.gap)),
-            vehicle_hours_by_iteration: iterations.iter().map(Iteration::vehicle_hours).collect(),
+            vehicle_hours_by_iteration: iterations.iter().map(hours).collect(),
             iterations,
-            volumes,
+            volumes: volumes
+                .into_iter()
+                .map(|volume| (expansion * f64::from(volume)).round() as u32)
+                .collect(),
         })
     }
 
     fn record(&self, seeds: Vec<Seed>, runner: &ChainRunner) -> ComparisonRecord {
         let saved = Confidence::new(CONFIDENCE, seeds.len())
             .interval(seeds.iter().map(|seed| seed.vehicle_hours_saved));
+        let of_demand = Provenance::of(runner.chain.scenario()).unwrap_or_default().warnings();
         let warnings = [
             self.warning(BASE, seeds.iter().map(|seed| &seed.base)),
             self.warning(PROJECT, seeds.iter().map(|seed| &seed.project)),
@@ -193,7 +200,7 @@ impl Comparison {
             project_vehicle_hours: mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
             iterations: self.iterations,
             digest: runner.digest(),
-            warnings: warnings.into_iter().flatten().collect(),
+            warnings: of_demand.into_iter().chain(warnings.into_iter().flatten()).collect(),
             wall_s: runner.chain.seconds(),
             seeds,
         }

@@ -10,7 +10,7 @@ use tidewarp_model::{format_clock, parse_clock};
 use tidewarp_report::Roads;
 use tidewarp_traffic::link_stats_table;
 
-use crate::names::{links_named, roads_of, sample_factors};
+use crate::names::{links_named, roads_of};
 
 const HOUR_MS: f64 = 3_600_000.0;
 /// The usual standard is that 85% of counts have a GEH under this.
@@ -81,7 +81,7 @@ impl Counts {
             Ok(Count { period: period(&row, &roads)?, links, vehicles: row.count, link_id: row.link_id })
         };
         let counts = (2..).zip(rows).map(|(line, row)| count(row).with_context(|| format!("{file}:{line}")));
-        Ok(Self { counts: counts.collect::<Result<_>>()?, expansion: 1.0 / sample_factors(scenario)?[0] })
+        Ok(Self { counts: counts.collect::<Result<_>>()?, expansion: roads.expansion() })
     }
 
     /// Against the `link_stats` of a results folder.

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Time, note};
 use tidewarp_assign::{Equilibrium, Iteration, Rule};
+use tidewarp_import::Provenance;
 
 use crate::runner::ChainRunner;
 use crate::{outputs, page};
@@ -46,6 +47,8 @@ pub struct StudyRecord {
     pub rule: Rule,
     /// Of the rows of all its runs, in order.
     pub digest: String,
+    /// The real vehicles that each simulated one stands for. The next three are multiplied by it, and `history` is not.
+    pub expansion: f64,
     pub trips: u64,
     pub unfinished: u64,
     pub vehicle_hours: f64,
@@ -117,7 +120,9 @@ impl Study {
         state: State,
         reason: Option<String>,
     ) -> Result<StudyRecord> {
-        let last = history.last();
+        let (last, provenance) = (history.last(), Provenance::of(runner.chain.scenario())?);
+        let expansion = provenance.expansion();
+        let expanded = |count: u64| (expansion * count as f64).round() as u64;
         let record = StudyRecord {
             state,
             reason,
@@ -128,12 +133,13 @@ impl Study {
             goal: self.goal,
             rule: self.rule,
             digest: runner.digest(),
-            trips: last.map_or(0, |last| last.trips),
-            unfinished: last.map_or(0, |last| last.unfinished),
-            vehicle_hours: last.map_or(0.0, Iteration::vehicle_hours),
+            expansion,
+            trips: last.map_or(0, |last| expanded(last.trips)),
+            unfinished: last.map_or(0, |last| expanded(last.unfinished)),
+            vehicle_hours: expansion * last.map_or(0.0, Iteration::vehicle_hours),
             warnings: last
                 .filter(|_| state == State::Finished)
-                .map_or(Vec::new(), |last| self.warnings(last, history)),
+                .map_or(Vec::new(), |last| [provenance.warnings(), self.warnings(last, history)].concat()),
             wall_s: runner.chain.seconds(),
             history: history.into(),
         };

@@ -1,5 +1,7 @@
 //! Demand against capacity.
 
+use rayon::prelude::*;
+
 use super::{Check, Sample};
 use crate::demand::{Demand, Reason};
 use crate::problem::{Notes, Place, Result};
@@ -16,14 +18,19 @@ const FEW_TRIPS: u64 = 100;
 pub struct Load {
     /// For each link, its volume in the peak hour over its capacity.
     ratios: Vec<f64>,
+    pub traversals: u64,
 }
 
 impl Load {
     /// Each simulated vehicle stands for `1 / sample`.
     pub fn of(roads: &Roads, demand: &Demand, sample: f64) -> Self {
         let hourly_share = demand.peak_hour_share() / sample;
-        let links = roads.links.iter().zip(volumes(roads, demand));
-        Self { ratios: links.map(|(link, volume)| volume as f64 * hourly_share / link.capacity).collect() }
+        let volumes = volumes(roads, demand);
+        let (traversals, links) = (volumes.iter().sum(), roads.links.iter().zip(volumes));
+        Self {
+            traversals,
+            ratios: links.map(|(link, volume)| volume as f64 * hourly_share / link.throughput()).collect(),
+        }
     }
 
     pub fn worst_link(&self) -> usize {
@@ -40,7 +47,7 @@ impl Load {
         }
 
         let worst_of = |links: &Vec<usize>| links.iter().map(|&link| self.ratios[link]).fold(0.0, f64::max);
-        let worst_by_route: Vec<f64> = demand.routes.iter().map(worst_of).collect();
+        let worst_by_route: Vec<f64> = demand.routes.par_iter().map(worst_of).collect();
         // Plans say when each trip leaves, so there is no period to be mistaken about.
         let from_tables = demand.trips.iter().filter(|trip| trip.leg.is_none());
         let met = Sample::of(from_tables.filter_map(|trip| Some(worst_by_route[trip.route?])));

@@ -10,6 +10,7 @@ mod read;
 mod write;
 
 use bytemuck::{Pod, Zeroable};
+use tidewarp_traffic::Signal;
 
 pub use read::Compiled;
 pub use write::compile;
@@ -19,7 +20,7 @@ pub type Route = [u32; 2];
 
 const MAGIC: [u8; 7] = *b"TWROADS";
 /// Of the layout, as a digit. It follows the magic in every version.
-const VERSION: u8 = b'4';
+const VERSION: u8 = b'5';
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -81,6 +82,16 @@ pub struct LinkRecord {
     /// Vehicles an hour, for the whole population.
     pub capacity: f32,
     pub lanes: f32,
+    /// A signal's cycle, offset and green time in seconds, and a zero. All zero if there is none.
+    signal: [u8; 4],
+}
+
+impl LinkRecord {
+    /// A light that is never green would hold vehicles for ever, so it counts as none.
+    pub fn signal(&self) -> Option<Signal> {
+        let [cycle_s, offset_s, green_s, _] = self.signal;
+        (1..cycle_s).contains(&green_s).then_some(Signal { cycle_s, offset_s, green_s })
+    }
 }
 
 /// The bits that a step of a route takes at an intersection with this many exits.

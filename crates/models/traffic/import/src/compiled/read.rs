@@ -20,6 +20,7 @@ use crate::labels::StoredLabels;
 const BEST_COMPRESSION: usize = 255;
 const DAMAGED: &str = "the file is damaged";
 
+#[derive(Clone)]
 pub struct Compiled {
     sections: [Bytes; SECTIONS],
 }
@@ -192,6 +193,7 @@ impl Compiled {
         let fits = |labels: &StoredLabels| {
             labels.intersections.len() == self.intersections() as usize
                 && labels.shapes.len() == self.links() as usize
+                && labels.streets.len() == self.links() as usize
                 && labels.zones.iter().all(|zone| zone.intersection < self.intersections())
         };
         self.decompress(Section::Labels).filter(fits).ok_or(DAMAGED)

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use bytemuck::{bytes_of, cast_slice};
+use rayon::prelude::*;
 use serde::Serialize;
 use tidewarp_traffic::MAX_DEGREE;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,24 +18,29 @@ use crate::roads::Roads;
 pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let graph = Graph::number(roads)?;
     let mut trips: Vec<&Trip> = demand.trips.iter().collect();
-    trips.sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.period, trip.journey.target));
+    trips.par_sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.period, trip.journey.target));
+    let encode = |node: &usize| {
+        let before = |lp| trips.partition_point(|trip| graph.lps[trip.journey.origin] < lp);
+        let own = &trips[before(graph.lps[*node])..before(graph.lps[*node] + 1)];
+        (own.len() as u32, Streams::of_origin(own, demand, &graph))
+    };
+    let origins: Vec<(u32, Streams)> = graph.layout.order.par_iter().map(encode).collect();
 
     let mut streams = Streams::default();
     let mut intersections = Vec::new();
     let mut next = IntersectionRecord::default();
-    for &node in &graph.layout.order {
+    for (&node, (own_trips, own)) in graph.layout.order.iter().zip(origins) {
         let location = graph.layout.locations[node].map(|x| x as f32);
         intersections.push(IntersectionRecord {
             location,
             centroid: roads.nodes[node].centroid.into(),
             ..next
         });
-        let rest = &trips[next.first_trip as usize..];
-        let own = &rest[..rest.iter().take_while(|trip| trip.journey.origin == node).count()];
-        streams.add_origin(own, demand, &graph);
+        streams.departures.extend(own.departures);
+        streams.routes.extend(own.routes);
         next.first_link += u32::from(graph.entering[node]);
         next.first_exit += u32::from(graph.leaving[node]);
-        next.first_trip += own.len() as u32;
+        next.first_trip += own_trips;
         // A vehicle counts its way through the routes in bits, and has 32 to count with.
         if streams.routes.len() > u32::MAX as usize / 8 || streams.departures.len() > u32::MAX as usize {
             return Err("the routes pass 512 MiB".into());
@@ -57,6 +63,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         crs: roads.crs.clone(),
         intersections: graph.layout.order.iter().map(label).collect(),
         shapes: in_order().map(|link| link.shape.clone()).collect(),
+        streets: in_order().map(|link| link.street.clone()).collect(),
         zones: demand
             .zones
             .iter()
@@ -117,6 +124,9 @@ impl Graph {
                 free_flow_ms: (link.free_flow_s * 1000.0).round() as u32,
                 capacity: link.capacity as f32,
                 lanes: link.lanes as f32,
+                signal: link
+                    .signal
+                    .map_or([0; 4], |signal| [signal.cycle_s, signal.offset_s, signal.green_s, 0]),
             };
         }
         Ok(Self { layout, lps, entering, leaving, link_order, records })
@@ -130,25 +140,26 @@ struct Streams {
 }
 
 impl Streams {
-    fn add_origin(&mut self, trips: &[&Trip], demand: &Demand, graph: &Graph) {
-        let (base, mut previous) = (self.routes.len(), 0);
+    fn of_origin(trips: &[&Trip], demand: &Demand, graph: &Graph) -> Self {
+        let (mut streams, mut previous) = (Self::default(), 0);
         let mut written = HashMap::new();
         for batch in trips.chunk_by(|a, b| (a.period, a.journey) == (b.period, b.journey)) {
             let Period { start, length } = batch[0].period;
             for value in [start - previous, length, batch.len() as u32] {
-                put_varint(&mut self.departures, value);
+                put_varint(&mut streams.departures, value);
             }
             previous = start;
             for trip in batch {
                 let links = &demand.routes[trip.route.expect("trips without a route were skipped")];
                 let route = *written.entry(links).or_insert_with(|| {
-                    let route = self.routes.len() - base;
-                    put_route(&mut self.routes, graph.lps[trip.journey.origin], links, graph);
+                    let route = streams.routes.len();
+                    put_route(&mut streams.routes, graph.lps[trip.journey.origin], links, graph);
                     route
                 });
-                put_varint(&mut self.departures, route as u32);
+                put_varint(&mut streams.departures, route as u32);
             }
         }
+        streams
     }
 }
 

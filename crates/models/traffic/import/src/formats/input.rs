@@ -26,6 +26,11 @@ impl Folder {
         Ok(Self { path: path.into(), files })
     }
 
+    /// The folder that a file is in.
+    pub fn around(file: &Path) -> Result<Self> {
+        Self::open(file.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))
+    }
+
     /// The files whose names, in lower case and without `.gz`, pass the test.
     pub fn named(&self, test: impl Fn(&str) -> bool) -> Vec<PathBuf> {
         self.files.iter().filter(|file| test(plain_name(file).as_str())).cloned().collect()

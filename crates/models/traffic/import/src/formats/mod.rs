@@ -1,14 +1,18 @@
 //! The readers. Each turns a folder of one format's files into a [`Dataset`].
 
+mod demand_tables;
 mod gmns;
 mod input;
 mod matsim;
+mod osm;
+mod table;
 mod tntp;
 
 use std::ops::RangeInclusive;
 
 use crate::checks::{capacity, speed};
 use crate::demand::Demand;
+use crate::gravity;
 use crate::options::{Format, Options};
 use crate::problem::{Notes, Place, Result};
 use crate::roads::{Roads, standard_crs};
@@ -38,13 +42,15 @@ impl Factors {
 }
 
 pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
-    let folder = Folder::open(&options.path)?;
+    let extract = options.format == Format::Osm && options.path.is_file();
+    let folder = if extract { Folder::around(&options.path)? } else { Folder::open(&options.path)? };
     let mut roads = Roads::without(&options.without_link);
     roads.crs = options.crs.as_deref().and_then(standard_crs);
     let mut factors = Factors::for_sample(options.sample.unwrap_or(1.0));
-    let demand = match options.format {
+    let mut demand = match options.format {
         Format::Gmns => gmns::read(&folder, options, &mut roads, notes)?,
         Format::Matsim => matsim::read(&folder, options, &mut roads, &mut factors, notes)?,
+        Format::Osm => osm::read(&folder, options, &mut roads, notes)?,
         Format::Tntp => tntp::read(&folder, options, &mut roads, notes)?,
     };
 
@@ -57,8 +63,8 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
     }
     let scale = options.capacity_scale.unwrap_or(1.0);
     match options.format {
-        // MATSim's capacities are made for queues already.
-        Format::Matsim => roads.links.iter_mut().for_each(|link| link.capacity *= scale),
+        // These capacities are made for queues already.
+        Format::Matsim | Format::Osm => roads.links.iter_mut().for_each(|link| link.capacity *= scale),
         Format::Gmns | Format::Tntp => capacity::repair(&mut roads, scale, notes),
     }
     let option = if options.format == Format::Tntp { "--time-unit" } else { "--speed-unit" };
@@ -67,6 +73,9 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
     if roads.crs.is_none() && roads.in_degrees() {
         notes.remark("the coordinates look like longitudes and latitudes, so the CRS is EPSG:4326 (--crs)");
         roads.crs = standard_crs("4326");
+    }
+    if let Some(trips) = options.gravity {
+        demand = gravity::demand(trips, &roads, options, notes)?;
     }
     Ok(Dataset { roads, demand, factors })
 }

@@ -175,11 +175,11 @@ fn capacities_too_large_for_a_lane_are_the_whole_links() {
     let road = |row| gmns_road("length,free_speed,capacity,lanes", row);
     let has =
         |import: Import, ending| assert!(import.text("links.csv").contains(ending), "{}", import.summary);
-    has(road("1,60,1900,3").import(&[]), ",5700.0,3.0\n");
-    has(road("1,60,5700,3").import(&[]), ",5700.0,3.0\n");
-    has(road("1,60,5700,1").import(&[]), ",5700.0,3.0\n");
-    has(road("1,60,1800,2").import(&["--capacity-per", "link"]), ",1800.0,2.0\n");
-    has(gmns_road("length,VDF_cap1,lanes", "1,1800,2").import(&[]), ",1800.0,2.0\n");
+    has(road("1,60,1900,3").import(&[]), ",5700.0,3.0,,false\n");
+    has(road("1,60,5700,3").import(&[]), ",5700.0,3.0,,false\n");
+    has(road("1,60,5700,1").import(&[]), ",5700.0,3.0,,false\n");
+    has(road("1,60,1800,2").import(&["--capacity-per", "link"]), ",1800.0,2.0,,false\n");
+    has(gmns_road("length,VDF_cap1,lanes", "1,1800,2").import(&[]), ",1800.0,2.0,,false\n");
     assert!(fix_of(&road("1,60,36000,2")).contains("--capacity-scale"));
 }
 

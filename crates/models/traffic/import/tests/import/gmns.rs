@@ -39,7 +39,7 @@ fn ids_coordinates_and_shapes_are_kept() {
     assert_eq!(shape("ring1"), [[0.0, 0.0], [200.0, 800.0], [1000.0, 1000.0]]);
     assert_eq!(shape("bridge"), [[1000.0, 0.0], [2000.0, 0.0]]);
     assert!(import.text("intersections.csv").contains(",C,1000.0,1000.0\n"));
-    assert!(import.text("links.csv").contains(",ring2,C,D,1500.0,150000,1800.0,1.0\n"));
+    assert!(import.text("links.csv").contains(",ring2,C,D,1500.0,150000,1800.0,1.0,,false\n"));
 }
 
 #[test]

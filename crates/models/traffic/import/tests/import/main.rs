@@ -3,7 +3,9 @@
 mod broken_input;
 mod checks;
 mod compiled_file;
+mod demand_tables;
 mod gmns;
+mod gravity;
 mod matsim;
 mod numbering;
 mod reproducibility;

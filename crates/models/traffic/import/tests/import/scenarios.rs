@@ -10,7 +10,7 @@ fn incident(extent: &str, capacity: f64) -> String {
 #[test]
 fn a_closed_link_holds_its_traffic_until_it_opens() {
     let import = town_with_demand("A,D,1\nC,D,1\n").import(&["--period", "07:00-07:01"]);
-    for extent in ["links = ['bridge']", "x = 0.5\ny = 0\nradius = 0.05"] {
+    for extent in ["links = ['bridge']", "x = 1400\ny = -30\nradius = 31"] {
         let trips = import.run(&incident(extent, 0.0));
         let from = |origin| trips.iter().find(|trip| trip.origin == origin).unwrap();
         assert_eq!(from("A").arrive, at("07:30") + 100_000);
@@ -32,6 +32,22 @@ fn an_incident_must_name_links_that_exist() {
     let error = import.model(&incident("links = ['bridge', 17]", 0.0)).err().unwrap().0;
     assert!(error.contains(&format!("scenario.toml:{line}")) && error.contains("\"17\""), "{error}");
     assert!(import.model(&incident("", 0.0)).err().unwrap().0.contains("a list of link ids"));
+}
+
+#[test]
+fn a_circle_is_in_the_networks_own_coordinates_and_must_meet_a_link() {
+    let error = town().import(&[]).model(&incident("x = 1400\ny = -30\nradius = 29", 0.0)).err().unwrap().0;
+    assert!(error.contains("expected x from 0 to 3000, y from 0 to 1000"), "{error}");
+
+    // The bridge runs along the parallel, 55.6 m south of this centre.
+    let in_degrees = town()
+        .edit("config.csv", "25832", "4326")
+        .with("node.csv", "node_id,x_coord,y_coord\nA,10,60\nB,10.018,60\nC,10.018,60.009\nD,10.036,60\n")
+        .edit("link.csv", "\"LINESTRING (0 0, 200 800, 1000 1000)\"", "")
+        .import(&["--period", "07:00-07:01"]);
+    let circle = |radius| incident(&format!("x = 10.025\ny = 60.0005\nradius = {radius}"), 0.0);
+    assert_eq!(in_degrees.run(&circle(56))[0].arrive, at("07:30") + 100_000);
+    assert!(in_degrees.model(&circle(55)).err().unwrap().0.contains("a radius in metres"));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use super::table::Table;
+use crate::formats::table::Table;
 use crate::problem::{Located, Result};
 use crate::roads::Point;
 

@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use super::geometry::{line_string, read_geometry};
-use super::table::{Column, Table};
 use super::units::Units;
+use crate::formats::table::{Column, Table};
 use crate::options::CapacityPer;
 use crate::problem::{Located, Notes, Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Link, Point, Roads, distance_along};
@@ -19,6 +19,7 @@ const CAR_USES: [&str; 12] =
 pub struct LinkRow {
     place: Place,
     id: String,
+    street: String,
     pub ends: [usize; 2],
     direction: Direction,
     pub for_cars: bool,
@@ -117,7 +118,19 @@ impl LinkRow {
             default(LANE_CAPACITY * lanes, "links without a capacity, given 1800 an hour a lane")
         });
         let (id, shape) = (self.id.clone(), self.shape.clone());
-        Ok(Link { id, from, to, length_m, free_flow_s, capacity, lanes, curve: self.curve, shape })
+        Ok(Link {
+            id,
+            street: self.street.clone(),
+            signal: None,
+            from,
+            to,
+            length_m,
+            free_flow_s,
+            capacity,
+            lanes,
+            curve: self.curve,
+            shape,
+        })
     }
 
     fn length_m(&self, units: &Units, roads: &Roads, notes: &mut Notes) -> Result<f64> {
@@ -194,6 +207,7 @@ impl Columns {
         Ok(LinkRow {
             place: row.place(),
             id: row.id(self.id).map_or_else(|| format!("{from}-{to}"), String::from),
+            street: row.text(self.name).unwrap_or_default().into(),
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
             direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {
                 ("0" | "false", _) => Direction::BothWays,

@@ -4,19 +4,19 @@ mod centroids;
 mod geometry;
 mod links;
 mod settings;
-mod table;
 mod units;
 mod zones;
 
 use std::path::{Path, PathBuf};
 
+use super::demand_tables::{self, DemandFile};
 use super::input::Folder;
+use super::table::Table;
 use crate::demand::Demand;
 use crate::options::Options;
 use crate::problem::{Notes, Place, Result};
 use crate::roads::{Node, Roads};
-use settings::{DemandFile, Settings};
-use table::Table;
+use settings::Settings;
 use units::Units;
 
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {
@@ -30,8 +30,8 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let path = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network", notes)?;
     let links = links::read(&path, table_named(folder, "geometry").as_deref(), roads)?;
 
-    let files = demand_files(folder, &settings, options, notes)?;
-    let (mut zones, column) = zones::find(&files, options, roads, notes)?;
+    let trips = demand_tables::read(&demand_files(folder, &settings, options, notes)?, options, notes)?;
+    let (mut zones, column) = zones::find(&trips, options, roads, notes);
     let zone_nodes = zones.iter().flat_map(|zone| &zone.nodes).copied().collect();
     centroids::mark(&zone_nodes, &links, &settings, options.centroids, roads, notes);
     zones::keep_centroids(&mut zones, roads);
@@ -39,7 +39,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
     links::add(&links, &units, roads, notes)?;
     roads.sort();
-    zones::read_trips(&files, zones, column, options)
+    zones::place_trips(trips, &zones, column)
 }
 
 /// The user's table, or those that the settings list, or else one with a likely name.
@@ -50,27 +50,25 @@ fn demand_files(
     notes: &mut Notes,
 ) -> Result<Vec<DemandFile>> {
     let mut files = settings.demand_files.clone();
-    if options.demand.is_some() || files.is_empty() {
-        let mut candidates = Vec::from_iter(table_named(folder, "demand").or(table_named(folder, "od")));
+    if files.is_empty() || demand_tables::are_chosen(folder, options) {
+        let mut usual = Vec::from_iter(table_named(folder, "demand").or(table_named(folder, "od")));
         let likely = |name: &str| {
             name.contains("demand") && name.ends_with(".csv") && !settings::FILES.contains(&name)
         };
-        candidates.extend(Vec::from_iter(
-            folder.named(likely).into_iter().filter(|path| !candidates.contains(path)),
-        ));
-        let path = folder.choose(options.demand.as_deref(), candidates, "demand.csv", "--demand", notes)?;
-        let period = files.iter().find(|file| file.path == path).and_then(|file| file.period);
-        files = vec![DemandFile { path, period, scale: 1.0 }];
+        usual.extend(Vec::from_iter(folder.named(likely).into_iter().filter(|path| !usual.contains(path))));
+        files = demand_tables::choose(folder, usual, "demand.csv", options, notes)?;
+    } else if options.period.is_some() {
+        files.iter_mut().for_each(|file| file.period = None);
     }
-    for file in &mut files {
-        let stated = file.period.or(settings.period);
-        file.period = options.period.or(stated);
-        if let (None, Some(period)) = (options.period, stated) {
-            let times = if file.scale == 1.0 { String::new() } else { format!(", times {},", file.scale) };
-            notes.remark(format!(
-                "by the settings, {}{times} leaves in {period} (--period)",
-                file.path.display()
-            ));
+    let listed = |path: &Path| settings.demand_files.iter().find(|file| file.path == path);
+    let has_own_period =
+        |file: &DemandFile| file.period.is_some() && demand_tables::are_chosen(folder, options);
+    for file in files.iter_mut().filter(|file| options.period.is_none() && !has_own_period(file)) {
+        file.period = file.period.or_else(|| listed(&file.path)?.period).or(settings.period);
+        if let Some(period) = file.period {
+            let times = file.scale.filter(|&scale| scale != 1.0).map(|scale| format!(", times {scale},"));
+            let (path, times) = (file.path.display(), times.unwrap_or_default());
+            notes.remark(format!("by the settings, {path}{times} leaves in {period} (--period)"));
         }
     }
     Ok(files)

@@ -6,16 +6,17 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use clap::ValueEnum;
 use tidewarp_model::{Time, parse_clock};
 use yaml_rust2::{Yaml, YamlLoader};
 
-use super::table::Table;
 use super::table_named;
 use crate::demand::Period;
+use crate::formats::demand_tables::DemandFile;
 use crate::formats::input::{Folder, Input, plain_name};
+use crate::formats::table::Table;
 use crate::problem::{Located, Notes, Result};
 use crate::roads::standard_crs;
 use crate::units::{HOUR, LengthUnit, SpeedUnit};
@@ -45,13 +46,6 @@ pub struct Settings {
     pub period: Option<Period>,
     /// The tables of trips by road.
     pub demand_files: Vec<DemandFile>,
-}
-
-#[derive(Clone)]
-pub struct DemandFile {
-    pub path: PathBuf,
-    pub period: Option<Period>,
-    pub scale: f64,
 }
 
 impl Settings {
@@ -160,8 +154,13 @@ impl Record {
         }
         let mut periods = records.iter().filter(|other| other.period_name() == self.period_name());
         let scale = self.get(&["scale_factor"]).and_then(|factor| factor.parse().ok());
-        let scale = scale.filter(|scale: &f64| scale.is_finite() && *scale >= 0.0).unwrap_or(1.0);
-        Some(DemandFile { path: path?, period: periods.find_map(Self::period), scale })
+        let scale = scale.filter(|scale: &f64| scale.is_finite() && *scale >= 0.0);
+        Some(DemandFile {
+            path: path?,
+            period: periods.find_map(Self::period),
+            scale,
+            ..DemandFile::default()
+        })
     }
 }
 

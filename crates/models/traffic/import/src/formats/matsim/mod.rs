@@ -40,11 +40,16 @@ pub fn read(
         folder.choose(choice.as_deref(), candidates, wanted, option, notes)
     };
     let network = choose(&options.network, &["network"], "inputNetworkFile", "a <network>", "--network")?;
-    let plans = choose(&options.demand, &["population", "plans"], "inputPlansFile", "<plans>", "--plans")?;
+    let plans = options
+        .gravity
+        .is_none()
+        .then(|| choose(&options.demand, &["population", "plans"], "inputPlansFile", "<plans>", "--plans"));
+    let plans = plans.transpose()?;
 
     network::read(&network, options, roads, notes)?;
     roads.sort();
     roads.crs = roads.crs.take().or_else(|| standard_crs(config.get("coordinateSystem")?));
+    let Some(plans) = plans else { return Ok(Demand::default()) };
     if options.sample.is_none()
         && let Some((sampled, source)) = sample(&config, &plans)
     {

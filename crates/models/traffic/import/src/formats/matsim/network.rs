@@ -68,6 +68,8 @@ fn link(
     let unlimited =
         |name, limit| if xml.get(name) == Some("Infinity") { Ok(limit) } else { xml.required_amount(name) };
     Ok(Link {
+        street: String::new(),
+        signal: None,
         id: xml.required("id")?.into(),
         from: roads.link_end(xml.required("from")?, xml)?,
         to: roads.link_end(xml.required("to")?, xml)?,

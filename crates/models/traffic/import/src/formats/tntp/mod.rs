@@ -10,8 +10,9 @@ use std::path::Path;
 
 use serde_json::Value;
 
+use super::demand_tables;
 use super::input::{Folder, Input};
-use crate::demand::{Demand, Period};
+use crate::demand::Demand;
 use crate::od_table::{OdTable, Zone};
 use crate::options::Options;
 use crate::problem::{Located, Notes, Place, Result};
@@ -21,9 +22,9 @@ use rows::Rows;
 
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {
     let named = |part: &str, ending: &str| folder.named(|name| name.contains(part) && name.ends_with(ending));
-    let (network, demand) = (options.network.as_deref(), options.demand.as_deref());
+    let network = options.network.as_deref();
     let net_path = folder.choose(network, named("net", "net.tntp"), "*_net.tntp", "--network", notes)?;
-    let trips = folder.choose(demand, named("trips", ".tntp"), "*_trips.tntp", "--demand", notes)?;
+    let tables = demand_tables::choose(folder, named("trips", ".tntp"), "*_trips.tntp", options, notes)?;
     let positions = match (named("node", ".tntp").first(), named("node", ".geojson").first()) {
         (Some(table), _) => read_node_table(table)?,
         (None, Some(geojson)) => read_geojson(geojson)?,
@@ -33,22 +34,20 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     net.add_nodes(&positions, options.centroids, roads, notes)?;
     let units = units::settle(&mut net, &Place::whole(&net_path), options, roads, notes)?;
     net.add_links(units, roads, notes)?;
-    read_trips(&trips, options, roads, notes)
+    let unknown =
+        |place: Place, id: &str| place.error(format!("zone {id} is not in the network"), "correct the zone");
+    demand_tables::read(&tables, options, notes)?.into_trips(&Zone::for_each_node(roads), unknown)
 }
 
-fn read_trips(path: &Path, options: &Options, roads: &Roads, notes: &mut Notes) -> Result<Demand> {
-    let zones =
-        roads.nodes.iter().zip(0..).map(|(node, number)| Zone { id: node.id.clone(), nodes: vec![number] });
-    let (mut file, mut table) = (Rows::open(path)?, OdTable::new(zones.collect(), options));
-    let zone_node = |file: &Rows, text: &str| {
-        let unknown =
-            || file.error(format!("zone {} is not in the network", text.trim()), "correct the zone");
-        roads.node(&file.node_number(text)?.to_string()).ok_or_else(unknown)
+pub fn read_trips(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
+    let (mut file, mut zones) = (Rows::open(path)?, HashMap::new());
+    let mut zone = |trips: &mut OdTable, number: u32| {
+        *zones.entry(number).or_insert_with(|| trips.zone(&number.to_string()))
     };
-    let (mut origin, mut total, period) = (None, 0.0, options.period.unwrap_or(Period::MORNING));
+    let (mut origin, mut total) = (None, 0.0);
     while file.advance()? {
-        if let Some(zone) = file.text().strip_prefix("Origin") {
-            origin = Some(zone_node(&file, zone)?);
+        if let Some(number) = file.text().strip_prefix("Origin") {
+            origin = Some(zone(trips, file.node_number(number)?));
             continue;
         }
         for pair in file.text().split(';').filter(|pair| !pair.trim().is_empty()) {
@@ -57,14 +56,15 @@ fn read_trips(path: &Path, options: &Options, roads: &Roads, notes: &mut Notes) 
                 return Err(file.error(format!("cannot read `{}`", pair.trim()), fix));
             };
             let volume = file.amount("the number of trips", volume)?;
-            table.add([origin, zone_node(&file, destination)?], period, volume, &file)?;
+            let destination = zone(trips, file.node_number(destination)?);
+            trips.add([origin, destination], volume, &file)?;
             total += volume;
         }
     }
     if let Some(declared) = file.declared("TOTAL OD FLOW").filter(|declared| (declared - total).abs() > 1.0) {
         notes.remark(format!("{} declares {declared} trips, but holds {total:.1}", path.display()));
     }
-    Ok(table.into_trips())
+    Ok(())
 }
 
 fn read_node_table(path: &Path) -> Result<HashMap<u32, Point>> {

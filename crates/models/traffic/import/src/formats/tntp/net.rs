@@ -115,6 +115,8 @@ impl Net {
             for (row, count) in parallel.iter().zip(1..) {
                 let ([tail, head], [from, to]) = (row.ends, row.nodes(roads));
                 let link = Link {
+                    street: String::new(),
+                    signal: None,
                     // Links have no ids of their own here, so they are named after their ends.
                     id: if count == 1 { format!("{tail}-{head}") } else { format!("{tail}-{head}-{count}") },
                     from,

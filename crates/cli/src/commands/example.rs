@@ -1,0 +1,44 @@
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Parser;
+use tidewarp::Exit;
+
+/// Where each file goes, and what is in it.
+const FILES: [(&str, &str); 7] = [
+    ("network/config.csv", include_str!("../../example/config.csv")),
+    ("network/node.csv", include_str!("../../example/node.csv")),
+    ("network/link.csv", include_str!("../../example/link.csv")),
+    ("network/trips.csv", include_str!("../../example/trips.csv")),
+    ("network/demand.toml", include_str!("../../example/demand.toml")),
+    ("counts.csv", include_str!("../../example/counts.csv")),
+    ("project.toml", include_str!("../../example/project.toml")),
+];
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// A folder that is new or empty
+    dir: PathBuf,
+}
+
+pub fn example(Options { dir }: &Options) -> anyhow::Result<()> {
+    let (name, network) = (dir.display(), dir.join("network"));
+    if fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(Exit::BadInput.because(format!("{name} is not empty; give another folder")));
+    }
+    fs::create_dir_all(&network)
+        .and_then(|()| FILES.into_iter().try_for_each(|(file, text)| fs::write(dir.join(file), text)))
+        .with_context(|| format!("{name}: cannot write the example"))
+        .map_err(Exit::BadInput.mark())?;
+    let arguments = ["import".into(), "gmns".into(), format!("--out={name}").into(), "--".into(), network];
+    let summary = tidewarp_import::import(&tidewarp_import::Options::parse_from::<_, PathBuf>(arguments))?;
+    println!(
+        "Wrote Brackwater, a made-up town of {} links and {} trips, whose two bridges jam. Next:\n  \
+         tidewarp assign {name}/scenario.toml --counts {name}/counts.csv --out {name}/study --sequential\n  \
+         tidewarp compare {name}/study --project {name}/project.toml --out {name}/bridge --sequential",
+        summary.links, summary.trips
+    );
+    Ok(())
+}

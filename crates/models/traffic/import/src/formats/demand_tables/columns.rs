@@ -1,0 +1,28 @@
+//! A CSV file with a row for each pair of zones. GMNS leaves it unspecified, so it goes under many headings.
+
+use std::path::Path;
+
+use crate::formats::table::Table;
+use crate::od_table::OdTable;
+use crate::problem::Result;
+
+const ORIGINS: [&str; 7] =
+    ["o_zone_id", "orig_taz", "origin", "from_zone_id", "origin_zone_id", "o_node_id", "from_node_id"];
+const DESTINATIONS: [&str; 7] =
+    ["d_zone_id", "dest_taz", "destination", "to_zone_id", "destination_zone_id", "d_node_id", "to_node_id"];
+const VOLUMES: [&str; 6] = ["volume", "total", "trips", "demand", "flow", "count"];
+
+pub fn read(path: &Path, trips: &mut OdTable) -> Result<()> {
+    let mut table = Table::open(path)?;
+    let ends = [table.required_column(&ORIGINS)?, table.required_column(&DESTINATIONS)?];
+    let volume = table.required_column(&VOLUMES)?;
+    trips.names_nodes |= table.column(&["o_node_id", "from_node_id"]) == ends[0];
+    while table.advance()? {
+        let [origin, destination] = ends.map(|end| Ok(trips.zone(table.required_id(end)?)));
+        let volume = table.amount_in(volume)?.ok_or_else(|| table.empty(volume))?;
+        if volume > 0.0 {
+            trips.add([origin?, destination?], volume, &table)?;
+        }
+    }
+    Ok(())
+}

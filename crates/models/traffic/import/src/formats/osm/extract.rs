@@ -1,0 +1,67 @@
+//! The ways of an extract that cars may use, and their nodes.
+
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+
+use osmpbf::{BlobDecode, BlobReader, Element};
+use rayon::prelude::*;
+
+use super::tags::Road;
+use crate::roads::Point;
+
+pub struct Extract {
+    /// In the order of their ids.
+    pub ways: Vec<Way>,
+    /// A way that crosses the extract's edge may have nodes that are not here.
+    pub nodes: HashMap<i64, WayNode>,
+}
+
+pub struct Way {
+    pub id: i64,
+    pub nodes: Vec<i64>,
+    pub road: Road,
+}
+
+pub struct WayNode {
+    pub position: Point,
+    pub has_signals: bool,
+}
+
+impl Extract {
+    /// Goes through the file twice, since few of its nodes are on roads.
+    pub fn read(path: &Path) -> osmpbf::Result<Self> {
+        let mut ways = gather(path, |element| {
+            let Element::Way(way) = element else { return None };
+            way.tags().find(|&(key, _)| key == "highway")?;
+            Some(Way { road: Road::of(&way.tags().collect())?, id: way.id(), nodes: way.refs().collect() })
+        })?;
+        ways.sort_by_key(|way| way.id);
+        ways.dedup_by_key(|way| way.id);
+
+        let wanted: HashSet<i64> = ways.iter().flat_map(|way| &way.nodes).copied().collect();
+        let node = |id, [east, north]: [i64; 2], tags: &mut dyn Iterator<Item = (&str, &str)>| {
+            let position = [east, north].map(|nanodegrees| nanodegrees as f64 / 1e9);
+            let has_signals = wanted.contains(&id).then(|| {
+                tags.filter(|&(key, _)| key == "highway").any(|(_, value)| value == "traffic_signals")
+            })?;
+            Some((id, WayNode { position, has_signals }))
+        };
+        let nodes = gather(path, |element| match element {
+            Element::Node(at) => node(at.id(), [at.nano_lon(), at.nano_lat()], &mut at.tags()),
+            Element::DenseNode(at) => node(at.id(), [at.nano_lon(), at.nano_lat()], &mut at.tags()),
+            Element::Way(_) | Element::Relation(_) => None,
+        })?;
+        Ok(Self { ways, nodes: nodes.into_iter().collect() })
+    }
+}
+
+/// Unpacks the file's blocks on all cores. What is picked comes in no particular order.
+fn gather<T: Send>(path: &Path, pick: impl Fn(Element) -> Option<T> + Sync) -> osmpbf::Result<Vec<T>> {
+    let blocks = BlobReader::from_path(path)?.par_bridge().map(|blob| {
+        Ok(match blob?.decode()? {
+            BlobDecode::OsmData(block) => block.elements().filter_map(&pick).collect(),
+            BlobDecode::OsmHeader(_) | BlobDecode::Unknown(_) => Vec::new(),
+        })
+    });
+    Ok(blocks.collect::<osmpbf::Result<Vec<Vec<T>>>>()?.into_iter().flatten().collect())
+}

@@ -1,0 +1,64 @@
+//! What a scenario says of where its trips came from. It changes no run, but how results must be read.
+
+use tidewarp_model::{Scenario, ScenarioError, Setting};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Provenance {
+    /// The share of the real trips that is simulated.
+    pub sample: f64,
+    /// Whether a gravity model invented the trips.
+    pub made_up: bool,
+}
+
+impl Default for Provenance {
+    fn default() -> Self {
+        Self { sample: 1.0, made_up: false }
+    }
+}
+
+impl Provenance {
+    pub fn of(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        Self::read(&scenario.root()?)
+    }
+
+    pub(crate) fn read(root: &Setting) -> Result<Self, ScenarioError> {
+        let network = root.get("network");
+        Ok(Self {
+            sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
+            made_up: network.get("made_up_demand").or(false).flag()?,
+        })
+    }
+
+    /// The real vehicles that each simulated one stands for.
+    pub fn expansion(self) -> f64 {
+        1.0 / self.sample
+    }
+
+    pub fn warnings(self) -> Vec<String> {
+        let made_up =
+            "The demand is made up by a gravity model, so these results say nothing of real traffic.";
+        let [percent, factor] = [100.0 * self.sample, self.expansion()].map(|number| number as f32);
+        let sampled = format!(
+            "The trips are a {percent}% sample, so reports, maps and the results of studies are scaled up by {factor}. \
+             A run's own tables and summary count simulated vehicles."
+        );
+        self.made_up
+            .then(|| made_up.into())
+            .into_iter()
+            .chain((self.sample < 1.0).then_some(sampled))
+            .collect()
+    }
+
+    /// The name and contents of a file for a results folder, so that programs need not read the scenario.
+    pub fn file(self) -> (&'static str, Vec<u8>) {
+        let json = serde_json::json!({ "expansion": self.expansion(), "made_up": self.made_up });
+        ("demand.json", format!("{json}\n").into_bytes())
+    }
+
+    /// The lines of a scenario's `[network]`, for whatever differs from the defaults.
+    pub(crate) fn settings(self) -> String {
+        let sample = format!("sample = {:?}  # reports divide their totals by this\n", self.sample);
+        let lines = [(self.sample < 1.0, sample.as_str()), (self.made_up, "made_up_demand = true\n")];
+        lines.into_iter().filter_map(|(differs, line)| differs.then_some(line)).collect()
+    }
+}

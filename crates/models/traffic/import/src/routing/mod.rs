@@ -1,0 +1,179 @@
+//! Routes for the trips that came without one.
+
+mod hierarchy;
+mod trees;
+
+use std::collections::BTreeMap;
+
+pub use hierarchy::Router;
+use rayon::prelude::*;
+use tidewarp_model::hash::mix;
+pub use trees::Trees;
+
+use crate::demand::{Demand, Journey, Reason, Target};
+use crate::progress::Progress;
+use crate::roads::{Curve, Link, Roads};
+
+/// A tree grows over this many links in the time that a hierarchy takes to find one trip its routes, spread over
+/// the rounds, and in the time that it takes to contract one link.
+const TREE_LINKS_FOR_A_TRIP: usize = 500;
+const TREE_LINKS_FOR_A_LINK: usize = 500;
+/// With fewer, the volumes would swing from round to round.
+const ORIGINS_IN_A_ROUND: u64 = 300;
+
+/// How fastest paths are found. That depends only on the input, so that every machine finds the same.
+enum Method {
+    Trees,
+    /// With the order of contraction, which is found once.
+    Hierarchy(Vec<usize>),
+}
+
+impl Method {
+    fn cheapest(roads: &Roads, origins: usize, trips: usize) -> Self {
+        let links = roads.links.len();
+        if origins * links < TREE_LINKS_FOR_A_TRIP * trips + TREE_LINKS_FOR_A_LINK * links {
+            return Self::Trees;
+        }
+        Self::Hierarchy(Router::free_flow(roads).order())
+    }
+
+    /// The journeys are sorted.
+    fn routes(&self, roads: &Roads, seconds: &[f64], journeys: &[Journey]) -> Vec<Option<Vec<usize>>> {
+        let seconds = seconds.iter().copied();
+        match self {
+            Self::Trees => Trees::new(roads, seconds).routes(journeys),
+            Self::Hierarchy(order) => Router::new(roads, seconds, Some(order)).routes(journeys),
+        }
+    }
+}
+
+/// Routes every trip that has no route, and moves those that cannot have one to the skipped list.
+///
+/// This is the method of successive averages on whole trips: round `k` finds fastest paths under the
+/// volumes so far, and moves one trip in `k` onto them. Each simulated vehicle stands for `1 / sample`.
+pub fn assign(roads: &Roads, demand: &mut Demand, rounds: u32, sample: f64, progress: &Progress) {
+    let mut unrouted: Vec<usize> =
+        (0..demand.trips.len()).filter(|&trip| demand.trips[trip].route.is_none()).collect();
+    if unrouted.is_empty() {
+        return;
+    }
+    unrouted.par_sort_by_key(|&trip| demand.trips[trip].journey);
+    let origin = |trip: &usize| demand.trips[*trip].journey.origin;
+    let origins: Vec<&[usize]> = unrouted.chunk_by(|a, b| origin(a) == origin(b)).collect();
+    let hourly_share = demand.peak_hour_share() / sample;
+    let method = Method::cheapest(roads, origins.len(), unrouted.len());
+    let (mut volumes, mut seconds) =
+        (volumes(roads, demand), Vec::from_iter(roads.links.iter().map(Link::empty_s)));
+    for round in 1..=u64::from(rounds) {
+        progress.show("Finding routes", (round - 1) as f64 / f64::from(rounds));
+        let moving = moving_in(round, &origins);
+        let before = volumes_of(roads, demand, moving.par_iter().copied());
+        reroute(demand, &moving, |journeys| method.routes(roads, &seconds, journeys));
+        let after = volumes_of(roads, demand, moving.par_iter().copied());
+        for (number, link) in roads.links.iter().enumerate() {
+            volumes[number] = volumes[number] + after[number] - before[number];
+            seconds[number] = congested_seconds(link, volumes[number] as f64 * hourly_share);
+        }
+    }
+    skip_unrouted(roads, demand);
+}
+
+/// One trip in `round`, from lists of each origin's trips. A tree costs the same however few trips use it, so
+/// where origins are many, only some take part, and move more of their trips.
+fn moving_in(round: u64, origins: &[&[usize]]) -> Vec<usize> {
+    let (stride, turn) =
+        ((round * ORIGINS_IN_A_ROUND).div_ceil(origins.len() as u64).min(round), mix(round) % round);
+    let taking_part = origins.iter().zip(turn..).filter(|(_, place)| place % round < stride);
+    let trips = taking_part.flat_map(|(trips, _)| trips.iter().copied());
+    // Stepping through the list moves nearly the right share of each pair's trips.
+    trips.skip((turn % stride) as usize).step_by(stride as usize).collect()
+}
+
+/// Puts trips, which are sorted by journey, on new routes, and frees the routes that nobody is left on.
+fn reroute(demand: &mut Demand, trips: &[usize], routes: impl Fn(&[Journey]) -> Vec<Option<Vec<usize>>>) {
+    let alike: Vec<&[usize]> =
+        trips.chunk_by(|&a, &b| demand.trips[a].journey == demand.trips[b].journey).collect();
+    let journeys: Vec<Journey> = alike.iter().map(|trips| demand.trips[trips[0]].journey).collect();
+    for (trips, links) in alike.into_iter().zip(routes(&journeys)) {
+        let route = links.map(|links| demand.add_route(links));
+        trips.iter().for_each(|&trip| demand.trips[trip].route = route);
+    }
+    let mut used = vec![false; demand.routes.len()];
+    demand.trips.iter().filter_map(|trip| trip.route).for_each(|route| used[route] = true);
+    let unused = demand.routes.par_iter_mut().zip(used).filter(|(_, used)| !used);
+    unused.for_each(|(links, _)| *links = Vec::new());
+}
+
+/// The number of trips that use each link.
+pub fn volumes(roads: &Roads, demand: &Demand) -> Vec<u64> {
+    volumes_of(roads, demand, (0..demand.trips.len()).into_par_iter())
+}
+
+fn volumes_of(roads: &Roads, demand: &Demand, trips: impl IndexedParallelIterator<Item = usize>) -> Vec<u64> {
+    let none = || vec![0; roads.links.len()];
+    let add_route = |mut volumes: Vec<u64>, route: usize| {
+        demand.routes[route].iter().for_each(|&link| volumes[link] += 1);
+        volumes
+    };
+    let routes = trips.with_min_len(roads.links.len() / 4 + 1).filter_map(|trip| demand.trips[trip].route);
+    routes.fold(none, add_route).reduce(none, |a, b| a.iter().zip(b).map(|(a, b)| a + b).collect())
+}
+
+fn congested_seconds(link: &Link, hourly_volume: f64) -> f64 {
+    let (Curve { b, power }, empty_s) = (link.curve, link.empty_s());
+    // The floor makes overloaded connectors, which often take no time at all, repel traffic too.
+    empty_s + empty_s.max(1.0) * b * libm::pow(hourly_volume / link.throughput(), power)
+}
+
+fn skip_unrouted(roads: &Roads, demand: &mut Demand) {
+    let mut counts = BTreeMap::<_, u64>::new();
+    for trip in demand.trips.extract_if(.., |trip| trip.route.is_none()) {
+        let destination = match trip.journey.target {
+            Target::Node(node) => node,
+            Target::Link(link) => roads.links[link].to,
+        };
+        *counts.entry((trip.leg, [trip.journey.origin, destination])).or_default() += 1;
+    }
+    for ((leg, ends), trips) in counts {
+        let leg = leg.map(|leg| demand.legs[leg].clone());
+        demand.skip(Reason::NoRoute, ends.map(|node| roads.nodes[node].id.as_str()), trips, leg);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::roads::Node;
+
+    /// With loops, parallel links, centroids, and nodes that cannot be reached.
+    fn random_roads(nodes: usize, links: u64) -> Roads {
+        let mut roads = Roads::default();
+        let node = |number| Node { id: String::new(), position: None, centroid: number % 7 == 0, zone: None };
+        let link = |number: u64| {
+            let [from, to, seconds] = [0, 1, 2].map(|draw| mix(3 * number + draw) as usize % nodes);
+            let (id, street, shape, free_flow_s) =
+                (String::new(), String::new(), Vec::new(), 1.0 + seconds as f64);
+            let (length_m, capacity, lanes, curve) = (100.0, 1800.0, 1.0, Curve::USUAL);
+            Link { id, street, from, to, length_m, free_flow_s, capacity, lanes, curve, shape, signal: None }
+        };
+        (roads.nodes, roads.links) = ((0..nodes).map(node).collect(), (0..links).map(link).collect());
+        roads
+    }
+
+    #[test]
+    fn trees_and_the_hierarchy_find_equally_fast_routes() {
+        let roads = random_roads(60, 170);
+        let targets = || (0..60).map(Target::Node).chain((0..10).map(Target::Link));
+        let journeys = Vec::from_iter(
+            (0..60).flat_map(|origin| targets().map(move |target| Journey { origin, target })),
+        );
+        let seconds = Vec::from_iter(roads.links.iter().map(Link::empty_s));
+        let [trees, hierarchy] =
+            [Method::Trees, Method::Hierarchy(Router::free_flow(&roads).order())].map(|method| {
+                let routes = method.routes(&roads, &seconds, &journeys);
+                Vec::from_iter(routes.iter().map(|route| Some(roads.free_flow_ms(route.as_ref()?))))
+            });
+        assert!(trees.contains(&None) && trees.iter().flatten().count() > 2000);
+        assert_eq!(trees, hierarchy);
+    }
+}

@@ -1,0 +1,58 @@
+# Importing a region in seconds
+
+**Problem.** A region of 39,000 links and 1.3 million trips took 160 s to import, and printed nothing meanwhile. The goal was 15 s.
+
+**The first wrong guess was the benchmark.** `benchmarks/import/make_region.py` first made a region of that size with freeways and
+arterials, and the old import took only 12 s over it. Contraction hierarchies are quick where a few roads carry every long trip. On
+a grid of equal streets they are not, and the same import took over six minutes. So the script makes both, each with 1,790 zones.
+
+| On four shared cores, one run each | Freeways | Grid |
+|---|---|---|
+| Contraction hierarchies, and no trial run (49da2ab) | 12 s, 24 core-seconds | 369 s, 750 core-seconds |
+| A tree from every origin in every round, and a trial of 8 million traversals | 24 s, 39 | 26 s, 45 |
+| Some origins in each round, and a trial of 4 million (kept) | 6.9 s, 16 | 9.0 s, 23 |
+
+The machine was busy, and the first two rows shared their cores with other work of ours, so core-seconds are the fairer figure. The
+first row is a release build, and the others are the tests' build, which is less optimised.
+
+## Routes
+
+A table has few origins and many destinations, so one tree by Dijkstra's method serves hundreds of trips, and its cost does not depend
+on the shape of the network. We expected that to be enough, but it made the easy region slower. Round k moves one trip in k, so a
+hierarchy does 3.6 rounds' work in 20 rounds, while the trees were all grown 20 times.
+
+Now only some origins take part in a later round, and each moves more of its trips, so the share is still one in k. Too few origins
+would make the volumes swing. The gap here is the static one after 20 rounds, and the region has 1.5 times its demand:
+
+| Origins in a round, at least | Region: gap | Core-seconds, with finding the gap | Chicago Sketch: gap |
+|---|---|---|---|
+| All | 0.16% | 39 | 0.38% |
+| 300 (kept) | 0.20% | 17 | 0.37% |
+| 100 | 0.19% | 12 | 0.63% |
+
+`ORIGINS_IN_A_ROUND` brings the others back. Against the published equilibria, the volumes' error is now 11.0% for Sioux Falls, 2.5%
+for Anaheim and 3.4% for Chicago Sketch, where it was [10.7%, 2.5% and 4.0%](imported-routes.md).
+
+The hierarchy stays for plans, where nearly every trip has its own origin. The choice goes by counts and never by a clock, so every
+machine writes the same file. Its threshold is a rough estimate from the costs above. We did not cut the rounds, as `assign` might
+allow: the later ones are now cheap, and a plain `run` needs them.
+
+## The trial run
+
+The run that chooses `end` took 16 of the region's 23 s, on one core. Running it on workers would have made the importer depend on
+the whole cluster. Instead a large trial keeps one trip in n. Samples usually shrink storage by a power of 0.75, so we tried that too.
+Each cell is the last arrival and, in brackets, the forced releases for 100 trips:
+
+| | Every trip | One in 8, storage in proportion (kept) | One in 8, storage by the power 0.75 |
+|---|---|---|---|
+| The region | 09:10 (0) | 09:08 (0) | 09:08 (0) |
+| Chicago Sketch | 10:58 (0.05) | 10:58 (1.0) | 10:55 (0.2) |
+| Anaheim x2 | 11:13 (0) | 11:07 (3.6) | 10:55 (1.1) |
+| Lima x3 | 09:29 (1.6) | 08:57 (6.9) | 08:43 (2.5) |
+| Sioux Falls in 90 minutes | 12:34 (0.1) | 11:48 (2.2) | 09:15 (0) |
+
+The usual power hides the queues that block each other, which are what the trial is for. In proportion, the morning is up to 21% short,
+so a sampled trial adds half as much again in place of a quarter. Its forced releases would warn of gridlock where there is none, so it
+gives no such warning. That is a loss: a large region learns of gridlock only from its first real run.
+
+**Left undone.** Reading the table and the trial use one core each, and are most of what remains. MATSim's plans are still read on one.
