@@ -1,0 +1,12 @@
+#!/bin/bash
+# Checks the unit that docs/guide/cluster.md gives, with the program that TIDEWARP names in its place.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+folder="$(mktemp -d)"
+trap 'rm -r "$folder"' EXIT
+sed -n '/^```ini/,/^```$/{/^```/d; s|/usr/local/bin/tidewarp|'"$(realpath "$TIDEWARP")"'|; p}' docs/guide/cluster.md \
+    >"$folder/tidewarp.service"
+# A key that systemd does not know is only a warning, so it must say nothing at all.
+complaints="$(systemd-analyze verify "$folder/tidewarp.service" 2>&1)" && [ -z "$complaints" ] ||
+    { echo "$complaints" >&2; exit 1; }
+echo "The unit is sound."
