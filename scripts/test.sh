@@ -3,7 +3,8 @@
 #
 #     scripts/test.sh [STAGE...]
 #
-# The stages, by default all: lint, docs, cargo, networks, s3, example, pages, blackbox. A failed stage does not stop the next.
+# The stages, by default all: lint, docs, cargo, networks, s3, example, pages, blackbox, systemd, python.
+# A failed stage does not stop the next.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -23,6 +24,7 @@ prepare() {
     need kill procps
     need chromium chromium fonts-inter
     need ogrinfo gdal-bin
+    need systemd-analyze systemd
     python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
     install_missing_packages
     cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
@@ -78,7 +80,20 @@ stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider tes
 
 stage_blackbox() { cargo_test --quiet --no-run && testing/blackbox/check.py --binary "$TIDEWARP"; }
 
-[ $# -gt 0 ] || set -- lint docs cargo networks s3 example pages blackbox
+stage_systemd() { cargo_test --quiet --no-run && testing/deployment/systemd.sh; }
+
+# As a planner would have it: the wheel, in a new virtual environment, on a PATH without Rust.
+stage_python() (
+    scripts/wheel.sh --quick || return
+    venv=$(mktemp -d)
+    trap 'rm -r "$venv"' EXIT
+    python3 -m venv "$venv" && ln -s "$(command -v bash)" "$venv/bin/" || return
+    PATH="$venv/bin" pip install --quiet --disable-pip-version-check --no-compile \
+        "$CARGO_TARGET_DIR"/wheels/tidewarp-*.whl --requirement python/tests/requirements.txt &&
+        PATH="$venv/bin" pytest -q -p no:cacheprovider --numprocesses auto --maxprocesses 4 python/tests
+)
+
+[ $# -gt 0 ] || set -- lint docs cargo networks s3 example pages blackbox systemd python
 for stage; do
     declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
 done

@@ -1,0 +1,82 @@
+import re
+from pathlib import Path
+
+import nbclient
+import nbformat
+import pytest
+
+import tidewarp
+
+ROOT = Path(__file__).resolve().parents[2]
+
+# The example must give a newcomer nothing to worry about.
+pytestmark = pytest.mark.filterwarnings("error::tidewarp.ResultWarning")
+
+
+@pytest.fixture(scope="module")
+def study(town, tmp_path_factory):
+    return tidewarp.assign(town, out=tmp_path_factory.mktemp("study"), counts=town.counts, workers=2)
+
+
+def test_the_example_converges_alike_on_workers_and_in_one_process(town, study):
+    assert study.converged and study.gap < 0.01 and study.final.finished
+    assert len(study.table("iterations")) == study.summary["iterations"] and "skims" in study.tables
+    lines = []
+    alone = tidewarp.assign(town, out="alone", sequential=True, progress=lines.append)
+    assert alone.summary["digest"] == study.summary["digest"]
+    assert sum(line.startswith("iteration") for line in lines) == study.summary["iterations"]
+
+
+def test_ctrl_c_leaves_a_study_to_resume(town, study):
+    def press_ctrl_c(line):
+        if line.startswith("iteration"):
+            raise KeyboardInterrupt
+
+    with pytest.raises(tidewarp.Interrupted):
+        tidewarp.assign(town, out="study", workers=2, progress=press_ctrl_c)
+    assert isinstance(tidewarp.open("study"), tidewarp.Study) and not tidewarp.open("study").finished
+    assert tidewarp.resume("study").summary["digest"] == study.summary["digest"]
+
+
+def test_a_project_is_judged_alike_from_a_sample_once_it_is_scaled_up(town, study):
+    quick = {"project": town.project, "seeds": 2, "sequential": True}
+    whole = tidewarp.compare(study, out="whole", **quick)
+    assert whole.effect == "saves" and "saves" in repr(tidewarp.open("whole"))
+    with pytest.warns(tidewarp.ResultWarning) as warnings:
+        half = tidewarp.import_network("gmns", town.path / "network", out="half", sample=0.5)
+        half_study = tidewarp.assign(half, out="half/study", sequential=True)
+        sampled = tidewarp.compare(half_study, out="half/bridge", **quick)
+    assert sum("50% sample" in str(warning.message) for warning in warnings) == 2
+    assert half_study.summary["vehicle_hours"] == pytest.approx(study.summary["vehicle_hours"], rel=0.1)
+    assert sampled.summary["project_vehicle_hours"] == pytest.approx(
+        whole.summary["project_vehicle_hours"], rel=0.1
+    )
+    bridged = [
+        each.frame("link_changes").query("link_id == 'Garden Bridge'").change.sum()
+        for each in [sampled, whole]
+    ]
+    assert bridged[0] == pytest.approx(bridged[1], rel=0.1)
+
+
+def test_the_readme_works_as_it_is_written(capsys):
+    code = re.search("```python\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)[1]
+    exec(code, {})
+    assert capsys.readouterr().out == "saves\n"
+
+
+def test_the_notebook_shows_progress_and_judges_the_project(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    notebook, shown = nbformat.read(ROOT / "examples/first-study.ipynb", as_version=4), []
+
+    class Watcher(nbclient.NotebookClient):
+        def process_message(self, message, *rest):
+            if message["msg_type"] == "update_display_data":
+                shown.append(message["content"]["data"]["text/html"])
+            return super().process_message(message, *rest)
+
+    Watcher(notebook).execute()
+    outputs = [output for cell in notebook.cells for output in cell.get("outputs", [])]
+    assert re.match(r"The bridge saves [1-9]\d* vehicle-hours", outputs[-1].text)
+    assert any(re.match("<progress.*iteration +2 ", html) for html in shown)
+    assert sum("image/png" in output.get("data", {}) for output in outputs) == 4
+    assert not any("ResultWarning" in output.get("text", "") for output in outputs)

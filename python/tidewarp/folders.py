@@ -1,0 +1,255 @@
+"""What the commands leave behind. These classes hold only a path, and read their folder when they are asked."""
+
+import html
+import json
+from dataclasses import dataclass
+from importlib.util import find_spec
+from itertools import takewhile
+from pathlib import Path
+from typing import Any, ClassVar, NamedTuple
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset
+
+from . import program
+from .errors import BadInput
+from .options import StrPath
+
+# Ids are text, however much they look like numbers.
+TEXT_COLUMNS = dict.fromkeys(["link_id", "node_id", "from_node_id", "to_node_id", "street"], str)
+
+
+@dataclass(frozen=True, repr=False)
+class Network:
+    """An imported network with its demand. Pass it wherever a scenario is wanted."""
+
+    path: Path
+
+    @property
+    def scenario(self) -> Path:
+        return self.path / "scenario.toml"
+
+    @property
+    def notes(self) -> list[str]:
+        """What the import made, and what it guessed, repaired or left out."""
+        lines = self.scenario.read_text(encoding="utf-8").splitlines()
+        return [line.lstrip("# ") for line in takewhile(lambda line: line.startswith("#"), lines)]
+
+    def links(self) -> pd.DataFrame:
+        """The links as they were read."""
+        return read_links(self.path)
+
+    def __fspath__(self) -> str:
+        return str(self.scenario)
+
+    def __repr__(self) -> str:
+        return "\n  ".join(self.notes)
+
+
+class Example(Network):
+    """A small made-up town."""
+
+    @property
+    def counts(self) -> Path:
+        return self.path / "counts.csv"
+
+    @property
+    def project(self) -> Path:
+        return self.path / "project.toml"
+
+
+class Results:
+    """A folder of Parquet tables, with a record of how the work went."""
+
+    RECORD: ClassVar[str]
+
+    def __init__(self, path: StrPath) -> None:
+        self.path = Path(path).absolute()
+
+    @property
+    def summary(self) -> dict[str, Any]:
+        """The folder's JSON record. Work that goes on, or was killed, may have none yet."""
+        file = self.path / self.RECORD
+        return dict(json.loads(file.read_bytes())) if file.exists() else {"state": "running"}
+
+    @property
+    def finished(self) -> bool:
+        return bool(self.summary["state"] == "finished")
+
+    @property
+    def warnings(self) -> list[str]:
+        return list(self.summary.get("warnings", []))
+
+    @property
+    def report(self) -> Path:
+        """The page of maps and charts, to open in a browser."""
+        return self.path / "report.html"
+
+    @property
+    def tables(self) -> list[str]:
+        return sorted(name for name in {entry.stem for entry in self.path.iterdir()} if self._files(name))
+
+    def dataset(self, name: str) -> pyarrow.dataset.Dataset:
+        """A table that is not read yet, for one that is too large for memory."""
+        files = self._files(name)
+        if not files:
+            raise KeyError(f"{self.path} has no table {name!r}, but has {self.tables}")
+        return pyarrow.dataset.dataset(files)
+
+    def table(self, name: str, columns: list[str] | None = None) -> pa.Table:
+        """A table's saved rows, in order. Times are milliseconds from midnight."""
+        return self.dataset(name).to_table(columns=columns)
+
+    def frame(self, name: str, columns: list[str] | None = None) -> pd.DataFrame:
+        """The same as `table`, for pandas."""
+        return self.table(name, columns).to_pandas()
+
+    def _files(self, name: str) -> list[Path]:
+        patterns = [f"{name}.parquet", f"{name}/part-*.parquet", f"{name}/tail.parquet"]
+        return [file for pattern in patterns for file in sorted(self.path.glob(pattern))]
+
+    def _outcome(self) -> str:
+        raise NotImplementedError
+
+    def __fspath__(self) -> str:
+        return str(self.path)
+
+    def __repr__(self) -> str:
+        outcome = self._outcome() if self.finished else "not finished"
+        return f"<{type(self).__name__} in {self.path.name}: {outcome}>"
+
+    def show(self, height: int = 800) -> "Page":
+        """The report, as the last expression of a notebook's cell."""
+        return Page(self.report, height)
+
+
+class Page(NamedTuple):
+    path: Path
+    height: int
+
+    def _repr_html_(self) -> str:
+        page = html.escape(self.path.read_text(encoding="utf-8"))
+        return f'<iframe srcdoc="{page}" width="100%" height="{self.height}" style="border: 0"></iframe>'
+
+
+class Run(Results):
+    """One simulation. Traffic has the tables `trips` and `link_stats`."""
+
+    RECORD = "summary.json"
+
+    @property
+    def expansion(self) -> float:
+        """The real vehicles that each simulated one stands for. This run's tables count simulated ones."""
+        file = self.path / "demand.json"
+        return float(json.loads(file.read_bytes())["expansion"]) if file.exists() else 1.0
+
+    def links(self) -> pd.DataFrame:
+        """A row for each link, with its `total_volume`, which is multiplied by `expansion`.
+
+        With geopandas installed, it is a GeoDataFrame with the further columns of `links.fgb`.
+        """
+        has_labels = (self.path / "links.csv").exists()
+        labels = read_links(self.path) if has_labels else pd.DataFrame({"link": []}, dtype="int64")
+        if find_spec("geopandas"):
+            layer = self._layer()
+            # A network without coordinates has no lines.
+            if len(layer):
+                return layer.merge(labels[["link", *labels.columns.difference(layer.columns)]], how="left")
+        sums = self.table("link_stats", ["link", "volume"]).group_by("link").aggregate([("volume", "sum")])
+        links = labels.merge(sums.to_pandas(), on="link", how="outer")
+        volumes = (links.pop("volume_sum").fillna(0) * self.expansion).round().astype("int64")
+        return links.assign(total_volume=volumes, expansion=self.expansion)
+
+    def _layer(self) -> pd.DataFrame:
+        import geopandas
+
+        file = self.path / "links.fgb"
+        if not file.exists():
+            program.call("report", [self.path], {"geometry": True}, progress=False)
+        return geopandas.read_file(file).sort_values("link", ignore_index=True)
+
+    def _outcome(self) -> str:
+        return ", ".join(f"{rows:,} rows of {table}" for table, rows in self.summary["rows"].items())
+
+
+class Study(Results):
+    """Route choice, iterated to equilibrium. Among its tables are `iterations` and `skims`."""
+
+    RECORD = "study.json"
+
+    @property
+    def converged(self) -> bool:
+        return bool(self.summary["converged"])
+
+    @property
+    def gap(self) -> float | None:
+        """The share of their time that drivers could still save by other routes."""
+        return self.summary.get("gap")
+
+    @property
+    def final(self) -> Run:
+        """The last loading."""
+        return Run(self.path / "final")
+
+    def links(self) -> pd.DataFrame:
+        return self.final.links()
+
+    def _outcome(self) -> str:
+        outcome = "converged" if self.converged else "did not converge"
+        return f"{outcome} in {self.summary['iterations']} iterations, with a gap of {self.gap:.2%}"
+
+
+class Interval(NamedTuple):
+    """A mean over seeds, and its 95% confidence interval."""
+
+    mean: float
+    low: float
+    high: float
+
+
+class Comparison(Results):
+    """A project against a study. The table `link_changes` says where traffic moved."""
+
+    RECORD = "comparison.json"
+
+    @property
+    def effect(self) -> str:
+        """`saves`, `costs`, or `none` if the interval includes zero."""
+        return str(self.summary["effect"])
+
+    @property
+    def vehicle_hours_saved(self) -> Interval:
+        return Interval(**self.summary["vehicle_hours_saved"])
+
+    @property
+    def base(self) -> Run:
+        """The last loading without the project, under the first seed."""
+        return Run(self.path / "base")
+
+    @property
+    def project(self) -> Run:
+        """The last loading with it."""
+        return Run(self.path / "project")
+
+    def _outcome(self) -> str:
+        mean, low, high = self.vehicle_hours_saved
+        if self.effect == "costs":
+            return f"costs {-mean:,.0f} vehicle-hours ({-high:,.0f} to {-low:,.0f})"
+        verdict = "saves" if self.effect == "saves" else "has no clear effect, and saves"
+        return f"{verdict} {mean:,.0f} vehicle-hours ({low:,.0f} to {high:,.0f})"
+
+
+def open(folder: StrPath) -> Run | Study | Comparison:
+    """Opens the folder that a command filled, here or on the command line, whether or not it finished."""
+    path = Path(folder)
+    if (path / "run.json").exists() or (path / Run.RECORD).exists():
+        return Run(path)
+    if (path / "chain-record.json").exists():
+        purpose = json.loads((path / "chain-record.json").read_bytes())["purpose"]
+        return Study(path) if "study" in purpose else Comparison(path)
+    raise BadInput(f"{path} holds no run, study or comparison")
+
+
+def read_links(folder: Path) -> pd.DataFrame:
+    return pd.read_csv(folder / "links.csv", dtype=TEXT_COLUMNS, keep_default_na=False)

@@ -1,0 +1,92 @@
+"""Keyword arguments, which are the program's options: `checkpoint_interval="1s"` is `--checkpoint-interval 1s`.
+
+`tidewarp COMMAND --help` explains them. Those that are not listed here are passed on too.
+"""
+
+import json
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Literal, TypedDict
+
+StrPath = str | os.PathLike[str]
+
+
+class EngineOptions(TypedDict, total=False):
+    """Where and how to compute. None of these changes a result."""
+
+    workers: int
+    machines: int
+    sequential: bool
+    cluster: str | Sequence[str]
+    credentials: StrPath
+    memory: str
+    copies: int
+    checkpoint_interval: str
+    no_report: bool
+
+
+class AssignOptions(EngineOptions, total=False):
+    gap: float | str
+    iterations: int
+    counts: StrPath
+    skim_minutes: int
+    keep_iterations: bool
+
+
+class CompareOptions(EngineOptions, total=False):
+    seeds: int
+    iterations: int
+    keep_iterations: bool
+
+
+class ResumeOptions(EngineOptions, total=False):
+    recompute: bool
+
+
+class ImportOptions(TypedDict, total=False):
+    network: StrPath
+    demand: StrPath
+    matrix: str
+    lookup: str
+    gravity: float
+    period: str
+    profile: Sequence[float]
+    demand_scale: float
+    sample: float
+    rounds: int
+    without_link: Sequence[str]
+    length_unit: str
+    speed_unit: str
+    time_unit: str | float
+    capacity_per: Literal["lane", "link"]
+    capacity_scale: float
+    centroids: Literal["zones", "none"]
+    zones: Literal["node-id", "zone-id"]
+    crs: str
+    accept: Sequence[Literal["lengths", "speeds", "capacities", "demand", "routes"]]
+
+
+def as_arguments(options: Mapping[str, object]) -> Iterator[str]:
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            yield flag
+        elif isinstance(value, Mapping):
+            yield from (f"{flag}={key}={as_setting(item)}" for key, item in value.items())
+        elif isinstance(value, list | tuple):
+            yield from (f"{flag}={item}" for item in value)
+        elif value is not None and value is not False:
+            yield f"{flag}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
+
+
+def as_setting(value: object) -> str:
+    """In TOML, but for a string on its own, which `--set` takes bare."""
+    return value if isinstance(value, str) else as_toml(value)
+
+
+def as_toml(value: object) -> str:
+    if isinstance(value, Mapping):
+        return "{" + ", ".join(f"{key} = {as_toml(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list | tuple):
+        return "[" + ", ".join(map(as_toml, value)) + "]"
+    return json.dumps(value, ensure_ascii=False) if isinstance(value, str | bool) else str(value)
