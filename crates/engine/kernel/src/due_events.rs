@@ -1,107 +1,107 @@
 //! The events of one visit, in order. All tiles share one list, so it stays in the processor's cache.
+//!
+//! Nothing is sorted. The visit's span of time is cut into so many buckets that few hold more than one event, and a
+//! bit for each finds the first that is occupied. Events that do share a bucket are put in order by a heap.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::num::NonZero;
 
 use bytemuck::Pod;
 use tidewarp_model::Time;
 
 use crate::envelope::Envelope;
+use crate::pending::{Key, Pending, Slot};
 
-/// Making room for a key moves those that are due before it. Past this many, a heap is cheaper.
-const MOST_KEYS_MOVED: usize = 2048;
+const WORDS: usize = 64;
+const BUCKETS: usize = 64 * WORDS;
+/// In place of a bucket's slot: its events are in the crowd.
+const CROWDED: Slot = Slot::MAX;
 
 pub struct DueEvents<E> {
-    /// They stay where they are put. Only their keys are moved about.
-    events: Vec<Envelope<E>>,
-    /// A rough time in the high half and a position in `events` in the low half. The next event's is last.
-    keys: Vec<u64>,
-    /// Events that fell due far down a long list. None of them is the next event.
-    crowd: BinaryHeap<Reverse<Envelope<E>>>,
-    /// Rough times count back from here, in units that make them fit.
-    horizon: Time,
+    /// A bit for each word of `occupied` that is not zero, and there a bit for each bucket that is not empty.
+    occupied_words: u64,
+    occupied: [u64; WORDS],
+    /// Meaningful for the occupied buckets only.
+    slots: [Slot; BUCKETS],
+    crowd: BinaryHeap<Reverse<(Envelope<E>, Slot)>>,
+    /// Buckets count from here, and are `2^shift` ticks long.
+    earliest: Time,
     shift: u32,
-    scratch: Vec<u32>,
 }
 
 impl<E: Pod + Ord> DueEvents<E> {
     pub fn new() -> Self {
-        let (events, keys, crowd, scratch) = Default::default();
-        Self { events, keys, crowd, horizon: 0, shift: 0, scratch }
+        let (occupied, slots) = ([0; WORDS], [0; BUCKETS]);
+        Self { occupied_words: 0, occupied, slots, crowd: BinaryHeap::new(), earliest: 0, shift: 0 }
     }
 
-    /// Lends out the empty list of events, and some scratch space. [`DueEvents::sort`] must follow.
-    pub fn start(&mut self, earliest: Time, horizon: Time) -> (&mut Vec<Envelope<E>>, &mut Vec<u32>) {
-        self.events.clear();
-        (self.horizon, self.shift) = (horizon, 32u32.saturating_sub((horizon - earliest).leading_zeros()));
-        (&mut self.events, &mut self.scratch)
-    }
-
-    /// In no particular order.
-    pub fn events(&self) -> &[Envelope<E>] {
-        &self.events
-    }
-
-    pub fn sort(&mut self) {
-        let mut keys = std::mem::take(&mut self.keys);
-        keys.extend(self.events.iter().zip(0..).map(|(event, position)| self.key(event.time, position)));
-        keys.sort_unstable();
-        for ties in keys.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
-            ties.sort_unstable_by(|&a, &b| self.event(b).cmp(self.event(a)));
-        }
-        self.keys = keys;
-    }
-
-    pub fn len(&self) -> usize {
-        self.keys.len()
-    }
-
-    /// For an event that falls due during the visit.
-    #[inline]
-    pub fn push(&mut self, event: Envelope<E>) {
-        let key = self.key(event.time, self.events.len() as u32);
-        let mut place = self.keys.partition_point(|&other| other < key);
-        if place > 0 && self.keys[place - 1] >> 32 == key >> 32 {
-            place = self.keys[..place].partition_point(|&other| *self.event(other) > event);
-        }
-        if self.keys.len() - place > MOST_KEYS_MOVED {
-            return self.crowd.push(Reverse(event));
-        }
-        self.keys.insert(place, key);
-        self.events.push(event);
-    }
-
-    pub fn peek(&self) -> Option<&Envelope<E>> {
-        self.keys.last().map(|&key| self.event(key))
+    /// Sets the times that may be pushed. The list must be empty.
+    pub fn start(&mut self, earliest: Time, horizon: Time) {
+        let bits = Time::BITS - (horizon - 1 - earliest).leading_zeros();
+        (self.earliest, self.shift) = (earliest, bits.saturating_sub(BUCKETS.ilog2()));
     }
 
     #[inline(always)]
-    pub fn pop(&mut self) -> Option<&Envelope<E>> {
-        let key = self.keys.pop()?;
-        if !self.crowd.is_empty() {
-            self.admit_from_crowd();
+    pub fn push(&mut self, Key { time, slot }: Key, pending: &Pending<E>) {
+        let bucket = self.bucket(time);
+        let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
+        if *word & bit != 0 {
+            return self.push_to_crowd(bucket, slot, pending);
         }
-        Some(self.event(key))
+        *word |= bit;
+        self.occupied_words |= 1 << (bucket / 64);
+        self.slots[bucket] = slot;
+    }
+
+    #[inline(always)]
+    pub fn pop(&mut self) -> Option<Slot> {
+        let word = NonZero::new(self.occupied_words)?.trailing_zeros() as usize;
+        let slot = self.slots[64 * word + NonZero::new(self.occupied[word])?.trailing_zeros() as usize];
+        if slot == CROWDED {
+            return self.pop_from_crowd();
+        }
+        self.clear_first(word);
+        Some(slot)
+    }
+
+    /// Takes out the next event if the anti-message that was just popped cancels it.
+    pub fn pop_cancelled_by(&mut self, anti: &Envelope<E>) -> Option<Slot> {
+        self.crowd.peek().filter(|Reverse((next, _))| anti.cancels(next))?;
+        self.pop_from_crowd()
     }
 
     #[cold]
-    fn admit_from_crowd(&mut self) {
-        if let Some(&Reverse(first)) = self.crowd.peek()
-            && self.peek().is_none_or(|next| first < *next)
-        {
-            self.crowd.pop();
-            self.push(first);
+    fn push_to_crowd(&mut self, bucket: usize, slot: Slot, pending: &Pending<E>) {
+        for slot in [std::mem::replace(&mut self.slots[bucket], CROWDED), slot] {
+            if slot != CROWDED {
+                self.crowd.push(Reverse((pending.get(slot).envelope(), slot)));
+            }
         }
     }
 
+    #[cold]
+    fn pop_from_crowd(&mut self) -> Option<Slot> {
+        let Reverse((event, slot)) = self.crowd.pop()?;
+        let bucket = self.bucket(event.time);
+        if self.crowd.peek().is_none_or(|Reverse((next, _))| self.bucket(next.time) != bucket) {
+            self.clear_first(bucket / 64);
+        }
+        Some(slot)
+    }
+
+    /// Empties the first bucket, which is in this word.
     #[inline(always)]
-    fn key(&self, time: Time, position: u32) -> u64 {
-        (self.horizon - time) >> self.shift << 32 | u64::from(position)
+    fn clear_first(&mut self, word: usize) {
+        let word = &mut self.occupied[word];
+        *word &= *word - 1;
+        self.occupied_words &= self.occupied_words - u64::from(*word == 0);
     }
 
     #[inline(always)]
-    fn event(&self, key: u64) -> &Envelope<E> {
-        &self.events[key as u32 as usize]
+    fn bucket(&self, time: Time) -> usize {
+        debug_assert!((time - self.earliest) >> self.shift < BUCKETS as Time);
+        ((time - self.earliest) >> self.shift) as usize % BUCKETS
     }
 }
 
@@ -113,25 +113,33 @@ mod tests {
     use super::*;
 
     #[test]
-    fn massed_events_come_out_in_order() {
-        let after = |now: Time, draw: u64| {
-            Envelope::new(now, &Sent { time: now + 1 + mix(draw) % 50, to: draw as u32 % 7, event: draw % 3 })
-        };
-        let first = (0..5 * MOST_KEYS_MOVED as u64).map(|draw| after(0, draw));
-        let mut expected: BinaryHeap<_> = first.clone().map(Reverse).collect();
-        let mut due_events = DueEvents::new();
-        due_events.start(0, 200).0.extend(first);
-        due_events.sort();
-        let (mut draws, mut was_crowded) = (0.., false);
-        while let Some(Reverse(event)) = expected.pop() {
-            assert!(due_events.pop() == Some(&event));
-            if event.time < 100 {
-                let next = after(event.time, draws.next().unwrap());
-                due_events.push(next);
-                expected.push(Reverse(next));
+    fn sparse_and_massed_events_come_out_in_order() {
+        for (count, delay) in [(10_000, 50), (50, 1 << 40), (3000, 100_000)] {
+            let after = |now: Time, draw: u64| {
+                let time = now + 1 + mix(draw) % delay;
+                Envelope::new(&Sent { time, sent: now, to: draw as u32 % 7, event: draw % 3, fingerprint: 0 })
+            };
+            let mut expected: BinaryHeap<_> = (0..count).map(|draw| Reverse(after(0, draw))).collect();
+            let (mut due_events, mut pending, mut draws) = (DueEvents::new(), Pending::new(), 0..);
+            let push = |event: Envelope<u64>, due_events: &mut DueEvents<u64>, pending: &mut Pending<u64>| {
+                pending.push(event.into());
+                pending.due().iter().for_each(|&key| due_events.push(key, pending));
+                pending.clear_due();
+            };
+            pending.make_due(crate::Sweep { horizon: 4 * delay, step: delay });
+            due_events.start(0, 4 * delay);
+            expected.iter().for_each(|&Reverse(event)| push(event, &mut due_events, &mut pending));
+            while let Some(Reverse(event)) = expected.pop() {
+                let slot = due_events.pop().unwrap();
+                assert!(pending.get(slot).envelope() == event);
+                pending.vacate(slot);
+                if event.time < 2 * delay {
+                    let next = after(event.time, draws.next().unwrap());
+                    push(next, &mut due_events, &mut pending);
+                    expected.push(Reverse(next));
+                }
             }
-            was_crowded |= !due_events.crowd.is_empty();
+            assert!(due_events.pop().is_none());
         }
-        assert!(was_crowded && due_events.pop().is_none());
     }
 }

@@ -17,14 +17,14 @@ pub struct Envelope<E> {
     pub time: Time,
     pub sent: Time,
     pub lp: LpId,
-    sign: u32,
+    pub sign: u32,
     pub payload: E,
 }
 
 impl<E: Pod + Ord> Envelope<E> {
-    #[inline]
-    pub fn new(sent: Time, event: &Sent<E>) -> Self {
-        Self { time: event.time, sent, lp: event.to, sign: POSITIVE, payload: event.event }
+    #[inline(always)]
+    pub fn new(&Sent { time, sent, to, event, .. }: &Sent<E>) -> Self {
+        Self { time, sent, lp: to, sign: POSITIVE, payload: event }
     }
 
     #[inline]
@@ -51,8 +51,9 @@ impl<E: Pod + Ord> Envelope<E> {
 impl<E: Pod + Ord> Ord for Envelope<E> {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.time, self.lp)
-            .cmp(&(other.time, other.lp))
+        { self.time }
+            .cmp(&{ other.time })
+            .then_with(|| { self.lp }.cmp(&{ other.lp }))
             .then_with(|| { self.payload }.cmp(&{ other.payload }))
             .then_with(|| (self.sent, self.sign).cmp(&(other.sent, other.sign)))
     }

@@ -1,7 +1,7 @@
 //! The Time Warp kernel: speculation, rollback, fossil collection and cuts. It owns no socket, clock or disk.
 //!
-//! A worker's LPs lie in tiles, and each tile is a small Time Warp of its own, with its own pending events and
-//! history. A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
+//! A worker's LPs lie in tiles, and each tile is a small Time Warp of its own, with its own pending events.
+//! A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
 //! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
 
 mod codec;
@@ -84,9 +84,9 @@ pub trait Kernel: Send {
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
     /// passed by [`Kernel::commit`]; `end + 1` closes the run.
     fn cut(&mut self, time: Time) -> Cut;
-    /// Lets history before `gvt` go. Each tile drops its fossils when it is next visited or collected.
+    /// Lets history before `gvt` go.
     fn commit(&mut self, gvt: Time);
-    /// Drops all fossils now, and returns spare memory.
+    /// Returns spare memory.
     fn collect(&mut self);
 
     fn footprint(&self) -> Footprint;

@@ -4,41 +4,52 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Journal, LpId, LpSet, Memory, Model, QueueChange, prefetch, prefetch_run};
+use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, QueueChange, aligned_vec};
 
 use crate::codec::{Garbled, Reader, Writer};
+use crate::history::Chain;
 
 /// A visit to a larger tile reads too few of its LPs for all to be worth loading.
 const PREFETCHED_LPS: usize = 80;
 
 pub struct Lps<M: Model> {
-    pub ids: LpSet,
-    pub states: Vec<M::State>,
-    /// Where each LP's cells begin, and then where the last one's end.
-    cell_starts: Vec<u32>,
+    records: Vec<Record<M::State>>,
     cells: Vec<M::Cell>,
     queues: Vec<Vec<VecDeque<M::Item>>>,
+    pub ids: LpSet,
 }
 
-/// The entries of a journal that one event made.
-pub struct Changes {
-    pub cells: Range<usize>,
-    pub queues: Range<usize>,
+/// What every event reads of its LP.
+#[derive(Clone, Copy)]
+struct Record<State> {
+    state: State,
+    chain: Chain,
+    first_cell: u32,
+    cells: u32,
+}
+
+impl<State> Record<State> {
+    #[inline(always)]
+    fn cells(&self) -> Range<usize> {
+        self.first_cell as usize..self.first_cell as usize + self.cells as usize
+    }
 }
 
 impl<M: Model> Lps<M> {
     pub fn zeroed(model: &M, constants: &M::TileConstants, ids: LpSet) -> Self {
-        let mut cell_starts = vec![0];
-        for lp in ids.iter() {
-            cell_starts.push(cell_starts[cell_starts.len() - 1] + model.cells(constants, lp) as u32);
-        }
-        Self {
-            states: vec![M::State::zeroed(); ids.len()],
-            cells: vec![M::Cell::zeroed(); cell_starts[ids.len()] as usize],
-            queues: vec![Vec::new(); ids.len()],
-            cell_starts,
-            ids,
-        }
+        let counts = || ids.iter().map(|lp| model.cells(constants, lp));
+        let cells = aligned_vec(M::Cell::zeroed(), counts().sum());
+        let mut end = (cells.len() - counts().sum::<usize>()) as u32;
+        let record = |cells: usize| {
+            end += cells as u32;
+            Record {
+                state: M::State::zeroed(),
+                chain: Chain::default(),
+                first_cell: end - cells as u32,
+                cells: cells as u32,
+            }
+        };
+        Self { records: counts().map(record).collect(), cells, queues: vec![Vec::new(); ids.len()], ids }
     }
 
     #[inline(always)]
@@ -47,34 +58,68 @@ impl<M: Model> Lps<M> {
     }
 
     #[inline(always)]
-    pub fn memory<'a>(&'a mut self, id: LpId, constants: &'a M::TileConstants) -> Memory<'a, M> {
-        let index = self.index(id);
-        let cells = &mut self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
-        Memory { id, constants, state: &mut self.states[index], cells, queues: &mut self.queues[index] }
+    pub fn chain(&mut self, index: usize) -> &mut Chain {
+        &mut self.records[index].chain
     }
 
-    pub fn prefetch_visit(&self) {
-        prefetch_run(self.cell_starts.as_ptr(), self.cell_starts.len().min(PREFETCHED_LPS));
+    pub fn chains(&self) -> impl Iterator<Item = Chain> {
+        self.records.iter().map(|record| record.chain)
+    }
+
+    #[inline(always)]
+    pub fn memory<'a>(&'a mut self, id: LpId, constants: &'a M::TileConstants) -> Memory<'a, M> {
+        self.open(self.index(id), id, constants).1
+    }
+
+    #[inline(always)]
+    pub fn open<'a>(
+        &'a mut self,
+        index: usize,
+        id: LpId,
+        constants: &'a M::TileConstants,
+    ) -> (&'a mut Chain, Memory<'a, M>) {
+        let record = &mut self.records[index];
+        let (cells, queues) = (&mut self.cells[record.cells()], &mut self.queues[index]);
+        (&mut record.chain, Memory { id, index, constants, state: &mut record.state, cells, queues })
+    }
+
+    pub fn prefetch_records(&self, lines: &mut Prefetcher) {
+        if self.records.len() <= PREFETCHED_LPS {
+            lines.add_all(&self.records);
+            self.ids.prefetch(lines);
+        }
     }
 
     /// Starts loading what an event will read.
-    #[inline]
-    pub fn prefetch(&self, model: &M, constants: &M::TileConstants, lp: LpId, event: &M::Event) {
+    #[inline(always)]
+    pub fn prefetch(
+        &self,
+        model: &M,
+        constants: &M::TileConstants,
+        lp: LpId,
+        event: &M::Event,
+        lines: &mut Prefetcher,
+    ) {
         let index = self.index(lp);
-        prefetch(&self.states[index]);
-        let cells = &self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize];
-        model.prefetch(constants, lp, cells, event);
+        if size_of::<M::Cell>() == 0 {
+            lines.add(self.records.as_ptr().wrapping_add(index));
+            model.prefetch(constants, index, self.cells.as_ptr(), event, lines);
+        } else {
+            let cells = self.cells.as_ptr().wrapping_add(self.records[index].first_cell as usize);
+            model.prefetch(constants, index, cells, event, lines);
+        }
     }
 
     /// Takes an LP back to where it was before its newest event.
-    pub fn restore(&mut self, lp: LpId, state: M::State, journal: &Journal<M>, changes: Changes) {
+    pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
         let index = self.index(lp);
-        self.states[index] = state;
-        for &(cell, before) in journal.cells.range(changes.cells).rev() {
-            self.cells[(self.cell_starts[index] + cell) as usize] = before;
+        self.records[index].state = state;
+        let cells = &mut self.cells[self.records[index].cells()];
+        for &(cell, before) in changes.cells.iter().rev() {
+            cells[cell as usize] = before;
         }
         let queues = &mut self.queues[index];
-        for &change in journal.queues.range(changes.queues).rev() {
+        for &change in changes.queues.iter().rev() {
             match change {
                 QueueChange::Pushed(queue) => _ = queues[queue as usize].pop_back(),
                 QueueChange::Popped(queue, item) => queues[queue as usize].push_front(item),
@@ -84,7 +129,7 @@ impl<M: Model> Lps<M> {
 
     /// Returns the memory of queues that have drained, and gives the bytes still in use.
     pub fn shrink(&mut self) -> usize {
-        let mut bytes = size_of_val(&*self.states) + size_of_val(&*self.cells) + size_of_val(&*self.queues);
+        let mut bytes = size_of_val(&*self.records) + size_of_val(&*self.cells) + size_of_val(&*self.queues);
         for queue in self.queues.iter_mut().flatten() {
             if queue.capacity() > 4 * queue.len() + 4 {
                 queue.shrink_to(2 * queue.len());
@@ -95,8 +140,8 @@ impl<M: Model> Lps<M> {
     }
 
     pub fn encode(&self, writer: &mut Writer) {
-        writer.slice(&self.states);
-        writer.slice(&self.cells);
+        self.records.iter().for_each(|record| writer.value(&record.state));
+        writer.slice(&self.cells[self.first_cell()..]);
         for queues in &self.queues {
             writer.count(queues.len());
             queues.iter().for_each(|queue| writer.list(queue));
@@ -105,12 +150,19 @@ impl<M: Model> Lps<M> {
 
     /// Fills in LPs that are still zeroed.
     pub fn decode(&mut self, reader: &mut Reader) -> Result<(), Garbled> {
-        reader.fill(&mut self.states)?;
-        reader.fill(&mut self.cells)?;
+        for record in &mut self.records {
+            record.state = reader.value()?;
+        }
+        let first = self.first_cell();
+        reader.fill(&mut self.cells[first..])?;
         for queues in &mut self.queues {
             *queues = (0..reader.count()?).map(|_| reader.list()).collect::<Result<_, _>>()?;
         }
         Ok(())
+    }
+
+    fn first_cell(&self) -> usize {
+        self.records.first().map_or(self.cells.len(), |record| record.first_cell as usize)
     }
 }
 
@@ -118,8 +170,7 @@ impl<M: Model> Clone for Lps<M> {
     fn clone(&self) -> Self {
         Self {
             ids: self.ids.clone(),
-            states: self.states.clone(),
-            cell_starts: self.cell_starts.clone(),
+            records: self.records.clone(),
             cells: self.cells.clone(),
             queues: self.queues.clone(),
         }

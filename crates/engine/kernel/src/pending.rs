@@ -1,127 +1,233 @@
-//! The events that wait in a tile between visits.
+//! The events that wait in a tile.
 //!
-//! They are not sorted until they are due. A visit scans for them instead, which reads memory in order, and
-//! three rungs keep those scans short.
+//! An event is written once, into a slot, and stays there until it runs. Only its key is moved about. Keys are not
+//! sorted until they are due: a visit scans for them instead, and three rungs keep those scans short.
 
-use bytemuck::Pod;
-use tidewarp_model::{Time, prefetch, prefetch_run};
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{LpId, Prefetcher, Time};
 
 use crate::Sweep;
-use crate::due_events::DueEvents;
 use crate::envelope::Envelope;
 
 /// Events within this many steps are scanned at every visit, and the rest about once in this many visits.
 const SOON_STEPS: Time = 10;
-const PREFETCHED_EVENTS: usize = 160;
+const DUE: usize = 0;
+const SOON: usize = 1;
+const FAR: usize = 2;
 
+/// A place for an event, among a tile's.
+pub type Slot = u32;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub struct Key {
+    pub time: Time,
+    pub slot: Slot,
+}
+
+/// What a slot holds: an envelope that is not packed, so that a handler can read the payload where it lies.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+pub struct Stored<E> {
+    pub time: Time,
+    sent: Time,
+    pub lp: LpId,
+    sign: u32,
+    pub payload: E,
+    pub fingerprint: u64,
+}
+
+impl<E: Pod + Ord> Stored<E> {
+    #[inline(always)]
+    pub fn new(Envelope { time, sent, lp, sign, payload }: Envelope<E>, fingerprint: u64) -> Self {
+        Self { time, sent, lp, sign, payload, fingerprint }
+    }
+
+    #[inline(always)]
+    pub fn envelope(&self) -> Envelope<E> {
+        Envelope { time: self.time, sent: self.sent, lp: self.lp, sign: self.sign, payload: self.payload }
+    }
+}
+
+impl<E: Pod + Ord> From<Envelope<E>> for Stored<E> {
+    #[inline(always)]
+    fn from(event: Envelope<E>) -> Self {
+        Self::new(event, event.fingerprint())
+    }
+}
+
+#[repr(C)]
 pub struct Pending<E> {
-    /// Behind the last horizon, so that a visit for a straggler scans nothing else.
-    late: Rung<E>,
-    soon: Rung<E>,
-    far: Rung<E>,
+    /// From other tiles. They get slots only when this one is next in the cache.
+    inbox: Vec<Envelope<E>>,
+    earliest_in_inbox: Time,
+    slots: Vec<Stored<E>>,
+    /// The slot that was vacated last is used first, since it is in the cache.
+    vacant: Vec<Slot>,
+    /// `DUE` has the keys before `soon_from`, which is the last horizon, and `FAR` those from `far_from` on.
+    rungs: [Vec<Key>; 3],
+    earliest: [Time; 3],
     soon_from: Time,
     far_from: Time,
 }
 
-struct Rung<E> {
-    events: Vec<Envelope<E>>,
-    earliest: Time,
-}
-
 impl<E: Pod + Ord> Pending<E> {
     pub fn new() -> Self {
-        Self { late: Rung::new(), soon: Rung::new(), far: Rung::new(), soon_from: 0, far_from: 0 }
+        let (inbox, slots, vacant, rungs) = Default::default();
+        let (earliest_in_inbox, earliest) = (Time::MAX, [Time::MAX; 3]);
+        Self { inbox, earliest_in_inbox, slots, vacant, rungs, earliest, soon_from: 0, far_from: 0 }
     }
 
-    /// Says whether memory had to grow.
+    /// Takes an event from another tile, and says whether memory had to grow.
     #[inline(always)]
-    pub fn push(&mut self, event: Envelope<E>) -> bool {
-        let rung = if event.time < self.soon_from {
-            &mut self.late
-        } else if event.time < self.far_from {
-            &mut self.soon
-        } else {
-            &mut self.far
-        };
-        let grows = rung.events.len() == rung.events.capacity();
-        rung.push(event);
+    pub fn receive(&mut self, event: &Envelope<E>) -> bool {
+        let grows = self.inbox.len() == self.inbox.capacity();
+        self.earliest_in_inbox = self.earliest_in_inbox.min(event.time);
+        self.inbox.extend_from_slice(std::slice::from_ref(event));
         grows
     }
 
-    pub fn earliest(&self) -> Time {
-        self.late.earliest.min(self.soon.earliest).min(self.far.earliest)
-    }
-
-    /// Starts loading the first events that a visit scans. The processor follows a longer run by itself.
-    pub fn prefetch_visit(&self) {
-        prefetch_run(self.soon.events.as_ptr(), self.soon.events.len().min(PREFETCHED_EVENTS));
-    }
-
-    /// Moves the events before the horizon to the due events.
-    pub fn take_due(&mut self, Sweep { horizon, step }: Sweep, due_events: &mut DueEvents<E>) {
-        let (due, positions) = due_events.start(self.earliest(), horizon);
-        if horizon.saturating_add(step) > self.far_from {
-            self.far_from = horizon.saturating_add(step.saturating_mul(SOON_STEPS));
-            self.far.take_before(self.far_from, positions, |event| self.soon.push(event));
-        }
-        for rung in [&mut self.late, &mut self.soon, &mut self.far] {
-            rung.take_before(horizon, positions, |event| due.push(event));
-        }
-        self.soon_from = horizon;
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.rungs().into_iter().flat_map(|rung| &rung.events)
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.rungs().iter().map(|rung| rung.events.capacity()).sum::<usize>() * size_of::<Envelope<E>>()
-    }
-
-    pub fn shrink(&mut self) {
-        for Rung { events, .. } in [&mut self.late, &mut self.soon, &mut self.far] {
-            if events.capacity() > 4 * events.len() + 32 {
-                events.shrink_to(2 * events.len());
-            }
-        }
-    }
-
-    fn rungs(&self) -> [&Rung<E>; 3] {
-        [&self.late, &self.soon, &self.far]
-    }
-}
-
-impl<E: Pod> Rung<E> {
-    fn new() -> Self {
-        Self { events: Vec::new(), earliest: Time::MAX }
+    #[inline(always)]
+    pub fn push(&mut self, stored: Stored<E>) {
+        self.push_with(|| stored);
     }
 
     #[inline(always)]
-    fn push(&mut self, event: Envelope<E>) {
-        self.earliest = self.earliest.min(event.time);
-        self.events.push(event);
-        prefetch(self.events.as_ptr_range().end.wrapping_add(2));
+    pub fn push_with(&mut self, make: impl FnOnce() -> Stored<E>) {
+        let slot = self.vacant.pop().unwrap_or_else(|| self.new_slot());
+        let stored = &mut self.slots[slot as usize];
+        *stored = make();
+        let time = stored.time;
+        self.file(Key { time, slot });
     }
 
-    #[inline]
-    fn take_before(&mut self, limit: Time, positions: &mut Vec<u32>, mut take: impl FnMut(Envelope<E>)) {
-        if self.earliest >= limit {
+    #[inline(always)]
+    pub fn file(&mut self, key: Key) {
+        let rung = usize::from(key.time >= self.soon_from) + usize::from(key.time >= self.far_from);
+        self.earliest[rung] = self.earliest[rung].min(key.time);
+        self.rungs[rung].push(key);
+    }
+
+    #[inline(always)]
+    pub fn get(&self, slot: Slot) -> &Stored<E> {
+        &self.slots[slot as usize]
+    }
+
+    /// For an event whose key has been taken.
+    #[inline(always)]
+    pub fn vacate(&mut self, slot: Slot) {
+        self.vacant.push(slot);
+    }
+
+    pub fn earliest(&self) -> Time {
+        self.earliest.into_iter().fold(self.earliest_in_inbox, Time::min)
+    }
+
+    /// Asks for what [`Pending::make_due`] reads.
+    pub fn prefetch_keys(&self, lines: &mut Prefetcher) {
+        lines.add_all(&self.rungs[SOON]);
+        lines.add_all(&self.inbox);
+        lines.add(self.vacant.as_ptr_range().end.wrapping_sub(1));
+        lines.add(self.rungs[FAR].as_ptr_range().end);
+    }
+
+    /// Asks for the due events, and for the slots that those in the inbox will take.
+    pub fn prefetch_slots(&self, lines: &mut Prefetcher) {
+        let vacant = self.vacant.iter().rev().take(self.inbox.len() + 4).copied();
+        for slot in self.due().iter().map(|key| key.slot).chain(vacant) {
+            lines.add(self.slots.as_ptr().wrapping_add(slot as usize));
+        }
+    }
+
+    /// Makes the events before the horizon due, and no others.
+    pub fn make_due(&mut self, Sweep { horizon, step }: Sweep) {
+        if horizon.saturating_add(step) > self.far_from {
+            self.far_from = horizon.saturating_add(step.saturating_mul(SOON_STEPS));
+            self.move_before(self.far_from, FAR, SOON);
+        }
+        if horizon < std::mem::replace(&mut self.soon_from, horizon) {
+            self.earliest[DUE] = Time::MAX;
+            std::mem::take(&mut self.rungs[DUE]).into_iter().for_each(|key| self.file(key));
+        }
+        self.move_before(horizon, SOON, DUE);
+    }
+
+    pub fn empty_inbox(&mut self) {
+        for index in 0..self.inbox.len() {
+            self.push(self.inbox[index].into());
+        }
+        self.inbox.clear();
+        self.earliest_in_inbox = Time::MAX;
+    }
+
+    #[inline(always)]
+    pub fn due(&self) -> &[Key] {
+        &self.rungs[DUE]
+    }
+
+    /// The caller has taken the due keys.
+    #[inline(always)]
+    pub fn clear_due(&mut self) {
+        self.rungs[DUE].clear();
+        self.earliest[DUE] = Time::MAX;
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Envelope<E>> {
+        self.rungs.iter().flatten().map(|key| self.get(key.slot).envelope()).chain(self.inbox.iter().copied())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.inbox.capacity() * size_of::<Envelope<E>>()
+            + self.slots.capacity() * size_of::<Stored<E>>()
+            + self.vacant.capacity() * size_of::<Slot>()
+            + self.rungs.iter().map(Vec::capacity).sum::<usize>() * size_of::<Key>()
+    }
+
+    /// Returns memory if most slots are vacant.
+    pub fn shrink(&mut self) {
+        let count = self.slots.len() - self.vacant.len();
+        if self.slots.len() > 3 * count + 32 {
+            let mut slots = Vec::with_capacity(count + count / 2);
+            for keys in &mut self.rungs {
+                for key in &mut *keys {
+                    slots.push(self.slots[key.slot as usize]);
+                    key.slot = slots.len() as Slot - 1;
+                }
+                keys.shrink_to(2 * keys.len());
+            }
+            (self.slots, self.vacant) = (slots, Vec::new());
+            self.inbox.shrink_to_fit();
+        }
+    }
+
+    #[cold]
+    fn new_slot(&mut self) -> Slot {
+        self.slots.push(Stored::new(Envelope::zeroed(), 0));
+        self.slots.len() as Slot - 1
+    }
+
+    fn move_before(&mut self, limit: Time, from: usize, to: usize) {
+        if self.earliest[from] >= limit {
             return;
         }
+        self.earliest[to] = self.earliest[to].min(self.earliest[from]);
+        let [keys, taken] = self.rungs.get_disjoint_mut([from, to]).expect("the rungs differ");
+        let (mut kept, mut earliest) = (0, Time::MAX);
         // Whether an event is due is a coin toss, so the scan has no branch to guess wrongly.
-        if positions.len() < self.events.len() {
-            positions.resize(self.events.len(), 0);
+        let mut batch = [Key::zeroed(); 64];
+        for first in (0..keys.len()).step_by(batch.len()) {
+            let (mut count, keys) = (0, &mut keys[..]);
+            for index in first..keys.len().min(first + batch.len()) {
+                let key = keys[index];
+                let is_due = key.time < limit;
+                (batch[count % 64], keys[kept]) = (key, key);
+                count += usize::from(is_due);
+                kept += usize::from(!is_due);
+                earliest = earliest.min(std::hint::select_unpredictable(is_due, Time::MAX, key.time));
+            }
+            taken.extend_from_slice(&batch[..count]);
         }
-        let (mut found, mut earliest) = (0, Time::MAX);
-        for (position, event) in self.events.iter().enumerate() {
-            let is_due = event.time < limit;
-            positions[found] = position as u32;
-            found += usize::from(is_due);
-            earliest = earliest.min(std::hint::select_unpredictable(is_due, Time::MAX, event.time));
-        }
-        self.earliest = earliest;
-        for &position in positions[..found].iter().rev() {
-            take(self.events.swap_remove(position as usize));
-        }
+        keys.truncate(kept);
+        self.earliest[from] = earliest;
     }
 }

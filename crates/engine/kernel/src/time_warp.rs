@@ -12,9 +12,9 @@ use crate::tile::{Scratch, Tile};
 use crate::{Activity, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const ABSENT: u32 = u32::MAX;
-/// How many times what they need the tiles' histories may keep allocated: in the ordinary way, and when short.
+/// How many times what it needs the history may keep allocated: in the ordinary way, and when short.
 const EASY_SLACK: usize = 8;
-const TIGHT_SLACK: usize = 2;
+const TIGHT_SLACK: usize = 1;
 
 pub struct TimeWarp<M: Model> {
     tiles: Vec<Tile<M>>,
@@ -47,7 +47,7 @@ impl<M: Model> TimeWarp<M> {
     }
 
     fn insert(&mut self, mut tile: Tile<M>) {
-        tile.shrink(EASY_SLACK);
+        tile.shrink();
         let slot = self.tiles.len();
         self.slots[tile.id as usize] = slot as u32;
         self.next_times.push(tile.pending.earliest());
@@ -71,12 +71,12 @@ impl<M: Model> TimeWarp<M> {
 
     /// Says whether the event is for another worker.
     #[inline(always)]
-    fn deliver(&mut self, event: Envelope<M::Event>) -> bool {
+    fn deliver(&mut self, event: &Envelope<M::Event>) -> bool {
         let tile = self.scratch.spec.tile_of(&*self.scratch.model, event.lp);
         let slot = self.slots[tile as usize] as usize;
-        let Some(here) = self.tiles.get_mut(slot) else { return self.outboxes.put(tile, event) };
+        let Some(here) = self.tiles.get_mut(slot) else { return self.outboxes.put(tile, *event) };
         self.next_times[slot] = self.next_times[slot].min(event.time);
-        if here.pending.push(event) {
+        if here.pending.receive(event) {
             self.measure(slot);
         }
         false
@@ -84,24 +84,45 @@ impl<M: Model> TimeWarp<M> {
 
     fn deliver_held(&mut self) {
         for event in self.outboxes.take_held() {
-            self.deliver(event);
+            self.deliver(&event);
+        }
+    }
+
+    /// Asks for what a visit still lacks at once, and lists what the next three will need, to be fetched during it.
+    fn prefetch(&mut self, slot: usize, sweep: Sweep) {
+        let Self { tiles, next_times, scratch, .. } = self;
+        tiles[slot].pending.make_due(sweep);
+        tiles[slot].prefetch_lps(scratch);
+        scratch.lines.finish();
+        let is_due = |ahead: usize| next_times.get(slot + ahead).is_some_and(|&time| time < sweep.horizon);
+        if is_due(1) {
+            tiles[slot + 1].prefetch_lps(scratch);
+        }
+        if is_due(2) {
+            tiles[slot + 2].prefetch_events(sweep, scratch);
+        }
+        if is_due(3) {
+            tiles[slot + 3].prefetch_keys(scratch);
+        }
+        if is_due(4) {
+            scratch.lines.add_all(&tiles[slot + 4..=slot + 4]);
         }
     }
 
     /// Runs one tile, and says when that ended.
     fn visit(&mut self, slot: usize, sweep: Sweep, began: Duration, clock: Clock) -> Duration {
-        self.tiles[slot].collect_fossils(self.gvt);
         let visited = self.tiles[slot].visit(sweep, &mut self.scratch);
         self.settle(slot);
         let ended = clock();
-        self.tiles[slot].leave(visited, ended - began);
+        self.tiles[slot].leave(visited, ended - began, &mut self.scratch.history);
         ended
     }
 
     /// Sends on what a tile has just produced, and notes what has become of it.
     fn settle(&mut self, slot: usize) {
         let mut outgoing = std::mem::take(&mut self.scratch.outgoing);
-        let remote = outgoing.drain(..).map(|event| u64::from(self.deliver(event))).sum();
+        let remote = outgoing.iter().map(|event| u64::from(self.deliver(event))).sum();
+        outgoing.clear();
         self.scratch.outgoing = outgoing;
         self.scratch.activity.remote_messages += remote;
         self.tiles[slot].count_remote_messages(remote);
@@ -116,14 +137,33 @@ impl<M: Model> TimeWarp<M> {
     fn account(&mut self, slot: usize, new: Footprint) {
         let (old, all) = (std::mem::replace(&mut self.footprints[slot], new), &mut self.footprint);
         all.total = all.total + new.total - old.total;
-        all.history = all.history + new.history - old.history;
         all.rows = all.rows + new.rows - old.rows;
     }
 
-    fn collect_with(&mut self, slack: usize) {
+    /// Drops the oldest visit from the history, if it is a fossil.
+    fn collect_fossil(&mut self) -> bool {
+        let Some(visit) = self.scratch.history.pop_fossil(self.gvt) else { return false };
+        if let Some(tile) = self.tiles.get_mut(self.slots[visit.tile as usize] as usize) {
+            tile.commit(visit);
+        }
+        true
+    }
+
+    /// Writes the history again without what has been undone.
+    fn compact_history(&mut self) {
+        for _ in 0..self.scratch.history.visits() {
+            if !self.collect_fossil()
+                && let Some(tile) = self.scratch.history.oldest_tile()
+            {
+                self.tiles[self.slots[tile as usize] as usize].move_oldest_visit(&mut self.scratch.history);
+            }
+        }
+    }
+
+    fn shrink(&mut self, slack: usize) {
+        self.scratch.history.shrink(slack);
         for slot in 0..self.tiles.len() {
-            self.tiles[slot].collect_fossils(self.gvt);
-            self.tiles[slot].shrink(slack);
+            self.tiles[slot].shrink();
             self.measure(slot);
         }
     }
@@ -136,7 +176,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn adopt(&mut self, bytes: &[u8]) -> Result<(), Garbled> {
-        let tile = Tile::decode(bytes, &self.scratch)?;
+        let tile = Tile::decode(bytes, &mut self.scratch)?;
         if self.slots[tile.id as usize] != ABSENT {
             return Err(Garbled);
         }
@@ -152,11 +192,9 @@ impl<M: Model> Kernel for TimeWarp<M> {
         let mut released = Vec::new();
         for slot in (0..self.tiles.len()).rev() {
             if let Some(to) = self.outboxes.foreign_owner(self.tiles[slot].id) {
-                let mut tile = self.remove(slot);
-                tile.collect_fossils(self.gvt);
-                let lps = tile.lp_count();
-                let bytes = tile.encode(&mut self.scratch.writer);
-                released.push(Released { to, lps, next_time: tile.pending.earliest(), bytes });
+                let tile = self.remove(slot);
+                let (lps, next_time) = (tile.lp_count(), tile.pending.earliest());
+                released.push(Released { to, lps, next_time, bytes: tile.encode(&mut self.scratch) });
             }
         }
         // Events held for a tile that never came must follow it too.
@@ -169,7 +207,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
-        for &event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(events).map_err(|_| Garbled)? {
+        for event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(events).map_err(|_| Garbled)? {
             if event.lp >= self.scratch.spec.lps {
                 return Err(Garbled);
             }
@@ -204,9 +242,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
                 return true;
             };
             self.cursor = slot + 1;
-            if self.next_times.get(self.cursor).is_some_and(|&time| time < sweep.horizon) {
-                self.tiles[self.cursor].prefetch_visit();
-            }
+            self.prefetch(slot, sweep);
             now = self.visit(slot, sweep, now, clock);
             if now >= deadline {
                 return false;
@@ -231,7 +267,8 @@ impl<M: Model> Kernel for TimeWarp<M> {
             self.tiles[slot].retreat(time.max(self.gvt).max(1), &mut self.scratch);
             self.settle(slot);
         }
-        self.collect_with(TIGHT_SLACK);
+        self.compact_history();
+        self.shrink(TIGHT_SLACK);
     }
 
     fn cut(&mut self, time: Time) -> Cut {
@@ -239,7 +276,6 @@ impl<M: Model> Kernel for TimeWarp<M> {
         let rows = vec![Vec::new(); self.scratch.spec.tables.len()];
         let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
         for slot in 0..self.tiles.len() {
-            self.tiles[slot].collect_fossils(time);
             self.tiles[slot].cut(time, &mut self.scratch, &mut cut);
             self.measure(slot);
         }
@@ -248,18 +284,20 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn commit(&mut self, gvt: Time) {
         self.gvt = gvt;
+        while self.collect_fossil() {}
     }
 
     fn collect(&mut self) {
-        self.collect_with(TIGHT_SLACK);
+        self.shrink(TIGHT_SLACK);
     }
 
     fn footprint(&self) -> Footprint {
-        Footprint { total: self.footprint.total + self.outboxes.bytes(), ..self.footprint }
+        let history = self.scratch.history.bytes();
+        Footprint { total: self.footprint.total + history + self.outboxes.bytes(), history, ..self.footprint }
     }
 
     fn take_loads(&mut self) -> Vec<TileLoad> {
-        self.collect_with(EASY_SLACK);
+        self.shrink(EASY_SLACK);
         self.tiles.iter_mut().map(Tile::take_load).collect()
     }
 

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::{LpId, Model, ModelSpec, Time};
+use crate::hash::event_fingerprint;
+use crate::{Journal, LpId, Model, ModelSpec, QueueChange, Time};
 
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
@@ -12,6 +13,7 @@ pub struct Context<'a, M: Model> {
     /// What [`Model::constants`] built for the LP's tile.
     pub constants: &'a M::TileConstants,
     id: LpId,
+    index: usize,
     now: Time,
     phase: Phase,
     cells: &'a mut [M::Cell],
@@ -27,6 +29,12 @@ impl<M: Model> Context<'_, M> {
         self.id
     }
 
+    /// Its [`crate::LpSet::index`] among the LPs that [`Model::constants`] was given.
+    #[inline]
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
     /// The virtual time of the event that is being handled.
     #[inline]
     pub fn now(&self) -> Time {
@@ -34,16 +42,24 @@ impl<M: Model> Context<'_, M> {
     }
 
     /// Sends an event that is due `delay` ticks from now, which must be at least one.
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        let refusal = match self.phase {
+        let is_usual = self.phase == Phase::Event && delay > 0 && to < self.effects.lps;
+        if is_usual || self.may_send(to, delay) {
+            self.effects.send(self.now, self.now.saturating_add(delay), to, event);
+        }
+    }
+
+    #[cold]
+    fn may_send(&mut self, to: LpId, delay: Time) -> bool {
+        self.fail(match self.phase {
+            Phase::Start if to == self.id => return true,
+            Phase::Start => "a first event was sent to another LP",
             Phase::Event if delay == 0 => "an event was sent with no delay",
-            Phase::Event if to >= self.effects.lps => "an event was sent to an LP that does not exist",
-            Phase::Start if to != self.id => "a first event was sent to another LP",
+            Phase::Event => "an event was sent to an LP that does not exist",
             Phase::Close => "an event was sent after the end",
-            _ => return self.effects.sent.push(Sent { time: self.now.saturating_add(delay), to, event }),
-        };
-        self.fail(refusal);
+        });
+        false
     }
 
     /// Adds a row to a table of the spec. The engine supplies `time` and `lp`.
@@ -56,7 +72,8 @@ impl<M: Model> Context<'_, M> {
         if values.len() != largest.len() || values.iter().zip(largest).any(|(value, limit)| value > limit) {
             return self.fail("a row does not fit its table's columns");
         }
-        self.effects.rows[table].extend([self.now, self.id.into()].iter().chain(values));
+        self.effects.rows[table].extend_from_slice(&[self.now, self.id.into()]);
+        self.effects.rows[table].extend_from_slice(values);
     }
 
     /// Adds to a total of the spec. Only [`Model::close`] may.
@@ -80,10 +97,10 @@ impl<M: Model> Context<'_, M> {
     }
 
     /// Each call saves a copy of the cell, so take it once for several changes.
-    #[inline]
+    #[inline(always)]
     pub fn cell_mut(&mut self, index: usize) -> &mut M::Cell {
         let cell = &mut self.cells[index];
-        self.journal.cells.push_back((index as u32, *cell));
+        push_with(&mut self.journal.cells, || (index as u32, *cell));
         cell
     }
 
@@ -106,14 +123,14 @@ impl<M: Model> Context<'_, M> {
             self.queues.resize_with(queue + 1, VecDeque::new);
         }
         self.queues[queue].push_back(item);
-        self.journal.queues.push_back(QueueChange::Pushed(queue as u32));
+        self.journal.queues.push(QueueChange::Pushed(queue as u32));
     }
 
     /// Takes the oldest item out of a queue.
     #[inline]
     pub fn pop_front(&mut self, queue: usize) -> Option<M::Item> {
         let item = self.queues.get_mut(queue)?.pop_front()?;
-        self.journal.queues.push_back(QueueChange::Popped(queue as u32, item));
+        self.journal.queues.push(QueueChange::Popped(queue as u32, item));
         Some(item)
     }
 }
@@ -129,6 +146,7 @@ pub enum Phase {
 /// For engines: one LP's memory, lent for one call.
 pub struct Memory<'a, M: Model> {
     pub id: LpId,
+    pub index: usize,
     pub constants: &'a M::TileConstants,
     pub state: &'a mut M::State,
     pub cells: &'a mut [M::Cell],
@@ -146,8 +164,9 @@ impl<M: Model> Memory<'_, M> {
         effects: &mut Effects<M>,
         call: impl FnOnce(&mut Context<M>),
     ) {
-        let Self { id, constants, state, cells, queues } = self;
-        let mut context = Context { state, constants, id, now, phase, cells, queues, journal, effects };
+        let Self { id, index, constants, state, cells, queues } = self;
+        let mut context =
+            Context { state, constants, id, index, now, phase, cells, queues, journal, effects };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| call(&mut context))) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             context.fail(text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the model panicked"));
@@ -155,35 +174,12 @@ impl<M: Model> Memory<'_, M> {
     }
 }
 
-/// For engines: how to undo changes to cells and queues, oldest first.
-pub struct Journal<M: Model> {
-    /// A cell's position in its LP, and what it held.
-    pub cells: VecDeque<(u32, M::Cell)>,
-    pub queues: VecDeque<QueueChange<M::Item>>,
-}
-
-impl<M: Model> Journal<M> {
-    pub fn clear(&mut self) {
-        self.cells.clear();
-        self.queues.clear();
-    }
-}
-
-impl<M: Model> Default for Journal<M> {
-    fn default() -> Self {
-        Self { cells: VecDeque::new(), queues: VecDeque::new() }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub enum QueueChange<Item> {
-    Pushed(u32),
-    Popped(u32, Item),
-}
-
 /// For engines: what calls into the model did outside their LPs. The engine takes it away.
 pub struct Effects<M: Model> {
     pub sent: Vec<Sent<M::Event>>,
+    /// The earliest time among events sent, and the wrapping sum of their fingerprints, since the engine reset them.
+    pub earliest_sent: Time,
+    pub sent_sum: u64,
     /// For each table, whole rows one after another.
     pub rows: Vec<Vec<u64>>,
     pub totals: Vec<u64>,
@@ -198,6 +194,8 @@ impl<M: Model> Effects<M> {
             |table: &crate::Table| table.columns.iter().map(|column| column.kind.largest()).collect();
         Self {
             sent: Vec::new(),
+            earliest_sent: Time::MAX,
+            sent_sum: 0,
             rows: vec![Vec::new(); spec.tables.len()],
             totals: vec![0; spec.totals.len()],
             fault: None,
@@ -205,11 +203,28 @@ impl<M: Model> Effects<M> {
             largest_values: spec.tables.iter().map(largest).collect(),
         }
     }
+
+    #[inline(always)]
+    fn send(&mut self, now: Time, time: Time, to: LpId, event: M::Event) {
+        let fingerprint = event_fingerprint(time, now, to, &event);
+        self.earliest_sent = self.earliest_sent.min(time);
+        self.sent_sum = self.sent_sum.wrapping_add(fingerprint);
+        self.sent.push(Sent { time, sent: now, to, event, fingerprint });
+    }
 }
 
 #[derive(Clone, Copy)]
+#[repr(C)]
 pub struct Sent<Event> {
     pub time: Time,
-    pub to: LpId,
+    pub sent: Time,
+    pub fingerprint: u64,
     pub event: Event,
+    pub to: LpId,
+}
+
+/// Makes room before it makes the value, which then goes straight into place and not by way of the stack.
+#[inline(always)]
+fn push_with<T>(values: &mut Vec<T>, make: impl FnOnce() -> T) {
+    values.extend(std::iter::once_with(make));
 }

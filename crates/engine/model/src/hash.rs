@@ -21,7 +21,7 @@ fn fold(left: u64, right: u64) -> u64 {
 }
 
 /// The fingerprint of an event. The event digest and the audit are wrapping sums of these.
-#[inline]
+#[inline(always)]
 pub fn event_fingerprint<E: Pod>(time: Time, sent: Time, lp: LpId, payload: &E) -> u64 {
     // The products do not depend on each other, so the processor works on all of them at once.
     let mut sum = fold(time ^ 0x2d35_8dcc_aa6c_78a5, sent ^ 0x8bb8_4b93_962e_acc9);

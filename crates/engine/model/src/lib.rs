@@ -64,6 +64,7 @@
 
 mod context;
 pub mod hash;
+mod journal;
 mod lp_set;
 mod prefetch;
 mod scenario;
@@ -74,9 +75,10 @@ mod tiling;
 use std::ops::Range;
 
 pub use bytemuck::{Pod, Zeroable};
-pub use context::{Context, Effects, Journal, Memory, Phase, QueueChange, Sent};
+pub use context::{Context, Effects, Memory, Phase, Sent};
+pub use journal::{Changes, Journal, JournalMark, QueueChange};
 pub use lp_set::LpSet;
-pub use prefetch::{prefetch, prefetch_run};
+pub use prefetch::{Prefetcher, aligned_vec, prefetch};
 pub use scenario::*;
 pub use spec::{Column, ColumnKind, ModelSpec, Table, Total, TotalFormat};
 pub use tiles::{TileLoad, WorkerId};
@@ -146,16 +148,21 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// Sets up an LP. It may send only to itself, though with no delay if it likes, and may emit no rows.
     fn start(&self, lp: &mut Context<Self>);
 
-    /// Warns of an event that will soon be handled, so that the model can [`prefetch()`] the cells and constants
-    /// that it will read. It is worth having only if they are too many to stay in the cache.
+    /// Warns of an event that will soon be handled, so that the model can ask for the cells and constants
+    /// that it will read. It is told the LP's [`Context::index`], and where its cells begin. It is worth having only
+    /// if they are too many to stay in the cache.
     fn prefetch(
         &self,
         _constants: &Self::TileConstants,
-        _lp: LpId,
-        _cells: &[Self::Cell],
+        _index: usize,
+        _cells: *const Self::Cell,
         _event: &Self::Event,
+        _lines: &mut Prefetcher,
     ) {
     }
+
+    /// Warns of a visit to a tile, so that the model can ask for the constants that [`Model::prefetch`] itself reads.
+    fn prefetch_tile(&self, _constants: &Self::TileConstants, _lines: &mut Prefetcher) {}
 
     /// Takes one event.
     fn handle(&self, lp: &mut Context<Self>, event: &Self::Event);

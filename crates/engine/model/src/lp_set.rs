@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::LpId;
+use crate::{LpId, Prefetcher};
 
 const VACANT: u32 = u32::MAX;
 
@@ -73,6 +73,11 @@ impl LpSet {
             Lookup::Arithmetic { first, mask } => (lp.wrapping_sub(*first) & mask) as usize,
             Lookup::Hashed(table) => search(table, &self.by_index, lp),
         }
+    }
+
+    /// Asks for what [`LpSet::find`] reads.
+    pub fn prefetch(&self, lines: &mut Prefetcher) {
+        lines.add_all(&self.by_index);
     }
 
     /// The index of an LP, if it is in the set.

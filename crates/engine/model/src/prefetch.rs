@@ -1,4 +1,6 @@
-//! A hint to the processor's cache.
+//! Working with the processor's cache. Nothing here changes a result.
+
+const CACHE_LINE: usize = 64;
 
 /// Starts loading the cache line at an address, which need not hold anything yet. It changes no result.
 #[inline(always)]
@@ -14,11 +16,67 @@ pub fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
-/// Starts loading a run of values, which need not exist yet.
-#[inline(always)]
-pub fn prefetch_run<T>(first: *const T, count: usize) {
-    const CACHE_LINE: usize = 64;
-    (0..count * size_of::<T>())
-        .step_by(CACHE_LINE)
-        .for_each(|offset| prefetch(first.wrapping_byte_add(offset)));
+/// Addresses to be prefetched a few at a time, between events. The processor can wait for only some sixteen lines at
+/// once, so asking for hundreds together holds it up.
+pub struct Prefetcher {
+    /// A ring. If it overflows, some lines are not fetched.
+    addresses: [usize; Self::CAPACITY],
+    added: usize,
+    fetched: usize,
+}
+
+impl Prefetcher {
+    const CAPACITY: usize = 2048;
+    const STRIDE: usize = 4;
+
+    /// The address need not hold anything.
+    #[inline(always)]
+    pub fn add<T>(&mut self, address: *const T) {
+        self.addresses[self.added % Self::CAPACITY] = address.addr();
+        self.added += 1;
+    }
+
+    /// For engines: adds the lines of some values, or of the first of them if they are many. The processor follows a long
+    /// run by itself.
+    #[inline(always)]
+    pub fn add_all<T>(&mut self, values: &[T]) {
+        for offset in (0..size_of_val(values).min(64 * CACHE_LINE)).step_by(CACHE_LINE) {
+            self.add(values.as_ptr().wrapping_byte_add(offset));
+        }
+    }
+
+    /// For engines: starts loading the next few lines.
+    #[inline(always)]
+    pub fn advance(&mut self) {
+        if self.fetched < self.added {
+            let first = self.fetched / Self::STRIDE % (Self::CAPACITY / Self::STRIDE) * Self::STRIDE;
+            for &address in &self.addresses[first..first + Self::STRIDE] {
+                prefetch(std::ptr::without_provenance::<u8>(address));
+            }
+            self.fetched += Self::STRIDE;
+        }
+    }
+
+    /// For engines: starts loading all that is left.
+    pub fn finish(&mut self) {
+        while self.fetched < self.added {
+            self.advance();
+        }
+        (self.added, self.fetched) = (0, 0);
+    }
+}
+
+impl Default for Prefetcher {
+    fn default() -> Self {
+        Self { addresses: [0; Self::CAPACITY], added: 0, fetched: 0 }
+    }
+}
+
+/// `count` values that begin a cache line, if their size allows it, after as many more as it takes to get there.
+pub fn aligned_vec<T: Clone>(value: T, count: usize) -> Vec<T> {
+    let most_padding = CACHE_LINE.checked_div(size_of::<T>()).unwrap_or(0).saturating_sub(1);
+    let mut values = Vec::<T>::with_capacity(most_padding + count);
+    let padding = values.as_ptr().align_offset(CACHE_LINE);
+    values.resize(count + if padding <= most_padding { padding } else { 0 }, value);
+    values
 }

@@ -8,7 +8,9 @@ mod calendar;
 use std::collections::VecDeque;
 
 use tidewarp_model::hash::event_fingerprint;
-use tidewarp_model::{Context, Effects, Journal, LpId, Memory, Model, ModelSpec, Phase, Time, Zeroable};
+use tidewarp_model::{
+    Context, Effects, Journal, LpId, Memory, Model, ModelSpec, Phase, Prefetcher, Time, Zeroable,
+};
 
 use crate::calendar::{Calendar, Event};
 
@@ -63,12 +65,14 @@ pub struct Oracle<'a, M: Model> {
     calendar: Calendar<M::Event>,
     journal: Journal<M>,
     effects: Effects<M>,
+    lines: Prefetcher,
     now: Time,
     outcome: Outcome,
 }
 
 struct Lp<M: Model> {
     state: M::State,
+    index: usize,
     cells: std::ops::Range<usize>,
     queues: Vec<VecDeque<M::Item>>,
 }
@@ -77,14 +81,18 @@ impl<'a, M: Model> Oracle<'a, M> {
     /// Builds and starts every LP.
     pub fn new(model: &'a M) -> Result<Self, Fault> {
         let spec = model.spec();
-        let terrains: Vec<_> =
-            (0..spec.tiles()).map(|tile| model.constants(&spec.lps_of(model, tile))).collect();
+        let tiles: Vec<_> = (0..spec.tiles()).map(|tile| spec.lps_of(model, tile)).collect();
+        let terrains: Vec<_> = tiles.iter().map(|lps| model.constants(lps)).collect();
         let mut cells = Vec::new();
         let new_lp = |id| {
-            let first = cells.len();
-            let count = model.cells(&terrains[spec.tile_of(model, id) as usize], id);
-            cells.resize(first + count, Zeroable::zeroed());
-            Lp { state: Zeroable::zeroed(), cells: first..cells.len(), queues: Vec::new() }
+            let (first, tile) = (cells.len(), spec.tile_of(model, id) as usize);
+            cells.resize(first + model.cells(&terrains[tile], id), Zeroable::zeroed());
+            Lp {
+                state: Zeroable::zeroed(),
+                index: tiles[tile].index(id),
+                cells: first..cells.len(),
+                queues: Vec::new(),
+            }
         };
         let mut oracle = Self {
             model,
@@ -94,6 +102,7 @@ impl<'a, M: Model> Oracle<'a, M> {
             calendar: Calendar::new(spec.typical_delay),
             journal: Journal::default(),
             effects: Effects::new(&spec),
+            lines: Prefetcher::default(),
             now: spec.start,
             outcome: Outcome { gvt: spec.start, ..Outcome::default() },
             spec,
@@ -105,12 +114,14 @@ impl<'a, M: Model> Oracle<'a, M> {
     }
 
     /// Lets the processor wait for the memory of several events at once. It has no effect on the results.
-    fn prefetch(&self) {
+    fn prefetch(&mut self) {
         for event in self.calendar.upcoming().take(FORESEEN_EVENTS as usize) {
             let constants = &self.terrains[self.spec.tile_of(self.model, event.lp) as usize];
-            let cells = &self.cells[self.lps[event.lp as usize].cells.clone()];
-            self.model.prefetch(constants, event.lp, cells, &event.content);
+            let lp = &self.lps[event.lp as usize];
+            let cells = &self.cells[lp.cells.clone()];
+            self.model.prefetch(constants, lp.index, cells.as_ptr(), &event.content, &mut self.lines);
         }
+        self.lines.finish();
     }
 
     fn close(&mut self) -> Result<(), Fault> {
@@ -130,9 +141,10 @@ impl<'a, M: Model> Oracle<'a, M> {
 
     #[inline]
     fn call(&mut self, id: LpId, phase: Phase, method: impl FnOnce(&mut Context<M>)) -> Result<(), Fault> {
-        let Lp { state, cells, queues } = &mut self.lps[id as usize];
+        let Lp { state, index, cells, queues } = &mut self.lps[id as usize];
         let constants = &self.terrains[self.spec.tile_of(self.model, id) as usize];
-        let memory = Memory { id, constants, state, cells: &mut self.cells[cells.clone()], queues };
+        let memory =
+            Memory { id, index: *index, constants, state, cells: &mut self.cells[cells.clone()], queues };
         memory.run(phase, self.now, &mut self.journal, &mut self.effects, method);
         self.journal.clear();
         for sent in self.effects.sent.drain(..) {

@@ -1,4 +1,4 @@
-//! Running a tile's events forwards, and rolling its LPs back.
+//! Running a tile's events forwards.
 
 use std::time::Duration;
 
@@ -8,8 +8,8 @@ use super::{Scratch, Tile};
 use crate::Sweep;
 use crate::cut::Fault;
 use crate::envelope::Envelope;
-use crate::history::Entry;
-use crate::lps::Changes;
+use crate::history::History;
+use crate::pending::{Key, Slot, Stored};
 
 /// A visit ends after this many events beyond those that were due, so that memory is checked in time.
 const MOST_EXTRA_EVENTS: usize = 4096;
@@ -25,181 +25,126 @@ pub struct Visited {
 }
 
 impl<M: Model> Tile<M> {
-    /// Starts loading what a visit reads first, while another tile has its turn.
-    pub fn prefetch_visit(&self) {
-        self.history.prefetch_visit();
-        self.lps.prefetch_visit();
-        self.pending.prefetch_visit();
-    }
-
     /// Runs the events before the horizon.
     pub fn visit(&mut self, sweep: Sweep, scratch: &mut Scratch<M>) -> Visited {
         let before = scratch.activity;
+        self.pending.make_due(sweep);
+        self.pending.empty_inbox();
+        scratch.due_events.start(self.pending.earliest(), sweep.horizon);
+        self.prefetched = 0;
+        let enough = before.executed + (self.pending.due().len() + MOST_EXTRA_EVENTS) as u64;
         let mut latest = 0;
-        self.pending.take_due(sweep, &mut scratch.due_events);
-        // A tile has left the cache since its last visit. Asked for together, its lines come during the sort.
-        for event in scratch.due_events.events() {
-            self.history.prefetch(self.lps.index(event.lp));
-            self.lps.prefetch(&scratch.model, &self.constants, event.lp, &{ event.payload });
-        }
-        scratch.due_events.sort();
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        for _ in 0..scratch.due_events.len() + MOST_EXTRA_EVENTS {
-            let Some(&event) = scratch.due_events.pop() else { break };
-            let index = self.lps.index(event.lp);
-            let is_plain = !event.is_anti()
-                && self.orphans.is_empty()
-                && !self.history.may_be_straggler(index, event.time);
-            if is_plain || self.handle_straggler(event, sweep.horizon, scratch) {
-                latest = event.time;
-                self.execute(event, sweep.horizon, scratch);
+        while scratch.activity.executed < enough {
+            self.admit_due(scratch);
+            let Some(slot) = scratch.due_events.pop() else { break };
+            if self.is_plain(slot) || self.handle_straggler(slot, scratch) {
+                latest = latest.max(self.run_from(slot, scratch));
+                self.dispatch_sent(scratch);
             }
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        while let Some(&event) = scratch.due_events.pop() {
-            self.pending.push(event);
+        while let Some(slot) = scratch.due_events.pop() {
+            self.pending.file(Key { time: self.pending.get(slot).time, slot });
         }
         let after = scratch.activity;
         Visited { latest, executed: after.executed - before.executed, undone: after.undone - before.undone }
     }
 
-    /// Ends a visit. Its cost is shared among its events, and becomes demand only as they commit.
-    pub fn leave(&mut self, visited: Visited, took: Duration) {
-        let meter = &mut self.meter;
-        // Undoing an event runs its handler again, so it costs about as much as executing it did.
-        let handled = (visited.executed + visited.undone).max(1) as f64;
-        if meter.usual_ns_per_event == 0.0 {
-            meter.usual_ns_per_event = took.as_nanos() as f64 / handled;
-        }
-        let believable = INTERRUPTION_FACTOR * meter.usual_ns_per_event * handled + INTERRUPTION_NS;
-        let ns = (took.as_nanos() as f64).min(believable);
-        meter.usual_ns_per_event += (ns / handled - meter.usual_ns_per_event) / 4.0;
-        meter.executed_ns += ns as u64;
-        meter.executed_events += visited.executed;
-        self.history.end_visit(visited.latest, (ns / handled) as f32);
-    }
-
-    /// Undoes all work at or after a time.
-    pub fn retreat(&mut self, time: Time, scratch: &mut Scratch<M>) {
-        std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        for lp in self.lps.ids.iter() {
-            self.roll_back(lp, |done| done.time >= time, 0, scratch);
-        }
-        std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        self.history.forget_from(time);
-    }
-
-    #[inline]
-    fn execute(&mut self, event: Envelope<M::Event>, horizon: Time, scratch: &mut Scratch<M>) {
-        let Envelope { time, lp, payload, .. } = event;
-        let index = self.lps.index(lp);
-        let (state_before, journal_start) = (self.lps.states[index], self.history.journal_end());
-        let memory = self.lps.memory(lp, &self.constants);
-        memory.run(Phase::Event, time, &mut self.history.journal, &mut scratch.effects, |context| {
-            scratch.model.handle(context, &payload);
-        });
-        if let Some(reason) = scratch.effects.fault.take() {
-            self.faults.push(Fault { time, lp, reason });
-        }
-        let mut sent_sum = 0u64;
-        while let Some(sent) = scratch.effects.sent.pop() {
-            let sent = Envelope::new(time, &sent);
-            sent_sum = sent_sum.wrapping_add(sent.fingerprint());
-            self.dispatch(sent, horizon, scratch);
-        }
-        self.history.push(index, event, state_before, journal_start, sent_sum);
-        self.sums.events += 1;
-        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
-        self.sums.sent_fingerprints = self.sums.sent_fingerprints.wrapping_add(sent_sum);
-        scratch.activity.executed += 1;
+    #[inline(never)]
+    fn admit_due(&mut self, scratch: &mut Scratch<M>) {
+        self.pending.due().iter().for_each(|&key| scratch.due_events.push(key, &self.pending));
+        self.pending.clear_due();
     }
 
     #[inline(always)]
-    fn dispatch(&mut self, event: Envelope<M::Event>, horizon: Time, scratch: &mut Scratch<M>) {
-        if scratch.spec.tile_of(&*scratch.model, event.lp) != self.id {
-            scratch.outgoing.push(event);
-        } else if event.time < horizon {
-            scratch.due_events.push(event);
-        } else {
-            self.pending.push(event);
-        }
+    fn is_plain(&mut self, slot: Slot) -> bool {
+        let event = self.pending.get(slot);
+        let chain = self.lps.chain(self.lps.index(event.lp));
+        self.orphans.is_empty() && !event.envelope().is_anti() && !chain.may_be_straggler(event.time)
     }
 
-    /// Deals with anti-messages and stragglers, and says whether the event is still to be executed.
-    #[cold]
-    fn handle_straggler(
-        &mut self,
-        event: Envelope<M::Event>,
-        horizon: Time,
-        scratch: &mut Scratch<M>,
-    ) -> bool {
-        if let Some(orphan) = self.orphans.iter().rposition(|orphan| orphan.cancels(&event)) {
-            self.orphans.swap_remove(orphan);
-            return false;
-        }
-        // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
-        if scratch.due_events.peek().is_some_and(|next| event.cancels(next)) {
-            scratch.due_events.pop();
-            return false;
-        }
-        // An anti-message sorts before its event, so that comes back to the due events too, and finds the orphan.
-        self.roll_back(event.lp, |done| *done > event, horizon, scratch);
-        if event.is_anti() {
-            self.orphans.push(event);
-        }
-        !event.is_anti()
+    /// Executes an event and the plain ones after it, and gives the time of the last. What they send is left in the
+    /// effects, so that the next event need not wait for it, and the run ends when one of those might be next.
+    #[inline(never)]
+    fn run_from(&mut self, mut slot: Slot, scratch: &mut Scratch<M>) -> Time {
+        let Scratch { model, history, effects, due_events, lines, .. } = scratch;
+        let (model, first) = (&**model, history.position());
+        // The next event may be one that a rollback has made due, or the one that an orphan is waiting for.
+        let is_alone = !self.pending.due().is_empty() || !self.orphans.is_empty();
+        effects.earliest_sent = if is_alone { 0 } else { Time::MAX };
+        let mut event = self.pending.get(slot);
+        let mut index = self.lps.index(event.lp);
+        let latest = loop {
+            lines.advance();
+            let time = event.time;
+            self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint);
+            let (chain, memory) = self.lps.open(index, event.lp, &self.constants);
+            let (entry, journal) = history.begin(chain, event.envelope());
+            entry.state_before = *memory.state;
+            memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &event.payload));
+            history.end(std::mem::take(&mut effects.sent_sum));
+            if effects.fault.is_some() {
+                self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp: event.lp, reason }));
+            }
+            self.pending.vacate(slot);
+
+            let Some(next) = due_events.pop() else { break time };
+            (slot, event) = (next, self.pending.get(next));
+            index = self.lps.index(event.lp);
+            if event.time >= effects.earliest_sent
+                || event.envelope().is_anti()
+                || self.lps.chain(index).may_be_straggler(event.time)
+            {
+                due_events.push(Key { time: event.time, slot }, &self.pending);
+                break time;
+            }
+        };
+        self.sums.events += history.position() - first;
+        scratch.activity.executed += history.position() - first;
+        latest
     }
 
-    fn roll_back(
+    #[inline(never)]
+    fn dispatch_sent(&mut self, scratch: &mut Scratch<M>) {
+        let mut sum = self.sums.sent_fingerprints;
+        for sent in &scratch.effects.sent {
+            sum = sum.wrapping_add(sent.fingerprint);
+            let stored = || Stored::new(Envelope::new(sent), sent.fingerprint);
+            self.dispatch(sent.to, stored, &mut scratch.outgoing);
+        }
+        self.sums.sent_fingerprints = sum;
+        scratch.effects.sent.clear();
+    }
+
+    /// Ends a visit. Its cost is shared among its events, and becomes demand only as they commit.
+    pub fn leave(&mut self, visited: Visited, took: Duration, history: &mut History<M>) {
+        let (meter, took_ns) = (&mut self.meter, took.as_nanos() as u64 as f64);
+        // Undoing an event runs its handler again, so it costs about as much as executing it did.
+        let handled = (visited.executed + visited.undone).max(1) as f64;
+        if meter.usual_ns_per_event == 0.0 {
+            meter.usual_ns_per_event = took_ns / handled;
+        }
+        let believable = INTERRUPTION_FACTOR * meter.usual_ns_per_event * handled + INTERRUPTION_NS;
+        let ns = took_ns.min(believable);
+        meter.usual_ns_per_event += (ns / handled - meter.usual_ns_per_event) / 4.0;
+        meter.executed_ns += ns as u64;
+        meter.executed_events += visited.executed;
+        history.end_visit(self.id, visited.latest, (ns / handled) as f32);
+    }
+
+    /// `make` is called once there is a place for the event, so that it is written straight there.
+    #[inline(always)]
+    pub(super) fn dispatch(
         &mut self,
-        lp: LpId,
-        is_wrong: impl Fn(&Envelope<M::Event>) -> bool,
-        horizon: Time,
-        scratch: &mut Scratch<M>,
+        to: LpId,
+        make: impl FnOnce() -> Stored<M::Event>,
+        outgoing: &mut Vec<Envelope<M::Event>>,
     ) {
-        let undone_before = scratch.activity.undone;
-        while let Some((done, changes)) = self.history.pop_newest_if(self.lps.index(lp), &is_wrong) {
-            self.lps.restore(lp, done.state_before, &self.history.journal, changes);
-            self.revoke_effects(&done, horizon, scratch);
-            self.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
-            self.dispatch(done.event, horizon, scratch);
-            scratch.activity.undone += 1;
-        }
-        scratch.activity.rollbacks += u64::from(scratch.activity.undone > undone_before);
-    }
-
-    /// Cancels an undone event's messages, rows and fault. They are found by running it once more, which costs
-    /// less than recording them for the many events that are never undone.
-    fn revoke_effects(&mut self, done: &Entry<M>, horizon: Time, scratch: &mut Scratch<M>) {
-        let Envelope { time, lp, payload, .. } = done.event;
-        let Scratch { model, spec, effects, spare_journal: journal, row_lengths: lengths, .. } = scratch;
-        lengths.clear();
-        lengths.extend(effects.rows.iter().map(Vec::len));
-        let memory = self.lps.memory(lp, &self.constants);
-        memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &payload));
-        let changes = Changes { cells: 0..journal.cells.len(), queues: 0..journal.queues.len() };
-        self.lps.restore(lp, done.state_before, journal, changes);
-        journal.clear();
-
-        for ((rows, table), &length) in effects.rows.iter_mut().zip(&spec.tables).zip(&*lengths) {
-            let emitted = (rows.len() - length) / table.width();
-            rows.truncate(length);
-            remove_last_rows(rows, table.width(), lp, emitted);
-        }
-        if effects.fault.take().is_some() {
-            self.faults.iter().rposition(|fault| fault.lp == lp).map(|fault| self.faults.remove(fault));
-        }
-        while let Some(sent) = scratch.effects.sent.pop() {
-            self.dispatch(Envelope::new(time, &sent).anti(), horizon, scratch);
-            scratch.activity.anti_messages += 1;
-        }
-    }
-}
-
-fn remove_last_rows(rows: &mut Vec<u64>, width: usize, lp: LpId, count: usize) {
-    for _ in 0..count {
-        if let Some(row) = rows.chunks_exact(width).rposition(|row| row[1] == u64::from(lp)) {
-            rows.drain(row * width..(row + 1) * width);
+        if self.lps.ids.contains(to) {
+            self.pending.push_with(make)
+        } else {
+            outgoing.extend(std::iter::once_with(|| make().envelope()))
         }
     }
 }

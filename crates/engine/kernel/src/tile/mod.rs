@@ -1,29 +1,32 @@
 //! A tile: a few neighbouring LPs with everything that they need, so that it can be run, saved or moved alone.
 
 mod execution;
+mod prefetch;
+mod rollback;
 mod transfer;
 
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::TileLoad;
-use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, TileId, Time};
+use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, TileId};
 
 use crate::codec::Writer;
 use crate::cut::Fault;
 use crate::due_events::DueEvents;
 use crate::envelope::Envelope;
-use crate::history::History;
+use crate::history::{History, Visit};
 use crate::lps::Lps;
 use crate::pending::Pending;
 use crate::{Activity, Footprint};
 
+/// Its fields are in the order given, so that a delivery touches only the first cache line.
+#[repr(C, align(64))]
 pub struct Tile<M: Model> {
-    pub id: TileId,
     pub pending: Pending<M::Event>,
+    pub id: TileId,
     constants: M::TileConstants,
     lps: Lps<M>,
-    history: History<M>,
     /// Anti-messages that are waiting for their events.
     orphans: Vec<Envelope<M::Event>>,
     /// For each table, the rows since the last cut in the order of emission.
@@ -33,6 +36,8 @@ pub struct Tile<M: Model> {
     meter: Meter,
     /// The bytes of the LPs and the constants, as of the last collection.
     settled_bytes: usize,
+    /// How many of the due events have had their lines asked for.
+    prefetched: usize,
 }
 
 /// Wrapping sums over all the events that the tile has executed and not undone.
@@ -73,6 +78,8 @@ pub struct Scratch<M: Model> {
     pub outgoing: Vec<Envelope<M::Event>>,
     pub activity: Activity,
     pub writer: Writer,
+    pub history: History<M>,
+    pub lines: Prefetcher,
     due_events: DueEvents<M::Event>,
     effects: Effects<M>,
     /// For calls into the model that the history has no part in.
@@ -90,6 +97,8 @@ impl<M: Model> Scratch<M> {
             outgoing: Vec::new(),
             activity: Activity::default(),
             writer: Writer::default(),
+            history: History::new(),
+            lines: Prefetcher::default(),
             due_events: DueEvents::new(),
             spare_journal: Journal::default(),
             row_lengths: Vec::new(),
@@ -105,13 +114,14 @@ impl<M: Model> Tile<M> {
         for lp in tile.lps.ids.iter() {
             let memory = tile.lps.memory(lp, &tile.constants);
             memory.run(Phase::Start, spec.start, spare_journal, effects, |context| model.start(context));
-            for event in effects.sent.drain(..).map(|sent| Envelope::new(spec.start, &sent)) {
+            for event in effects.sent.drain(..).map(|sent| Envelope::new(&sent)) {
                 tile.sums.sent_fingerprints = tile.sums.sent_fingerprints.wrapping_add(event.fingerprint());
-                tile.pending.push(event);
+                tile.pending.push(event.into());
             }
             tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
         }
         spare_journal.clear();
+        effects.sent_sum = 0;
         tile
     }
 
@@ -121,7 +131,6 @@ impl<M: Model> Tile<M> {
         Self {
             id,
             pending: Pending::new(),
-            history: History::new(ids.len()),
             lps: Lps::zeroed(&*scratch.model, &constants, ids),
             constants,
             orphans: Vec::new(),
@@ -130,6 +139,7 @@ impl<M: Model> Tile<M> {
             sums: Sums::zeroed(),
             meter: Meter::zeroed(),
             settled_bytes: 0,
+            prefetched: 0,
         }
     }
 
@@ -137,24 +147,27 @@ impl<M: Model> Tile<M> {
         self.lps.ids.len() as u32
     }
 
-    pub fn collect_fossils(&mut self, gvt: Time) {
-        let committed = self.history.collect_fossils(gvt);
-        self.meter.committed_events += committed.events;
-        self.meter.committed_ns += committed.ns;
+    /// Counts a visit that can no longer be undone.
+    pub fn commit(&mut self, visit: Visit) {
+        self.meter.committed_events += u64::from(visit.survivors);
+        self.meter.committed_ns += (visit.survivors as f32 * visit.ns_per_event) as u64;
     }
 
-    /// Returns spare memory, keeping history no more than `slack` times what it needs.
-    pub fn shrink(&mut self, slack: usize) {
-        self.history.shrink(slack);
+    /// See [`History::move_oldest_visit`].
+    pub fn move_oldest_visit(&mut self, history: &mut History<M>) {
+        history.move_oldest_visit(&mut self.lps);
+    }
+
+    /// Returns spare memory.
+    pub fn shrink(&mut self) {
         self.pending.shrink();
         self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
     }
 
     pub fn footprint(&self) -> Footprint {
-        let history = self.history.bytes();
         let rows = self.rows.iter().map(|rows| rows.capacity() * size_of::<u64>()).sum::<usize>()
             + self.faults.capacity() * 2 * size_of::<Fault>();
-        Footprint { total: self.settled_bytes + self.pending.bytes() + history + rows, history, rows }
+        Footprint { total: self.settled_bytes + self.pending.bytes() + rows, history: 0, rows }
     }
 
     pub fn count_remote_messages(&mut self, count: u64) {

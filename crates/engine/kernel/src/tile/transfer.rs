@@ -7,6 +7,7 @@ use super::{Scratch, Sums, Tile};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
 use crate::envelope::{Envelope, annihilate};
+use crate::history::History;
 use crate::lps::Lps;
 
 const SAVED: u8 = 0;
@@ -23,7 +24,7 @@ struct Past<M: Model> {
 impl<M: Model> Tile<M> {
     /// Adds the tile to a cut, and runs on undisturbed.
     pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
-        let mut past = self.look_back(time);
+        let mut past = self.look_back(time, &scratch.history);
         let signed = |event: &Envelope<M::Event>| match event.is_anti() {
             // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
             _ if event.time < time.min(scratch.spec.end) => mix(event.fingerprint()),
@@ -59,12 +60,12 @@ impl<M: Model> Tile<M> {
         cut.tiles.push((self.id, scratch.writer.finish()));
     }
 
-    fn look_back(&self, time: Time) -> Past<M> {
-        let waiting = self.pending.iter().chain(&self.orphans);
-        let events = waiting.filter(|event| event.sent < time).copied().collect();
+    fn look_back(&self, time: Time, history: &History<M>) -> Past<M> {
+        let waiting = self.pending.iter().chain(self.orphans.iter().copied());
+        let events = waiting.filter(|event| event.sent < time).collect();
         let mut past = Past { lps: self.lps.clone(), events, sums: self.sums };
-        for (done, changes) in self.history.since(time) {
-            past.lps.restore(done.event.lp, done.state_before, &self.history.journal, changes);
+        for (done, changes) in self.lps.chains().flat_map(|chain| history.since(chain, time)) {
+            past.lps.restore(done.event.lp, done.state_before, changes);
             past.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
             if done.event.sent < time {
                 past.events.push(done.event);
@@ -95,12 +96,12 @@ impl<M: Model> Tile<M> {
     }
 
     /// Everything but the constants, which the new owner builds for itself.
-    pub fn encode(&self, writer: &mut Writer) -> Vec<u8> {
-        encode_core(self.id, &self.sums, &self.lps, self.pending.iter(), writer);
+    pub fn encode(mut self, Scratch { writer, history, .. }: &mut Scratch<M>) -> Vec<u8> {
+        encode_core(self.id, &self.sums, &self.lps, &self.pending.iter().collect::<Vec<_>>(), writer);
         writer.value(&LIVE);
         writer.list(&self.orphans);
         writer.value(&self.meter);
-        self.history.encode(writer);
+        history.release(&mut self.lps, writer);
         self.rows.iter().for_each(|rows| writer.list(rows));
         writer.count(self.faults.len());
         for fault in &self.faults {
@@ -112,7 +113,7 @@ impl<M: Model> Tile<M> {
     }
 
     /// Reads a tile that was saved at a cut, or encoded whole.
-    pub fn decode(bytes: &[u8], scratch: &Scratch<M>) -> Result<Self, Garbled> {
+    pub fn decode(bytes: &[u8], scratch: &mut Scratch<M>) -> Result<Self, Garbled> {
         let reader = &mut Reader::open(bytes)?;
         let id = reader.value().ok().filter(|&id| id < scratch.spec.tiles()).ok_or(Garbled)?;
         let mut tile = Self::blank(id, scratch);
@@ -123,12 +124,13 @@ impl<M: Model> Tile<M> {
             if !tile.lps.ids.contains(event.lp) {
                 return Err(Garbled);
             }
-            tile.pending.push(event);
+            tile.pending.push(event.into());
         }
         if reader.value::<u8>()? == LIVE {
             tile.orphans = reader.list()?;
             tile.meter = reader.value()?;
-            tile.history.decode(reader)?;
+            let ns_per_event = tile.meter.usual_ns_per_event as f32;
+            scratch.history.adopt(id, &mut tile.lps, ns_per_event, reader)?;
             for rows in &mut tile.rows {
                 *rows = reader.list()?;
             }

@@ -57,8 +57,13 @@ pub(crate) fn capacity_at(incidents: &[Incident], time: Time) -> (f64, Time) {
 }
 
 /// The first moment from `time` on at which the link is not closed.
-#[inline]
-pub(crate) fn next_opening(incidents: &[Incident], mut time: Time) -> Time {
+#[inline(always)]
+pub(crate) fn next_opening(incidents: &[Incident], time: Time) -> Time {
+    if incidents.is_empty() { time } else { next_opening_despite(incidents, time) }
+}
+
+#[cold]
+fn next_opening_despite(incidents: &[Incident], mut time: Time) -> Time {
     loop {
         match capacity_at(incidents, time) {
             (0.0, until) => time = until,

@@ -20,9 +20,10 @@ use crate::transport::framing::{self, LARGEST_FRAME};
 use crate::transport::shared::{Segment, Signal};
 use crate::worker::Setup;
 
-/// Left alone, glibc raises both thresholds as far as 32 MiB after a large block is freed, and then keeps such
-/// blocks resident. A worker's resident memory has to follow what it uses.
-const ALLOCATOR_SETTINGS: &str = "glibc.malloc.mmap_threshold=1048576:glibc.malloc.trim_threshold=2097152";
+/// Memory that goes back to the system has to be zeroed when it is next wanted, so a worker keeps what it has freed, up
+/// to these parts of its budget: for one block, and for the top of the heap. glibc allows the first to be 32 MiB at most.
+const KEPT_BLOCK_DIVISOR: u64 = 16;
+const KEPT_TOP_DIVISOR: u64 = 4;
 /// Huge pages save a tenth of a large worker's time, but come in steps too coarse for a small budget.
 const LEAST_BUDGET_FOR_HUGE_PAGES: u64 = 256 << 20;
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
@@ -57,6 +58,10 @@ impl Spawner {
 
 fn spawn(budget_bytes: u64) -> Spawned {
     let huge_pages = u8::from(budget_bytes >= LEAST_BUDGET_FOR_HUGE_PAGES);
+    let (block, top) = ((budget_bytes / KEPT_BLOCK_DIVISOR).min(32 << 20), budget_bytes / KEPT_TOP_DIVISOR);
+    let allocator = format!(
+        "glibc.malloc.mmap_threshold={block}:glibc.malloc.trim_threshold={top}:glibc.malloc.hugetlb={huge_pages}"
+    );
     // The operator's own settings come last, and so prevail.
     let operators = std::env::var("GLIBC_TUNABLES").unwrap_or_default();
     let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
@@ -67,7 +72,7 @@ fn spawn(budget_bytes: u64) -> Spawned {
     let child = command
         .arg0(std::env::args_os().next().unwrap_or_default())
         .arg("worker")
-        .env("GLIBC_TUNABLES", format!("{ALLOCATOR_SETTINGS}:glibc.malloc.hugetlb={huge_pages}:{operators}"))
+        .env("GLIBC_TUNABLES", format!("{allocator}:{operators}"))
         .stdin(OwnedFd::from(theirs))
         .stderr(Stdio::piped())
         .kill_on_drop(true)

@@ -1,6 +1,6 @@
 //! A tile's roads, laid out for the handler.
 
-use tidewarp_model::{LpId, LpSet, Time};
+use tidewarp_model::{LpId, LpSet, Prefetcher, Time, aligned_vec};
 
 use crate::incident::capacity_at;
 use crate::{Incident, Link, Network, Settings, Signal};
@@ -38,11 +38,19 @@ pub struct Exit {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct IncidentList(u16);
 
+/// Where an intersection's approaches and exits lie among its tile's.
+#[derive(Clone, Copy, Default)]
+pub struct Span {
+    first_approach: u32,
+    first_exit: u32,
+    pub approaches: u16,
+    pub exits: u16,
+}
+
 #[derive(Default)]
 pub struct TileConstants<Guide> {
-    lps: LpSet,
-    /// Where each intersection's approaches and exits begin, and then where the last one's end.
-    starts: Vec<[u32; 2]>,
+    pub lps: LpSet,
+    pub spans: Vec<Span>,
     approaches: Vec<Approach>,
     exits: Vec<Exit>,
     incident_lists: Vec<Vec<Incident>>,
@@ -53,44 +61,61 @@ impl<Guide> TileConstants<Guide> {
     pub fn new<N: Network<Guide = Guide>>(network: &N, settings: &Settings, lps: &LpSet) -> Self {
         let links = network.links(lps);
 
-        let mut starts = vec![[0, 0]; lps.len() + 1];
+        let mut spans = vec![Span::default(); lps.len()];
         for link in &links {
-            for (side, lp, place) in [(0, link.to, link.approach), (1, link.from, link.exit)] {
-                if let Some(index) = lps.find(lp) {
-                    starts[index + 1][side] = starts[index + 1][side].max(u32::from(place) + 1);
-                }
+            if let Some(index) = lps.find(link.to) {
+                spans[index].approaches = spans[index].approaches.max(link.approach + 1);
+            }
+            if let Some(index) = lps.find(link.from) {
+                spans[index].exits = spans[index].exits.max(link.exit + 1);
             }
         }
-        for index in 1..starts.len() {
-            starts[index] = [0, 1].map(|side| starts[index][side] + starts[index - 1][side]);
+        let exit_count = spans.iter().map(|span| usize::from(span.exits)).sum();
+        let mut exits = aligned_vec(Exit::default(), exit_count);
+        let mut next = (0, (exits.len() - exit_count) as u32);
+        for span in &mut spans {
+            (span.first_approach, span.first_exit) = next;
+            next = (next.0 + u32::from(span.approaches), next.1 + u32::from(span.exits));
         }
 
-        let mut approaches = vec![Approach::default(); starts[lps.len()][0] as usize];
-        let mut exits = vec![Exit::default(); starts[lps.len()][1] as usize];
+        let mut approaches = vec![Approach::default(); next.0 as usize];
         let mut incident_lists = vec![Vec::new()];
         for link in &links {
             let incidents = IncidentList::intern(network.incidents(link), &mut incident_lists);
             if let Some(index) = lps.find(link.to) {
-                approaches[starts[index][0] as usize + usize::from(link.approach)] =
+                approaches[spans[index].first_approach as usize + usize::from(link.approach)] =
                     Approach::new(link, incidents, settings);
             }
             if let Some(index) = lps.find(link.from) {
                 let Link { to, free_flow_ms, approach, .. } = *link;
-                exits[starts[index][1] as usize + usize::from(link.exit)] =
+                exits[spans[index].first_exit as usize + usize::from(link.exit)] =
                     Exit { to, free_flow_ms, storage: link.places() as i32, approach, incidents };
             }
         }
-        Self { lps: lps.clone(), starts, approaches, exits, incident_lists, guide: network.guide(lps) }
+        Self { lps: lps.clone(), spans, approaches, exits, incident_lists, guide: network.guide(lps) }
     }
 
-    #[inline]
-    pub fn links_at(&self, lp: LpId) -> (&[Approach], &[Exit]) {
-        let index = self.lps.index(lp);
-        let (start, end) = (self.starts[index], self.starts[index + 1]);
-        (
-            &self.approaches[start[0] as usize..end[0] as usize],
-            &self.exits[start[1] as usize..end[1] as usize],
-        )
+    #[inline(always)]
+    pub fn span(&self, index: usize) -> &Span {
+        &self.spans[index]
+    }
+
+    #[inline(always)]
+    pub fn approach(&self, span: &Span, approach: u16) -> &Approach {
+        &self.approaches[span.first_approach as usize + usize::from(approach)]
+    }
+
+    #[inline(always)]
+    pub fn exit(&self, span: &Span, exit: u16) -> &Exit {
+        &self.exits[span.first_exit as usize + usize::from(exit)]
+    }
+
+    /// Starts loading one approach, and the first few exits.
+    #[inline(always)]
+    pub fn prefetch(&self, span: &Span, approach: u16, lines: &mut Prefetcher) {
+        lines
+            .add(self.approaches.as_ptr().wrapping_add(span.first_approach as usize + usize::from(approach)));
+        lines.add(self.exits.as_ptr().wrapping_add(span.first_exit as usize));
     }
 
     #[inline]
@@ -100,7 +125,7 @@ impl<Guide> TileConstants<Guide> {
 
     /// The heap memory, without the guide's.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.starts) + size_of_val(&*self.approaches) + size_of_val(&*self.exits)
+        size_of_val(&*self.spans) + size_of_val(&*self.approaches) + size_of_val(&*self.exits)
     }
 }
 
@@ -112,6 +137,11 @@ impl IncidentList {
         });
         Self(position.try_into().expect("a tile has too many links with incidents of their own"))
     }
+}
+
+#[inline(always)]
+fn after(now: Time, last_exit: i64, headway_ms: u32) -> Time {
+    now + (last_exit + i64::from(headway_ms)).max(0) as Time
 }
 
 impl Approach {
@@ -132,18 +162,22 @@ impl Approach {
 
     /// The first moment from `now` on at which a vehicle may cross the stop line, if the one before it did
     /// so `last_exit` after `now`.
-    #[inline]
+    #[inline(always)]
     pub fn next_crossing(&self, incidents: &[Incident], now: Time, last_exit: i64) -> Time {
-        let after = |headway_ms: u32| now + (last_exit + i64::from(headway_ms)).max(0) as Time;
         if incidents.is_empty() {
-            return self.next_green(after(self.headway_ms));
+            return self.next_green(after(now, last_exit, self.headway_ms));
         }
+        self.next_crossing_despite(incidents, now, last_exit)
+    }
+
+    #[cold]
+    fn next_crossing_despite(&self, incidents: &[Incident], now: Time, last_exit: i64) -> Time {
         let mut time = now;
         loop {
             let (capacity, until) = capacity_at(incidents, time);
             if capacity > 0.0 {
                 let headway_ms = (f64::from(self.headway_ms) / capacity).min(i32::MAX.into()) as u32;
-                let crossing = self.next_green(time.max(after(headway_ms)));
+                let crossing = self.next_green(time.max(after(now, last_exit, headway_ms)));
                 if crossing < until {
                     return crossing;
                 }

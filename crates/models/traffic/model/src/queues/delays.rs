@@ -69,12 +69,13 @@ impl<N: Network> Intersection<'_, '_, N> {
             return;
         }
         let now = self.now();
-        for (approach, road) in (0..).zip(self.approaches) {
+        for approach in 0..self.span.approaches {
+            let road = self.approach(approach);
             let Some(since) = self.last_in_queue(approach) else { continue };
             let left = now + self.queue_length(approach) as u64 * u64::from(road.headway_ms);
             self.emit_passage(approach, left, u64::from(road.free_flow_ms) + u64::from(since.age_at(left)));
         }
-        for exit in 0..self.exits.len() as u16 {
+        for exit in 0..self.span.exits {
             if let Some(since) = self.lp.front(self.origin_queue(exit).into()).map(|first| first.since) {
                 self.emit_origin_wait(exit, since.age_at(now));
             }

@@ -113,6 +113,14 @@ impl<Route: Pod> Event<Route> {
         self.label % (1 << PLACE_BITS)
     }
 
+    /// The fields of [`Message::Arrive`], with the vehicle left where it is.
+    #[inline(always)]
+    pub fn as_arrival(&self) -> Option<(u16, bool, &Vehicle<Route>)> {
+        let kind = self.label >> PLACE_BITS;
+        let vehicle = bytemuck::from_bytes(&bytemuck::bytes_of(self)[std::mem::offset_of!(Self, vehicle)..]);
+        matches!(kind, 5 | 6).then_some((self.place(), kind == 6, vehicle))
+    }
+
     #[inline(always)]
     pub fn unpack(&self) -> Message<Route> {
         let (place, vehicle) = (self.place(), self.vehicle);

@@ -15,18 +15,24 @@ use crate::incident::next_opening;
 
 impl<N: Network> Intersection<'_, '_, N> {
     #[inline(always)]
-    pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: Vehicle<N::Route>) {
+    pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: &Vehicle<N::Route>) {
         let (exit, route) = self.choose_exit(Some(approach), vehicle.route);
-        let since = Stamp::of(self.now());
-        // Made apart in each branch, so that the usual one can keep it in registers.
-        let waiting = || Waiting { since, vehicle: Vehicle { route, ..vehicle }, exit };
         if self.outflow(approach).owed != Outflow::QUEUED {
             let ready = self.ready_time(approach, exit);
             if self.may_book(approach, exit, ready) {
-                return self.leave(approach, waiting(), ready, crowded);
+                let waited_ms = (ready - self.now()) as u32;
+                self.leave(approach, exit, vehicle.trip, waited_ms, ready, crowded);
+                return self.send_on(
+                    self.after_link(approach, Vehicle { route, ..*vehicle }, waited_ms),
+                    exit,
+                    ready,
+                );
             }
         }
-        self.join_queue(approach, waiting());
+        self.join_queue(
+            approach,
+            Waiting { since: Stamp::of(self.now()), vehicle: Vehicle { route, ..*vehicle }, exit },
+        );
     }
 
     /// The exit that a vehicle takes here, and the rest of its route.
@@ -76,14 +82,12 @@ impl<N: Network> Intersection<'_, '_, N> {
             && self.space(exit).taken < next.storage / 2
     }
 
-    /// Takes a vehicle off an approach at `time`, which may lie ahead, and sends it on its way.
+    /// Takes a vehicle off an approach at `time`, which may lie ahead.
     #[inline(always)]
-    fn leave(&mut self, approach: u16, waiting: Waiting<N::Route>, time: Time, crowded: bool) {
-        let Waiting { since, mut vehicle, exit } = waiting;
+    fn leave(&mut self, approach: u16, exit: u16, trip: u32, waited_ms: u32, time: Time, crowded: bool) {
         let (road, now) = (self.approach(approach), self.now());
-        let waited_ms = since.age_at(time);
         let travel_ms = road.free_flow_ms.saturating_add(waited_ms);
-        let counts_now = self.announce_leaving(approach, vehicle.trip, travel_ms, time);
+        let counts_now = self.announce_leaving(approach, trip, travel_ms, time);
 
         let outflow = self.outflow_mut(approach);
         if counts_now {
@@ -105,11 +109,14 @@ impl<N: Network> Intersection<'_, '_, N> {
         } else {
             outflow.owed += 1;
         }
+    }
 
+    #[inline(always)]
+    fn after_link(&self, approach: u16, mut vehicle: Vehicle<N::Route>, waited_ms: u32) -> Vehicle<N::Route> {
         vehicle.links = vehicle.links.saturating_add(1);
-        vehicle.distance_dm = vehicle.distance_dm.saturating_add(road.length_dm);
+        vehicle.distance_dm = vehicle.distance_dm.saturating_add(self.approach(approach).length_dm);
         vehicle.delay_ms = vehicle.delay_ms.saturating_add(waited_ms);
-        self.send_on(vehicle, exit, time);
+        vehicle
     }
 
     /// Puts a vehicle on an exit at `time`, or ends its trip.
@@ -137,7 +144,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         self.lp.send(road.from, time - self.now() + Time::from(wave_ms), credit.pack());
     }
 
-    #[inline(never)]
+    #[cold]
     fn join_queue(&mut self, approach: u16, waiting: Waiting<N::Route>) {
         self.lp.push_back(approach.into(), waiting);
         let (now, length) = (self.now(), self.queue_length(approach));
@@ -181,7 +188,9 @@ impl<N: Network> Intersection<'_, '_, N> {
             }
             self.clear_refusal(approach);
             self.lp.pop_front(approach.into());
-            self.leave(approach, waiting, ready, true);
+            let (Waiting { vehicle, exit, .. }, waited_ms) = (waiting, { waiting.since }.age_at(ready));
+            self.leave(approach, exit, vehicle.trip, waited_ms, ready, true);
+            self.send_on(self.after_link(approach, vehicle, waited_ms), exit, ready);
         }
         self.outflow_mut(approach).owed = 0;
     }

@@ -4,7 +4,7 @@ use bytemuck::{cast, cast_mut};
 use tidewarp_model::{Context, Time};
 
 use super::Traffic;
-use super::constants::{Approach, Exit, IncidentList};
+use super::constants::{Approach, Exit, IncidentList, Span};
 use super::event::Message;
 use super::memory::{Head, Outflow, Space};
 use crate::{Incident, Network};
@@ -13,64 +13,63 @@ use crate::{Incident, Network};
 pub struct Intersection<'a, 'b, N: Network> {
     pub model: &'a Traffic<N>,
     pub lp: &'a mut Context<'b, Traffic<N>>,
-    pub approaches: &'b [Approach],
-    pub exits: &'b [Exit],
+    pub span: &'b Span,
 }
 
 impl<'a, 'b, N: Network> Intersection<'a, 'b, N> {
-    #[inline]
+    #[inline(always)]
     pub fn new(model: &'a Traffic<N>, lp: &'a mut Context<'b, Traffic<N>>) -> Self {
-        let (approaches, exits) = lp.constants.links_at(lp.id());
-        Self { model, lp, approaches, exits }
+        Self { model, span: lp.constants.span(lp.index()), lp }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn now(&self) -> Time {
         self.lp.now()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn approach(&self, approach: u16) -> &'b Approach {
-        &self.approaches[usize::from(approach)]
+        self.lp.constants.approach(self.span, approach)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn exit(&self, exit: u16) -> &'b Exit {
-        &self.exits[usize::from(exit)]
+        self.lp.constants.exit(self.span, exit)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn incidents(&self, list: IncidentList) -> &'b [Incident] {
         self.lp.constants.incidents(list)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn origin_queue(&self, exit: u16) -> u16 {
-        self.approaches.len() as u16 + exit
+        self.span.approaches + exit
     }
 
+    #[cold]
     pub fn remind_at(&mut self, time: Time, message: Message<N::Route>) {
         self.lp.send(self.lp.id(), time - self.now(), message.pack());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn outflow(&self, approach: u16) -> Outflow {
         cast(self.lp.cells()[usize::from(approach)])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn outflow_mut(&mut self, approach: u16) -> &mut Outflow {
         cast_mut(self.lp.cell_mut(approach.into()))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn space(&self, exit: u16) -> Space {
-        cast(self.lp.cells()[self.approaches.len() + usize::from(exit)])
+        cast(self.lp.cells()[usize::from(self.span.approaches) + usize::from(exit)])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn space_mut(&mut self, exit: u16) -> &mut Space {
-        cast_mut(self.lp.cell_mut(self.approaches.len() + usize::from(exit)))
+        cast_mut(self.lp.cell_mut(usize::from(self.span.approaches) + usize::from(exit)))
     }
 
     pub fn head(&self, approach: u16) -> Head {
@@ -82,10 +81,10 @@ impl<'a, 'b, N: Network> Intersection<'a, 'b, N> {
     }
 
     fn head_cell(&self, approach: u16) -> usize {
-        self.approaches.len() + self.exits.len() + usize::from(approach)
+        usize::from(self.span.approaches) + usize::from(self.span.exits) + usize::from(approach)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn has_room(&self, exit: u16) -> bool {
         self.space(exit).taken < self.exit(exit).storage
     }

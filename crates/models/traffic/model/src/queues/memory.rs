@@ -54,7 +54,7 @@ impl Outflow {
     }
 
     /// The booked vehicles that are still on the link.
-    #[inline]
+    #[inline(always)]
     pub fn standing(&self, now: Time, headway_ms: u32) -> u8 {
         match self.last_exit_from(now) {
             ..=0 => 0,

@@ -46,7 +46,7 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     fn next_in_line(&self, exit: u16) -> Option<(u32, u16)> {
         let space = self.space(exit);
-        let through = (0..self.approaches.len() as u16).filter_map(|approach| {
+        let through = (0..self.span.approaches).filter_map(|approach| {
             let head = self.head(approach);
             (head.status == Head::IN_LINE && head.exit == exit).then_some((head.turn, approach))
         });
@@ -73,7 +73,9 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     pub fn get_origin_in_line(&mut self, exit: u16) {
-        let headways = self.approaches.iter().map(|road| road.headway_ms).filter(|&headway| headway > 0);
+        let headways = (0..self.span.approaches)
+            .map(|road| self.approach(road).headway_ms)
+            .filter(|&headway| headway > 0);
         let headway_ms =
             headways.map(|ms| ms.saturating_mul(ORIGIN_HEADWAYS)).fold(ORIGIN_HEADWAY_MS, u32::min);
         let turn = self.take_turn(exit, headway_ms);

@@ -15,7 +15,7 @@ mod tables;
 use std::ops::Range;
 
 use tidewarp_model::{
-    Context, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Tiling, Time, prefetch,
+    Context, LpId, LpSet, Model, ModelSpec, Prefetcher, Scenario, ScenarioError, Tiling, Time,
 };
 
 use crate::{Network, Settings};
@@ -83,8 +83,10 @@ impl<N: Network> Model for Traffic<N> {
     }
 
     fn cells(&self, constants: &Self::TileConstants, lp: LpId) -> usize {
-        let (approaches, exits) = constants.links_at(lp);
-        2 * approaches.len() + exits.len() + usize::from(self.settings.delay_tables.is_some())
+        let span = constants.span(constants.lps.index(lp));
+        2 * usize::from(span.approaches)
+            + usize::from(span.exits)
+            + usize::from(self.settings.delay_tables.is_some())
     }
 
     fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
@@ -96,33 +98,52 @@ impl<N: Network> Model for Traffic<N> {
     }
 
     /// Nearly all events are arrivals, and the exit is not known yet, so this asks for the approach and
-    /// for both ends of the exits.
-    #[inline]
-    fn prefetch(&self, constants: &Self::TileConstants, lp: LpId, cells: &[Self::Cell], event: &Self::Event) {
-        let ((approaches, exits), place) = (constants.links_at(lp), usize::from(event.place()));
-        prefetch(approaches.as_ptr().wrapping_add(place));
-        prefetch(exits.as_ptr());
-        prefetch(exits.as_ptr_range().end.wrapping_sub(1));
-        for cell in [place, approaches.len(), (approaches.len() + exits.len()).wrapping_sub(1)] {
-            prefetch(cells.as_ptr().wrapping_add(cell));
-        }
+    /// for the first few exits.
+    #[inline(always)]
+    fn prefetch(
+        &self,
+        constants: &Self::TileConstants,
+        index: usize,
+        cells: *const Self::Cell,
+        event: &Self::Event,
+        lines: &mut Prefetcher,
+    ) {
+        let span = constants.span(index);
+        constants.prefetch(span, event.place(), lines);
+        lines.add(cells.wrapping_add(event.place().into()));
+        lines.add(cells.wrapping_add(span.approaches.into()));
     }
 
-    #[inline]
+    fn prefetch_tile(&self, constants: &Self::TileConstants, lines: &mut Prefetcher) {
+        lines.add_all(&constants.spans);
+    }
+
+    #[inline(always)]
     fn handle(&self, lp: &mut Context<Self>, event: &Self::Event) {
         let mut here = Intersection::new(self, lp);
-        match event.unpack() {
-            Message::Arrive { approach, crowded, vehicle } => here.arrive(approach, crowded, vehicle),
-            Message::Credit { exit, places } => here.take_credit(exit, places),
-            Message::Depart { index, trip, route } => here.depart(index, trip, route),
-            Message::Wake { queue } => here.wake(queue),
-            Message::Alarm { approach } => here.check_stuck(approach),
-            Message::Left { approach, trip, travel_ms } => here.count_now(approach, trip, travel_ms),
-            Message::BinEnds => here.end_bin(),
+        if let Some((approach, crowded, vehicle)) = event.as_arrival() {
+            return here.arrive(approach, crowded, vehicle);
         }
+        here.take(event);
     }
 
     fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, Self::Event)]) {
         Intersection::new(self, lp).close(unhandled);
+    }
+}
+
+impl<N: Network> Intersection<'_, '_, N> {
+    /// Nine events in ten are arrivals, which [`Model::handle`] takes itself. The rest are kept out of their way.
+    #[inline(never)]
+    fn take(&mut self, event: &Event<N::Route>) {
+        match event.unpack() {
+            Message::Arrive { .. } => unreachable!("arrivals are handled apart"),
+            Message::Credit { exit, places } => self.take_credit(exit, places),
+            Message::Depart { index, trip, route } => self.depart(index, trip, route),
+            Message::Wake { queue } => self.wake(queue),
+            Message::Alarm { approach } => self.check_stuck(approach),
+            Message::Left { approach, trip, travel_ms } => self.count_now(approach, trip, travel_ms),
+            Message::BinEnds => self.end_bin(),
+        }
     }
 }

@@ -68,7 +68,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     /// Only the first vehicle of a bin sets its timer, so an idle intersection has no events.
-    #[inline(never)]
+    #[cold]
     fn begin_bin(&mut self) {
         let Settings { start, end, bin_ms, link_stats_table, delay_tables, .. } = self.model.settings;
         let next = self.now() + bin_ms - (self.now() - start) % bin_ms;
@@ -80,8 +80,8 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     #[inline(never)]
     pub fn end_bin(&mut self) {
-        for (approach, road) in (0..).zip(self.approaches) {
-            let outflow = self.outflow(approach);
+        for approach in 0..self.span.approaches {
+            let (road, outflow) = (self.approach(approach), self.outflow(approach));
             let Some(mean_ms) = outflow.total_travel_ms().checked_div(outflow.volume()) else { continue };
             if let Some(table) = self.model.settings.link_stats_table {
                 self.lp.emit(table, &[road.id.into(), outflow.volume(), mean_ms, outflow.max_queue.into()]);
@@ -94,12 +94,14 @@ impl<N: Network> Intersection<'_, '_, N> {
         }
     }
 
-    #[inline(never)]
+    /// Inlined, since a vehicle that is passed to a function is kept in memory on every other path too.
+    #[inline(always)]
     pub fn finish_trip(&mut self, vehicle: Vehicle<N::Route>) {
         self.lp.state.trips_finished = self.lp.state.trips_finished.wrapping_add(1);
         self.emit_trip(vehicle, true);
     }
 
+    #[inline(always)]
     fn emit_trip(&mut self, vehicle: Vehicle<N::Route>, finished: bool) {
         self.add_trip_time(vehicle.departed);
         let Some(table) = self.model.settings.trips_table else { return };
@@ -120,7 +122,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// Every vehicle under way is either in one of this intersection's queues or driving towards one.
     pub fn close(&mut self, unhandled: &[(Time, Event<N::Route>)]) {
         self.end_bin();
-        for queue in 0..self.approaches.len() + self.exits.len() {
+        for queue in 0..usize::from(self.span.approaches + self.span.exits) {
             let queued: Vec<Waiting<_>> = self.lp.queue(queue).copied().collect();
             for Waiting { since, mut vehicle, .. } in queued {
                 vehicle.delay_ms = vehicle.delay_ms.saturating_add(since.age_at(self.now()));
@@ -132,8 +134,7 @@ impl<N: Network> Intersection<'_, '_, N> {
                 self.emit_trip(vehicle, false);
             }
         }
-        let forced =
-            (0..self.approaches.len() as u16).map(|approach| u64::from(self.head(approach).forced)).sum();
+        let forced = (0..self.span.approaches).map(|approach| u64::from(self.head(approach).forced)).sum();
         let amounts = [self.lp.state.traversals.into(), self.lp.state.trips_finished.into(), forced];
         for (total, amount) in amounts.into_iter().enumerate() {
             self.lp.add_to_total(total, amount);

@@ -54,8 +54,9 @@ struct Between {
 }
 
 impl Between {
+    #[inline(always)]
     fn around(streets: &Streets, point: Point) -> [Self; 2] {
-        [0, 1].map(|axis| {
+        on_both_axes(|axis| {
             let line = point[axis] / SIDE * SIDE;
             let low = if axis == 0 { line } else { line.min(streets.last_arterial_row()) };
             let (high, reach) = if point[axis] == low {
@@ -74,7 +75,13 @@ impl Between {
     }
 }
 
-#[inline(never)]
+/// `[0, 1].map` is not inlined, which made it half the cost of a leg.
+#[inline(always)]
+fn on_both_axes<T>(of_axis: impl Fn(usize) -> T) -> [T; 2] {
+    [of_axis(0), of_axis(1)]
+}
+
+#[cold]
 fn next_leg(streets: &Streets, here: Point, goal: Point) -> Option<u32> {
     if here == goal {
         return None;
@@ -83,14 +90,14 @@ fn next_leg(streets: &Streets, here: Point, goal: Point) -> Option<u32> {
     if Between::all_reach(around_goal, here) || Between::all_reach(around_here, goal) {
         return Some(local_path(streets, here, goal).0);
     }
-    let corner = [0, 1].map(|axis| {
+    let corner = on_both_axes(|axis| {
         let Between { low, high, .. } = around_here[axis];
         if here[axis] + goal[axis].clamp(low, high) > low + high || goal[axis] >= high { high } else { low }
     });
     if corner != here {
         return Some(local_path(streets, here, corner).0);
     }
-    let target = [0, 1].map(|axis| here[axis].clamp(around_goal[axis].low, around_goal[axis].high));
+    let target = on_both_axes(|axis| here[axis].clamp(around_goal[axis].low, around_goal[axis].high));
     let (axis, stop) = main_road_leg(
         streets,
         here,
@@ -102,7 +109,7 @@ fn next_leg(streets: &Streets, here: Point, goal: Point) -> Option<u32> {
 
 /// The way between two points of one district, or of one stretch of plain grid at the edge of the city.
 fn local_path(streets: &Streets, from: Point, to: Point) -> Path {
-    let corner = [0, 1].map(|axis| from[axis].min(to[axis]) / SIDE * SIDE);
+    let corner = on_both_axes(|axis| from[axis].min(to[axis]) / SIDE * SIDE);
     if let Some(plan) = streets.plan(corner) {
         let inside = |point: Point| [point[0] - corner[0], point[1] - corner[1]];
         return plan.path(inside(from), inside(to));
@@ -117,7 +124,7 @@ fn local_path(streets: &Streets, from: Point, to: Point) -> Path {
 
 /// From one crossing of main roads towards another: the axis to drive along, and where on it to stop.
 fn main_road_leg(streets: &Streets, here: Point, target: Point, roll: u64) -> (usize, u32) {
-    let distance = [0, 1].map(|axis| here[axis].abs_diff(target[axis]));
+    let distance = on_both_axes(|axis| here[axis].abs_diff(target[axis]));
     // The freeways on the way that run along an axis are named by their coordinate on the other.
     let freeways = |axis: usize| {
         let lines = Lines::between(here[1 - axis], target[1 - axis], FREEWAY_SPACING, FREEWAY_SPACING / 2);

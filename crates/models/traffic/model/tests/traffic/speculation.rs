@@ -19,7 +19,7 @@ fn doubled_and_lost_events_cause_neither_a_fault_nor_an_endless_loop() {
 
     while let Some(Reverse((now, id, event))) = pending.pop().filter(|next| next.0.0 < spec.end) {
         let (state, cells, queues) = &mut lps[id as usize];
-        let memory = Memory { id, constants: &constants, state, cells, queues };
+        let memory = Memory { id, index: id as usize, constants: &constants, state, cells, queues };
         memory.run(Phase::Event, now, &mut Journal::default(), &mut effects, |lp| match &event {
             Some(event) => model.handle(lp, event),
             None => model.start(lp),

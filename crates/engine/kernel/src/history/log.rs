@@ -1,0 +1,141 @@
+//! An append-only log of executed events, in chunks that are used again as soon as they are dropped.
+
+use std::collections::VecDeque;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Changes, Journal, JournalMark, Model, prefetch};
+
+use crate::envelope::Envelope;
+
+const CHUNK_ENTRIES: usize = 256;
+/// How far ahead of the writes the log is brought into the cache.
+const LOOK_AHEAD_BYTES: usize = 512;
+
+/// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Done<E, S> {
+    pub event: Envelope<E>,
+    pub state_before: S,
+    /// The sum of the fingerprints of what it sent.
+    pub sent_sum: u64,
+    /// The position of the same LP's event before it.
+    pub previous: Position,
+    /// Where its changes begin in its chunk's journal.
+    pub changes_from: JournalMark,
+}
+
+pub type Entry<M> = Done<<M as Model>::Event, <M as Model>::State>;
+
+/// Counts the entries that the log has ever had. No entry is at 0.
+pub type Position = u64;
+
+struct Chunk<M: Model> {
+    entries: Box<[Entry<M>; CHUNK_ENTRIES]>,
+    journal: Journal<M>,
+}
+
+pub struct Log<M: Model> {
+    /// The oldest first.
+    full: VecDeque<Chunk<M>>,
+    open: Chunk<M>,
+    /// The one dropped last is the likeliest to be in the cache, and is used first.
+    spare: Vec<Chunk<M>>,
+    /// The position of the next entry, which is always in the open chunk.
+    end: Position,
+    /// Of the full and the spare chunks.
+    bytes: usize,
+}
+
+impl<M: Model> Log<M> {
+    pub fn new() -> Self {
+        Self { full: VecDeque::new(), open: Self::new_chunk(), spare: Vec::new(), end: 1, bytes: 0 }
+    }
+
+    #[inline(always)]
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    /// The next entry, to be filled in where it lies, and the journal for its changes. [`Log::advance`] must follow.
+    #[inline(always)]
+    pub fn next_entry(&mut self) -> (&mut Entry<M>, &mut Journal<M>) {
+        let Chunk { entries, journal } = &mut self.open;
+        let entry = &mut entries[Self::offset(self.end)];
+        entry.changes_from = journal.mark();
+        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
+        for line in 0..size_of::<Entry<M>>().div_ceil(64).min(4) {
+            prefetch(std::ptr::from_ref(entry).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
+        }
+        prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
+        (entry, journal)
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self, sent_sum: u64) {
+        self.open.entries[Self::offset(self.end)].sent_sum = sent_sum;
+        self.end += 1;
+        if Self::offset(self.end) == 0 {
+            self.open_chunk();
+        }
+    }
+
+    /// An entry that has not been dropped, and the changes that it made.
+    pub fn get(&self, position: Position) -> (&Entry<M>, Changes<'_, M>) {
+        let chunk = self.full.get(self.chunk_index(position)).unwrap_or(&self.open);
+        let offset = Self::offset(position);
+        let next = chunk.entries.get(offset + 1).filter(|_| position + 1 < self.end);
+        let until = next.map_or(chunk.journal.mark(), |next| next.changes_from);
+        (&chunk.entries[offset], chunk.journal.between(chunk.entries[offset].changes_from, until))
+    }
+
+    pub fn get_mut(&mut self, position: Position) -> &mut Entry<M> {
+        let index = self.chunk_index(position);
+        &mut self.full.get_mut(index).unwrap_or(&mut self.open).entries[Self::offset(position)]
+    }
+
+    /// Drops the chunks that lie wholly before a position.
+    pub fn drop_before(&mut self, position: Position) {
+        let dropped = self.chunk_index(position);
+        self.spare.extend(self.full.drain(..dropped));
+    }
+
+    /// Returns memory beyond `slack` times what is in use.
+    pub fn shrink(&mut self, slack: usize) {
+        let kept = (self.full.len() * (slack - 1)).min(self.spare.len());
+        self.bytes -= self.spare.drain(kept..).map(|chunk| chunk.bytes()).sum::<usize>();
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.open.bytes()
+    }
+
+    #[cold]
+    fn open_chunk(&mut self) {
+        let spare = self.spare.pop().inspect(|chunk| self.bytes -= chunk.bytes());
+        let full = std::mem::replace(&mut self.open, spare.unwrap_or_else(Self::new_chunk));
+        self.open.journal.clear();
+        self.bytes += full.bytes();
+        self.full.push_back(full);
+    }
+
+    fn new_chunk() -> Chunk<M> {
+        Chunk { entries: bytemuck::zeroed_box(), journal: Journal::default() }
+    }
+
+    /// Its place among the full chunks, or their number if it is in the open one.
+    fn chunk_index(&self, position: Position) -> usize {
+        self.full.len() - (self.end / CHUNK_ENTRIES as u64 - position / CHUNK_ENTRIES as u64) as usize
+    }
+
+    #[inline(always)]
+    fn offset(position: Position) -> usize {
+        (position % CHUNK_ENTRIES as u64) as usize
+    }
+}
+
+impl<M: Model> Chunk<M> {
+    fn bytes(&self) -> usize {
+        size_of_val(&*self.entries) + self.journal.bytes()
+    }
+}

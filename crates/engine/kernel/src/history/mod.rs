@@ -1,0 +1,145 @@
+//! What a worker has executed since GVT: one log for all its tiles, with a chain through it for each LP.
+//!
+//! History is written for every event and read for very few. One log makes the writing a single stream, in memory
+//! that is used again and again.
+
+mod log;
+mod transfer;
+
+use std::collections::VecDeque;
+
+pub use log::Entry;
+use log::{Log, Position};
+use tidewarp_model::{Changes, Journal, Model, TileId, Time};
+
+use crate::envelope::Envelope;
+
+/// The head of an LP's chain.
+#[derive(Clone, Copy, Default)]
+pub struct Chain {
+    newest: Position,
+    /// Events from this time on cannot be stragglers.
+    safe_from: Time,
+}
+
+impl Chain {
+    #[inline(always)]
+    pub fn may_be_straggler(&self, time: Time) -> bool {
+        time < self.safe_from
+    }
+}
+
+/// The entries that one visit made. They become fossils together, so that collecting never reads them.
+#[derive(Clone, Copy)]
+pub struct Visit {
+    pub tile: TileId,
+    /// Its events that have not been undone.
+    pub survivors: u32,
+    pub ns_per_event: f32,
+    latest: Time,
+    end: Position,
+}
+
+impl Visit {
+    fn is_fossil(&self, gvt: Time) -> bool {
+        self.latest < gvt || self.survivors == 0
+    }
+}
+
+pub struct History<M: Model> {
+    log: Log<M>,
+    visits: VecDeque<Visit>,
+    /// Entries before this are fossils.
+    first: Position,
+    /// How many entries of the visit under way have been undone.
+    undone: u32,
+}
+
+impl<M: Model> History<M> {
+    pub fn new() -> Self {
+        let log = Log::new();
+        Self { first: log.end(), log, visits: VecDeque::new(), undone: 0 }
+    }
+
+    /// It goes up by one for each event recorded.
+    #[inline(always)]
+    pub fn position(&self) -> u64 {
+        self.log.end()
+    }
+
+    /// Records an event that is about to run. The caller fills in the state before it, and then calls
+    /// [`History::end`].
+    #[inline(always)]
+    pub fn begin(
+        &mut self,
+        chain: &mut Chain,
+        event: Envelope<M::Event>,
+    ) -> (&mut Entry<M>, &mut Journal<M>) {
+        let head = Chain { newest: self.log.end(), safe_from: event.time + 1 };
+        let (entry, journal) = self.log.next_entry();
+        entry.event = event;
+        entry.previous = std::mem::replace(chain, head).newest;
+        (entry, journal)
+    }
+
+    #[inline(always)]
+    pub fn end(&mut self, sent_sum: u64) {
+        self.log.advance(sent_sum);
+    }
+
+    /// Takes an LP's newest event off its chain, if `is_wrong` says so.
+    pub fn pop_newest_if(
+        &mut self,
+        chain: &mut Chain,
+        is_wrong: impl Fn(&Envelope<M::Event>) -> bool,
+    ) -> Option<(Entry<M>, Changes<'_, M>)> {
+        let position = Some(chain.newest).filter(|&position| position >= self.first)?;
+        let entry = self.log.get_mut(position);
+        let done = *entry;
+        if !is_wrong(&{ done.event }) {
+            chain.safe_from = done.event.time + 1;
+            return None;
+        }
+        entry.event = done.event.anti();
+        *chain = Chain { newest: done.previous, safe_from: 0 };
+        let visit = self.visits.partition_point(|visit| visit.end <= position);
+        match self.visits.get_mut(visit) {
+            Some(visit) => visit.survivors -= 1,
+            None => self.undone += 1,
+        }
+        Some((done, self.log.get(position).1))
+    }
+
+    /// An LP's events at or after a time, the newest first.
+    pub fn since(&self, chain: Chain, time: Time) -> impl Iterator<Item = (&Entry<M>, Changes<'_, M>)> {
+        let get = |position| (position >= self.first).then(|| self.log.get(position));
+        std::iter::successors(get(chain.newest), move |(done, _)| get(done.previous))
+            .take_while(move |(done, _)| done.event.time >= time)
+    }
+
+    pub fn end_visit(&mut self, tile: TileId, latest: Time, ns_per_event: f32) {
+        let (begin, end) = (self.visits.back().map_or(self.first, |visit| visit.end), self.log.end());
+        if end > begin {
+            let survivors = (end - begin) as u32 - std::mem::take(&mut self.undone);
+            self.visits.push_back(Visit { tile, survivors, ns_per_event, latest, end });
+        }
+    }
+
+    /// Drops the oldest visit, if it lies wholly before GVT.
+    pub fn pop_fossil(&mut self, gvt: Time) -> Option<Visit> {
+        let visit = self.visits.pop_front_if(|visit| visit.is_fossil(gvt))?;
+        self.first = visit.end;
+        self.log.drop_before(self.first);
+        Some(visit)
+    }
+
+    /// Returns memory beyond `slack` times what is in use.
+    pub fn shrink(&mut self, slack: usize) {
+        self.log.shrink(slack);
+        self.visits.shrink_to(2 * slack * self.visits.len());
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.log.bytes() + self.visits.capacity() * size_of::<Visit>()
+    }
+}

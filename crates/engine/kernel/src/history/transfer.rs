@@ -1,0 +1,108 @@
+//! Moving history: to another worker with its tile, or to the end of the log, to close the gaps in it.
+
+use tidewarp_model::{Changes, Journal, Model, QueueChange, TileId, Time};
+
+use super::{Chain, Entry, History};
+use crate::codec::{Garbled, Reader, Writer};
+use crate::lps::Lps;
+
+impl<M: Model> History<M> {
+    /// Writes out the events of a tile's LPs, which then no longer count here.
+    pub fn release(&mut self, lps: &mut Lps<M>, writer: &mut Writer) {
+        let mut entries: Vec<_> = lps.chains().flat_map(|chain| self.since(chain, 0)).collect();
+        writer.count(entries.len());
+        while let Some((done, changes)) = entries.pop() {
+            writer.value(done);
+            encode_changes(changes, writer);
+        }
+        for index in 0..lps.ids.len() {
+            while self.pop_newest_if(lps.chain(index), |_| true).is_some() {}
+        }
+    }
+
+    /// Reads what [`History::release`] wrote, as one visit.
+    pub fn adopt(
+        &mut self,
+        tile: TileId,
+        lps: &mut Lps<M>,
+        ns_per_event: f32,
+        reader: &mut Reader,
+    ) -> Result<(), Garbled> {
+        let (mut journal, mut latest) = (Journal::default(), 0);
+        let outcome = (0..reader.count()?).try_for_each(|_| {
+            let done: Entry<M> = reader.value()?;
+            decode_changes(&mut journal, reader)?;
+            let is_possible = !{ done.event }.is_anti() && done.event.time < Time::MAX;
+            let index = lps.ids.find(done.event.lp).filter(|_| is_possible).ok_or(Garbled)?;
+            self.append(lps.chain(index), &done, journal.all());
+            latest = latest.max(done.event.time);
+            Ok(())
+        });
+        self.end_visit(tile, latest, ns_per_event);
+        outcome
+    }
+
+    pub fn visits(&self) -> usize {
+        self.visits.len()
+    }
+
+    pub fn oldest_tile(&self) -> Option<TileId> {
+        self.visits.front().map(|visit| visit.tile)
+    }
+
+    /// Moves the survivors of the oldest visit to the end. Chains are whole again only once every visit has either
+    /// been moved or been dropped.
+    pub fn move_oldest_visit(&mut self, lps: &mut Lps<M>) {
+        let (visit, mut journal, mut latest) = (self.visits[0], Journal::default(), 0);
+        for position in self.first..visit.end {
+            let (&done, changes) = self.log.get(position);
+            if !{ done.event }.is_anti() {
+                journal.clear();
+                journal.extend(changes);
+                self.append(lps.chain(lps.index(done.event.lp)), &done, journal.all());
+                latest = latest.max(done.event.time);
+            }
+        }
+        self.end_visit(visit.tile, latest, visit.ns_per_event);
+        self.pop_fossil(Time::MAX);
+    }
+
+    fn append(&mut self, chain: &mut Chain, done: &Entry<M>, changes: Changes<M>) {
+        let (entry, journal) = self.begin(chain, done.event);
+        entry.state_before = done.state_before;
+        journal.extend(changes);
+        self.end(done.sent_sum);
+    }
+}
+
+fn encode_changes<M: Model>(changes: Changes<M>, writer: &mut Writer) {
+    writer.count(changes.cells.len());
+    for (cell, before) in changes.cells {
+        writer.value(cell);
+        writer.value(before);
+    }
+    writer.count(changes.queues.len());
+    for change in changes.queues {
+        match change {
+            QueueChange::Pushed(queue) => writer.value(&[0, *queue]),
+            QueueChange::Popped(queue, item) => {
+                writer.value(&[1, *queue]);
+                writer.value(item);
+            }
+        }
+    }
+}
+
+fn decode_changes<M: Model>(journal: &mut Journal<M>, reader: &mut Reader) -> Result<(), Garbled> {
+    journal.clear();
+    for _ in 0..reader.count()? {
+        journal.cells.push((reader.value()?, reader.value()?));
+    }
+    for _ in 0..reader.count()? {
+        journal.queues.push(match reader.value::<[u32; 2]>()? {
+            [0, queue] => QueueChange::Pushed(queue),
+            [_, queue] => QueueChange::Popped(queue, reader.value()?),
+        });
+    }
+    Ok(())
+}
