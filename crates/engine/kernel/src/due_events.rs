@@ -1,7 +1,8 @@
 //! The events of one visit, in order. All tiles share one list, so it stays in the processor's cache.
 //!
 //! Nothing is sorted. The visit's span of time is cut into so many buckets that few hold more than one event, and a
-//! bit for each finds the first that is occupied. Events that do share a bucket are put in order by a heap.
+//! bit for each finds the first that is occupied. Events that do share a bucket make a short list, or go
+//! to a heap if they are many.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,6 +16,9 @@ use crate::pending::{Key, Pending, Slot};
 
 const WORDS: usize = 64;
 const BUCKETS: usize = 64 * WORDS;
+const LONGEST_LIST: usize = 8;
+/// Set on a slot that has another after it in its bucket.
+const FOLLOWED: Slot = 1 << 31;
 /// In place of a bucket's slot: its events are in the crowd.
 const CROWDED: Slot = Slot::MAX;
 
@@ -22,8 +26,10 @@ pub struct DueEvents<E> {
     /// A bit for each word of `occupied` that is not zero, and there a bit for each bucket that is not empty.
     occupied_words: u64,
     occupied: [u64; WORDS],
-    /// Meaningful for the occupied buckets only.
+    /// The first event of each occupied bucket.
     slots: [Slot; BUCKETS],
+    /// By slot, the event after one that is `FOLLOWED`.
+    followers: Vec<Slot>,
     crowd: BinaryHeap<Reverse<(Envelope<E>, Slot)>>,
     /// Buckets count from here, and are `2^shift` ticks long.
     earliest: Time,
@@ -33,7 +39,15 @@ pub struct DueEvents<E> {
 impl<E: Pod + Ord> DueEvents<E> {
     pub fn new() -> Self {
         let (occupied, slots) = ([0; WORDS], [0; BUCKETS]);
-        Self { occupied_words: 0, occupied, slots, crowd: BinaryHeap::new(), earliest: 0, shift: 0 }
+        Self {
+            occupied_words: 0,
+            occupied,
+            slots,
+            followers: Vec::new(),
+            crowd: BinaryHeap::new(),
+            earliest: 0,
+            shift: 0,
+        }
     }
 
     /// Sets the times that may be pushed. The list must be empty.
@@ -47,7 +61,7 @@ impl<E: Pod + Ord> DueEvents<E> {
         let bucket = self.bucket(time);
         let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
         if *word & bit != 0 {
-            return self.push_to_crowd(bucket, slot, pending);
+            return self.share(bucket, slot, pending);
         }
         *word |= bit;
         self.occupied_words |= 1 << (bucket / 64);
@@ -56,38 +70,71 @@ impl<E: Pod + Ord> DueEvents<E> {
 
     #[inline(always)]
     pub fn pop(&mut self) -> Option<Slot> {
-        let word = NonZero::new(self.occupied_words)?.trailing_zeros() as usize;
-        let slot = self.slots[64 * word + NonZero::new(self.occupied[word])?.trailing_zeros() as usize];
-        if slot == CROWDED {
-            return self.pop_from_crowd();
+        let bucket = self.first_bucket()?;
+        let slot = self.slots[bucket];
+        if slot & FOLLOWED != 0 {
+            return self.pop_shared(bucket);
         }
-        self.clear_first(word);
+        self.clear_first(bucket / 64);
         Some(slot)
     }
 
-    /// Takes out the next event if the anti-message that was just popped cancels it.
-    pub fn pop_cancelled_by(&mut self, anti: &Envelope<E>) -> Option<Slot> {
-        self.crowd.peek().filter(|Reverse((next, _))| anti.cancels(next))?;
-        self.pop_from_crowd()
-    }
-
-    #[cold]
-    fn push_to_crowd(&mut self, bucket: usize, slot: Slot, pending: &Pending<E>) {
-        for slot in [std::mem::replace(&mut self.slots[bucket], CROWDED), slot] {
-            if slot != CROWDED {
-                self.crowd.push(Reverse((pending.get(slot).envelope(), slot)));
-            }
+    pub fn peek(&self) -> Option<Slot> {
+        match self.slots[self.first_bucket()?] {
+            CROWDED => self.crowd.peek().map(|&Reverse((_, slot))| slot),
+            slot => Some(slot & !FOLLOWED),
         }
     }
 
-    #[cold]
-    fn pop_from_crowd(&mut self) -> Option<Slot> {
-        let Reverse((event, slot)) = self.crowd.pop()?;
-        let bucket = self.bucket(event.time);
+    /// Adds an event to a bucket that is occupied.
+    #[inline(never)]
+    fn share(&mut self, bucket: usize, slot: Slot, pending: &Pending<E>) {
+        let entry = |slot: Slot| Reverse((pending.get(slot).envelope(), slot));
+        if self.slots[bucket] == CROWDED {
+            return self.crowd.push(entry(slot));
+        }
+        if self.followers.len() < pending.slots() {
+            self.followers.resize(pending.slots(), 0);
+        }
+        let (event, mut before, mut link) = (pending.get(slot), None, self.slots[bucket]);
+        for _ in 0..LONGEST_LIST {
+            let other = link & !FOLLOWED;
+            let is_earlier = event.is_before(pending.get(other));
+            if is_earlier || link == other {
+                let (first, rest) = if is_earlier { (slot, link) } else { (other, slot) };
+                self.followers[first as usize] = rest;
+                *before
+                    .map_or(&mut self.slots[bucket], |before: Slot| &mut self.followers[before as usize]) =
+                    first | FOLLOWED;
+                return;
+            }
+            (before, link) = (Some(other), self.followers[other as usize]);
+        }
+        let head = std::mem::replace(&mut self.slots[bucket], CROWDED);
+        let follower =
+            |&link: &Slot| (link & FOLLOWED != 0).then(|| self.followers[(link & !FOLLOWED) as usize]);
+        let list = std::iter::successors(Some(head), follower).map(|link| link & !FOLLOWED);
+        list.chain([slot]).for_each(|slot| self.crowd.push(entry(slot)));
+    }
+
+    #[inline(never)]
+    fn pop_shared(&mut self, bucket: usize) -> Option<Slot> {
+        if self.slots[bucket] != CROWDED {
+            let slot = self.slots[bucket] & !FOLLOWED;
+            self.slots[bucket] = self.followers[slot as usize];
+            return Some(slot);
+        }
+        let Reverse((_, slot)) = self.crowd.pop()?;
         if self.crowd.peek().is_none_or(|Reverse((next, _))| self.bucket(next.time) != bucket) {
             self.clear_first(bucket / 64);
         }
         Some(slot)
+    }
+
+    #[inline(always)]
+    fn first_bucket(&self) -> Option<usize> {
+        let word = NonZero::new(self.occupied_words)?.trailing_zeros() as usize;
+        Some(64 * word + NonZero::new(self.occupied[word])?.trailing_zeros() as usize)
     }
 
     /// Empties the first bucket, which is in this word.

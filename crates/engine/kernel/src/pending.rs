@@ -44,6 +44,11 @@ impl<E: Pod + Ord> Stored<E> {
     }
 
     #[inline(always)]
+    pub fn is_before(&self, other: &Self) -> bool {
+        if self.time == other.time { self.envelope() < other.envelope() } else { self.time < other.time }
+    }
+
+    #[inline(always)]
     pub fn envelope(&self) -> Envelope<E> {
         Envelope { time: self.time, sent: self.sent, lp: self.lp, sign: self.sign, payload: self.payload }
     }
@@ -111,6 +116,10 @@ impl<E: Pod + Ord> Pending<E> {
     #[inline(always)]
     pub fn get(&self, slot: Slot) -> &Stored<E> {
         &self.slots[slot as usize]
+    }
+
+    pub fn slots(&self) -> usize {
+        self.slots.len()
     }
 
     /// For an event whose key has been taken.

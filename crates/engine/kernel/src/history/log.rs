@@ -89,6 +89,11 @@ impl<M: Model> Log<M> {
         (&chunk.entries[offset], chunk.journal.between(chunk.entries[offset].changes_from, until))
     }
 
+    pub fn address(&self, position: Position) -> *const u8 {
+        let chunk = self.full.get(self.chunk_index(position)).unwrap_or(&self.open);
+        std::ptr::from_ref(&chunk.entries[Self::offset(position)]).cast()
+    }
+
     pub fn get_mut(&mut self, position: Position) -> &mut Entry<M> {
         let index = self.chunk_index(position);
         &mut self.full.get_mut(index).unwrap_or(&mut self.open).entries[Self::offset(position)]

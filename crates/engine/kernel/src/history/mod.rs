@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 pub use log::Entry;
 use log::{Log, Position};
-use tidewarp_model::{Changes, Journal, Model, TileId, Time};
+use tidewarp_model::{Changes, Journal, Model, TileId, Time, prefetch};
 
 use crate::envelope::Envelope;
 
@@ -102,12 +102,20 @@ impl<M: Model> History<M> {
         }
         entry.event = done.event.anti();
         *chain = Chain { newest: done.previous, safe_from: 0 };
+        self.addresses(*chain).for_each(prefetch);
+        self.log.get(position).1.cells.first().inspect(|&cell| prefetch(cell));
         let visit = self.visits.partition_point(|visit| visit.end <= position);
         match self.visits.get_mut(visit) {
             Some(visit) => visit.survivors -= 1,
             None => self.undone += 1,
         }
         Some((done, self.log.get(position).1))
+    }
+
+    /// The cache lines of an LP's newest entry, which has usually gone cold by the time that it is read.
+    pub fn addresses(&self, chain: Chain) -> impl Iterator<Item = *const u8> + use<M> {
+        let entry = (chain.newest >= self.first).then(|| self.log.address(chain.newest));
+        entry.into_iter().flat_map(|entry| [0, 64, 128].map(|offset| entry.wrapping_add(offset)))
     }
 
     /// An LP's events at or after a time, the newest first.

@@ -25,6 +25,12 @@ impl<M: Model> Tile<M> {
         for key in due.iter().skip(std::mem::replace(&mut self.prefetched, due.len())) {
             let event = self.pending.get(key.slot);
             self.lps.prefetch(model, &self.constants, event.lp, &event.payload, &mut scratch.lines);
+            if size_of::<M::Cell>() > 0 {
+                let chain = *self.lps.chain(self.lps.index(event.lp));
+                if chain.may_be_straggler(event.time) {
+                    scratch.history.addresses(chain).for_each(|address| scratch.lines.add(address));
+                }
+            }
         }
     }
 }

@@ -33,7 +33,10 @@ impl<M: Model> Tile<M> {
             return false;
         }
         // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
-        if let Some(slot) = scratch.due_events.pop_cancelled_by(&event) {
+        if let Some(slot) = scratch.due_events.peek()
+            && event.cancels(&self.pending.get(slot).envelope())
+        {
+            scratch.due_events.pop();
             self.pending.vacate(slot);
             return false;
         }
