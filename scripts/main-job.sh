@@ -3,27 +3,18 @@
 #
 #     scripts/main-job.sh [FOLDER [OPTION...]]
 #
-# The results go to FOLDER, by default a new one under out/. The options go to `tidewarp run`, in place of
-# those that this script would choose.
+# The results go to FOLDER, by default a new one under out/. The options go to `tidewarp run`.
 set -euo pipefail
 project="$(cd "$(dirname "$0")/.." && pwd)"
 source "$project/scripts/packages.sh"
 
 pinned=(digest=38ff4c2c0e93688d event_digest=c309b3557841ad94)
 folder="${1:-$project/out/tidewater-$(date +%Y%m%d-%H%M%S)}"
-options=("${@:2}")
-
-# The defaults suit 16 workers or more. With fewer, each needs a larger share of the city's memory, and saving the
-# whole city every three seconds would take most of their time. Neither can change the results.
-if [ "$(nproc)" -lt 16 ] && [ ${#options[@]} = 0 ]; then
-    options=(--memory "$((8192 / $(nproc)))MiB" --checkpoint-interval "$((60 / $(nproc)))s")
-    echo "This machine has few cores, so the run gets ${options[*]}"
-fi
 
 need cc build-essential
 install_missing_packages
 cargo run --release --locked --manifest-path "$project/Cargo.toml" --package tidewarp-cli -- \
-    run "$project/scenarios/tidewater.toml" --out "$folder" "${options[@]}"
+    run "$project/scenarios/tidewater.toml" --out "$folder" "${@:2}"
 
 for pin in "${pinned[@]}"; do
     if ! grep -Eq "\"${pin%=*}\": *\"${pin#*=}\"" "$folder/summary.json"; then

@@ -102,7 +102,7 @@ impl Run<'_> {
             output.waiting.append(words);
             let mut rest = &output.waiting[..];
             let next_size =
-                || PartSizes::of(self.spec).rows_in(self.folder.parts_appended(&table.name)) as usize;
+                || PartSizes::of(self.spec, table).rows_in(self.folder.parts_appended(&table.name)) as usize;
             while let Some(words) = rest.split_off(..next_size() * table.width()) {
                 let part = encode_part(table, words)?;
                 self.folder.write_part(&table.name, &part)?;

@@ -7,7 +7,7 @@
 
 use std::fs::{self, File};
 use std::hash::BuildHasher;
-use std::io::{self, BufRead, BufReader, IsTerminal};
+use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,9 +28,9 @@ use crate::agent::{
 };
 use crate::http::{Context, Server};
 use crate::listener;
-use crate::os::SharedStorage;
 use crate::os::bucket::Bucket;
 use crate::os::disk::RealDisk;
+use crate::os::{SharedStorage, build};
 use crate::transport::net;
 
 /// How long an agent's last life may take to let go of its folder and its port.
@@ -41,6 +41,8 @@ const HANDOVER: Duration = Duration::from_secs(5);
 pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> {
     options.parent.map(tidewarp_process::die_with_parent).transpose()?;
     tidewarp_process::allow_many_files()?;
+    let cores = std::thread::available_parallelism()?.get();
+    tidewarp_process::reuse_large_blocks(cores);
     start_logging(options.log_format);
     let identity = options.identity()?;
     let mut credentials = Credentials::load(&options.credentials)?;
@@ -58,12 +60,11 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         None => Arc::new(RealDisk::inside(&options.data)),
     };
     PieceStore(&*disk).remove_drafts().context("cannot list what this agent has saved")?;
-    let cores = std::thread::available_parallelism()?.get();
     let config = AgentConfig {
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
         incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
-        build: build()?,
+        build: build::identify()?,
         cores: options.cores.unwrap_or(cores as u32),
     };
     let greeting =
@@ -181,16 +182,4 @@ fn retry_while<T>(obstacle: io::ErrorKind, attempt: impl Fn() -> io::Result<T>) 
         }
         std::thread::sleep(Duration::from_millis(10));
     }
-}
-
-/// Saved state is the model's raw memory, which only the same program can be trusted to read.
-fn build() -> io::Result<u64> {
-    let mut program = BufReader::with_capacity(256 << 10, File::open(tidewarp_process::EXECUTABLE)?);
-    let mut hash = xxhash_rust::xxh3::Xxh3::new();
-    while let bytes @ [_, ..] = program.fill_buf()? {
-        hash.update(bytes);
-        let count = bytes.len();
-        program.consume(count);
-    }
-    Ok(hash.digest())
 }

@@ -1,5 +1,6 @@
 //! What a process asks of the operating system for itself and its children.
 
+use std::fs::read_to_string;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -57,6 +58,21 @@ pub fn allow_many_files() -> io::Result<()> {
     Ok(process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
+/// Has the allocator keep large blocks that are freed, and share them among threads. Each checkpoint needs tens of
+/// megabytes on whichever thread is free, and fresh pages cost more than the work that is done in them.
+#[allow(unsafe_code, reason = "a running program has no other way to tune its allocator")]
+pub fn reuse_large_blocks(cores: usize) {
+    #[cfg(target_env = "gnu")]
+    for (setting, value) in [
+        (libc::M_MMAP_THRESHOLD, 32 << 20),
+        (libc::M_TRIM_THRESHOLD, 128 << 20),
+        (libc::M_ARENA_MAX, cores.div_ceil(4) as i32),
+    ] {
+        // SAFETY: it takes two integers, and holds the allocator's lock. A value that it refuses changes nothing.
+        unsafe { libc::mallopt(setting, value) };
+    }
+}
+
 /// By all of this process's threads so far.
 pub fn cpu_ns() -> u64 {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
@@ -65,10 +81,18 @@ pub fn cpu_ns() -> u64 {
 
 /// Resident memory now and at its peak, or zeros if the system does not say.
 pub fn resident_bytes() -> (u64, u64) {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let bytes = |field: &str| {
-        let kibibytes = status.split_once(field).and_then(|(_, rest)| rest.split_whitespace().next());
-        kibibytes.and_then(|number| number.parse::<u64>().ok()).unwrap_or(0) << 10
-    };
-    (bytes("VmRSS:"), bytes("VmHWM:"))
+    let status = read_to_string("/proc/self/status").unwrap_or_default();
+    (bytes_in(&status, "VmRSS:"), bytes_in(&status, "VmHWM:"))
+}
+
+/// The memory of the machine, or of the container if that has less. It is 0 if the system does not say.
+pub fn machine_bytes() -> u64 {
+    let total = bytes_in(&read_to_string("/proc/meminfo").unwrap_or_default(), "MemTotal:");
+    let limit = read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    total.min(limit.unwrap_or(u64::MAX))
+}
+
+fn bytes_in(report: &str, field: &str) -> u64 {
+    let kibibytes = report.split_once(field).and_then(|(_, rest)| rest.split_whitespace().next());
+    kibibytes.and_then(|number| number.parse::<u64>().ok()).unwrap_or(0) << 10
 }

@@ -1,6 +1,7 @@
 //! Plain values to bytes and back, for tiles that are saved or moved. Both ends run the same program.
 
 use bytemuck::Pod;
+use lz4_flex::block::{compress_into, get_maximum_output_size};
 
 /// LZ4 cannot shrink anything more than this, so a larger claim is not worth allocating for.
 const GREATEST_COMPRESSION: usize = 256;
@@ -10,11 +11,15 @@ const GREATEST_COMPRESSION: usize = 256;
 pub struct Garbled;
 
 #[derive(Default)]
-pub struct Writer(Vec<u8>);
+pub struct Writer {
+    plain: Vec<u8>,
+    /// Room for the worst case, kept from one tile to the next.
+    compressed: Vec<u8>,
+}
 
 impl Writer {
     pub fn value<T: Pod>(&mut self, value: &T) {
-        self.0.extend_from_slice(bytemuck::bytes_of(value));
+        self.plain.extend_from_slice(bytemuck::bytes_of(value));
     }
 
     pub fn count(&mut self, count: usize) {
@@ -23,21 +28,24 @@ impl Writer {
 
     /// Values whose number the reader knows.
     pub fn slice<T: Pod>(&mut self, values: &[T]) {
-        self.0.extend_from_slice(bytemuck::cast_slice(values));
+        self.plain.extend_from_slice(bytemuck::cast_slice(values));
     }
 
     pub fn list<'a, T: Pod>(&mut self, values: impl IntoIterator<Item = &'a T>) {
-        let start = self.0.len();
+        let start = self.plain.len();
         self.count(0);
         let count = values.into_iter().map(|value| self.value(value)).fold(0u32, |count, ()| count + 1);
-        self.0[start..start + 4].copy_from_slice(&count.to_ne_bytes());
+        self.plain[start..start + 4].copy_from_slice(&count.to_ne_bytes());
     }
 
     /// Compresses what was written, and leaves the writer empty for reuse.
     pub fn finish(&mut self) -> Vec<u8> {
-        let mut bytes = lz4_flex::compress_prepend_size(&self.0);
-        bytes.shrink_to_fit();
-        self.0.clear();
+        let room = get_maximum_output_size(self.plain.len());
+        self.compressed.resize(self.compressed.len().max(room), 0);
+        let length =
+            compress_into(&self.plain, &mut self.compressed).expect("there is room for the worst case");
+        let bytes = [&(self.plain.len() as u32).to_le_bytes(), &self.compressed[..length]].concat();
+        self.plain.clear();
         bytes
     }
 }

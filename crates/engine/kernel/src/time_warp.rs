@@ -273,7 +273,8 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn cut(&mut self, time: Time) -> Cut {
         assert!(time >= self.gvt, "the history for a cut at {time} is gone");
-        let rows = vec![Vec::new(); self.scratch.spec.tables.len()];
+        let room = |table| Vec::with_capacity(self.tiles.iter().map(|tile| tile.row_words(table)).sum());
+        let rows = (0..self.scratch.spec.tables.len()).map(room).collect();
         let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
         for slot in 0..self.tiles.len() {
             self.tiles[slot].cut(time, &mut self.scratch, &mut cut);

@@ -48,6 +48,7 @@ pub fn check(message: &Message) -> Verdict {
         },
         Message::ToCoordinator { body: ToCoordinator::Manifest(manifest), .. } => check_manifest(manifest),
         Message::ToCoordinator { body: ToCoordinator::Cut(cut), .. } => {
+            require(cut.took <= LONGEST_WORKER_TIMEOUT, "a cut took too long")?;
             let mut spans = cut.spans.iter().flatten();
             require(spans.all(|span| span.rows as usize <= MOST_ROWS_IN_A_BLOCK), "a block has too many rows")
         }
@@ -67,9 +68,13 @@ pub fn check_manifest(manifest: &Manifest) -> Verdict {
     require(parts.len() == spec.tables.len() && tails.len() == parts.len(), "a manifest has other tables")?;
     let mut tiles = manifest.state.iter().flat_map(|state| state.tiles_by_worker.iter().flatten());
     require(tiles.all(|&tile| tile < spec.tiles()), "a checkpoint has a tile that the model has not")?;
-    let mut tails = tails.iter().zip(parts).filter_map(|(tail, parts)| Some((tail.as_ref()?, parts.len())));
+    let next_sizes =
+        spec.tables.iter().zip(parts).map(|(table, parts)| PartSizes::of(spec, table).rows_in(parts.len()));
     require(
-        tails.all(|(tail, next)| tail.digest.rows < PartSizes::of(spec).rows_in(next)),
+        tails
+            .iter()
+            .zip(next_sizes)
+            .all(|(tail, size)| tail.as_ref().is_none_or(|tail| tail.digest.rows < size)),
         "a tail is too long",
     )
 }

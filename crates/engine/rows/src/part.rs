@@ -1,5 +1,6 @@
 //! Merges blocks into one finished Parquet file.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, UInt32Array, UInt64Array};
@@ -13,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{ColumnKind, Table};
 
 use crate::{Block, RowDigest, RowsError, Slice, Tail};
+
+/// Few enough to stay in the cache between gathering, hashing and encoding.
+const ROWS_AT_ONCE: usize = 8192;
 
 /// Consecutive rows of a table. The same rows always give the same bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,16 +32,25 @@ pub fn assemble(
     sources: &[Vec<Block>],
     slice: &Slice,
 ) -> Result<Part, RowsError> {
-    let mut columns = tail.columns(table, 0)?;
-    slice.append_to(sources, &mut columns)?;
-    write(table, &columns)
+    let (saved, new) = (tail.columns(table, 0)?, slice.select(sources, table.width())?);
+    let border = saved[0].len();
+    write(table, border + new.rows(), |rows, columns| {
+        for (column, saved) in columns.iter_mut().zip(&saved) {
+            column.extend(&saved[rows.start.min(border)..rows.end.min(border)]);
+        }
+        new.append_to(rows.start.saturating_sub(border)..rows.end.saturating_sub(border), columns);
+    })
 }
 
 /// Makes a part of whole rows that are already in order. With none, it is a file with only a schema.
 pub fn encode_part(table: &Table, rows: &[u64]) -> Result<Part, RowsError> {
-    let rows = rows.chunks_exact(table.width());
-    let column = |column| rows.clone().map(|row| row[column]).collect();
-    write(table, &(0..table.width()).map(column).collect::<Vec<_>>())
+    let width = table.width();
+    write(table, rows.len() / width, |wanted, columns| {
+        let rows = rows[wanted.start * width..wanted.end * width].chunks_exact(width);
+        for (field, column) in columns.iter_mut().enumerate() {
+            column.extend(rows.clone().map(|row| row[field]));
+        }
+    })
 }
 
 /// A table's columns as Arrow has them. `time` is signed, since that is what analysts subtract.
@@ -65,14 +78,23 @@ pub(crate) fn batch(table: &Table, columns: &[Vec<u64>]) -> Result<RecordBatch, 
     RecordBatch::try_new(schema(table), arrays.collect()).map_err(RowsError::parquet)
 }
 
-fn write(table: &Table, columns: &[Vec<u64>]) -> Result<Part, RowsError> {
-    let batch = batch(table, columns)?;
+/// `fill` appends the rows at some positions to empty columns.
+fn write(
+    table: &Table,
+    rows: usize,
+    fill: impl Fn(Range<usize>, &mut [Vec<u64>]),
+) -> Result<Part, RowsError> {
     let options = ArrowWriterOptions::new().with_properties(properties(table)).with_skip_arrow_metadata(true);
     let mut writer =
-        ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options).map_err(RowsError::parquet)?;
-    writer.write(&batch).map_err(RowsError::parquet)?;
-    let parquet = writer.into_inner().map_err(RowsError::parquet)?.into();
-    Ok(Part { parquet, digest: RowDigest::of_columns(columns) })
+        ArrowWriter::try_new_with_options(Vec::new(), schema(table), options).map_err(RowsError::parquet)?;
+    let (mut columns, mut digest) = (vec![Vec::new(); table.width()], RowDigest::default());
+    for start in (0..rows).step_by(ROWS_AT_ONCE) {
+        columns.iter_mut().for_each(Vec::clear);
+        fill(start..rows.min(start + ROWS_AT_ONCE), &mut columns);
+        digest = digest.then(RowDigest::of_columns(&columns));
+        writer.write(&batch(table, &columns)?).map_err(RowsError::parquet)?;
+    }
+    Ok(Part { parquet: writer.into_inner().map_err(RowsError::parquet)?.into(), digest })
 }
 
 fn array(kind: ColumnKind, values: &[u64]) -> ArrayRef {
@@ -92,7 +114,7 @@ fn properties(table: &Table) -> WriterProperties {
         .set_key_value_metadata(Some(vec![crate::version_metadata()]))
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_dictionary_enabled(false)
-        .set_write_batch_size(16_384)
+        .set_write_batch_size(ROWS_AT_ONCE)
         .set_data_page_row_count_limit(65_536)
         // Statistics cost time for every value, and readers skip only by time.
         .set_statistics_enabled(EnabledStatistics::None)

@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::order::stable_selection;
-use crate::{Block, BlockSpan, Key, RowsError};
+use crate::{Block, BlockSpan, Key, MOST_ROWS_IN_A_BLOCK, RowsError};
 
 /// Consecutive rows, as found among the blocks that overlap `keys`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,10 +78,13 @@ impl Slice {
         &rest[..rest.partition_point(|block| block.span.first <= *self.keys.end())]
     }
 
-    /// Appends its rows to the columns, in order. Rows with equal keys keep the order of their source.
-    pub(crate) fn append_to(&self, sources: &[Vec<Block>], merged: &mut [Vec<u64>]) -> Result<(), RowsError> {
-        let (mut columns, mut too_early) = (vec![Vec::new(); merged.len()], 0);
-        for block in sources.iter().flat_map(|source| self.blocks_of(source)) {
+    /// Finds its rows in the blocks. Rows with equal keys keep the order of their source.
+    pub(crate) fn select(&self, sources: &[Vec<Block>], width: usize) -> Result<Selection, RowsError> {
+        let blocks = || sources.iter().flat_map(|source| self.blocks_of(source));
+        let rows = blocks().map(|block| MOST_ROWS_IN_A_BLOCK.min(block.span.rows as usize)).sum();
+        let mut columns: Vec<_> = (0..width).map(|_| Vec::with_capacity(rows)).collect();
+        let mut too_early = 0;
+        for block in blocks() {
             too_early += block.decode(&self.keys, &mut columns)?;
         }
         let start = (self.skip as usize).checked_sub(too_early).ok_or(RowsError::MissingRows)?;
@@ -90,10 +93,24 @@ impl Slice {
             return Err(RowsError::MissingRows);
         }
         let keys = columns[0].iter().zip(&columns[1]).map(|(&time, &lp)| Key::of_words(time, lp));
-        let order = stable_selection(keys, wanted);
-        for (merged, column) in merged.iter_mut().zip(columns) {
-            merged.extend(order.iter().map(|&position| column[position as usize]));
+        Ok(Selection { order: stable_selection(keys, wanted), columns })
+    }
+}
+
+/// A slice's rows, which are put in order a few at a time, so that they stay in the cache for their next use.
+pub(crate) struct Selection {
+    columns: Vec<Vec<u64>>,
+    order: Vec<u32>,
+}
+
+impl Selection {
+    pub fn rows(&self) -> usize {
+        self.order.len()
+    }
+
+    pub fn append_to(&self, rows: Range<usize>, merged: &mut [Vec<u64>]) {
+        for (merged, column) in merged.iter_mut().zip(&self.columns) {
+            merged.extend(self.order[rows.clone()].iter().map(|&position| column[position as usize]));
         }
-        Ok(())
     }
 }

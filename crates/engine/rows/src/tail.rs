@@ -33,9 +33,10 @@ impl Tail {
     /// Adds rows that come after all that it has.
     pub fn extend(&mut self, table: &Table, sources: &[Vec<Block>], slice: &Slice) -> Result<(), RowsError> {
         let mut columns = vec![Vec::new(); table.width()];
-        slice.append_to(sources, &mut columns)?;
+        let selection = slice.select(sources, table.width())?;
+        selection.append_to(0..selection.rows(), &mut columns);
         self.digest = self.digest.then(RowDigest::of_columns(&columns));
-        self.blocks.extend(pack_columns(&mut columns));
+        self.blocks.extend(pack_columns(&columns));
         Ok(())
     }
 

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use tidewarp_checkpoint::{RunId, Settings};
-use tidewarp_model::Scenario;
+use tidewarp_model::{ModelSpec, Scenario};
 use tidewarp_results::{Folder, Writer};
 use tidewarp_web::report::Run;
 
@@ -78,8 +78,8 @@ impl Launcher {
         out: &Path,
         models: &'a Models,
     ) -> anyhow::Result<Chain<'a>> {
-        models.build(&scenario)?;
-        let request = Request { engine: self.engine()?, scenario };
+        let spec = models.build(&scenario)?.spec();
+        let request = Request { engine: self.engine(&spec)?, scenario };
         Chain::create(
             out,
             request,
@@ -98,7 +98,8 @@ impl Launcher {
         stopwatch: &Stopwatch,
     ) -> anyhow::Result<()> {
         let model = models.build(&scenario)?;
-        let (request, spec) = (Request { engine: self.engine()?, scenario }, model.spec());
+        let spec = model.spec();
+        let request = Request { engine: self.engine(&spec)?, scenario };
         let folder = Writer::create(out, &spec.tables).map_err(Exit::BadInput.mark())?;
         request.save(&folder, models)?;
         let run =
@@ -113,7 +114,7 @@ impl Launcher {
         })
     }
 
-    fn engine(&self) -> anyhow::Result<Engine> {
+    fn engine(&self, spec: &ModelSpec) -> anyhow::Result<Engine> {
         let Self { engine, access, .. } = self;
         let mut job = Job {
             run: RunId(RandomState::new().hash_one(())),
@@ -122,7 +123,7 @@ impl Launcher {
         if self.sequential {
             Ok(Engine::Sequential)
         } else if access.cluster.is_empty() {
-            job.settings.workers.get_or_insert(std::thread::available_parallelism()?.get() as u32);
+            job.settings = engine.local_settings(spec)?;
             Ok(Engine::Local { machines: engine.machines(&job.settings, 0)?, job })
         } else {
             let credentials = access.credentials(None)?;

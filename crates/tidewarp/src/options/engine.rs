@@ -6,16 +6,22 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
 use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_model::ModelSpec;
 use tidewarp_settings::{Metric, Placement, Planner};
 
 use super::duration;
 use crate::exit::Exit;
 
+/// With fewer, workers spend more on their borders than they gain by sharing the work.
+const FEWEST_LPS_FOR_A_WORKER: u32 = 256;
+/// A few workers must hold as large a model as many do, so they get larger budgets, up to this in all.
+const MOST_BYTES_SHARED: u64 = 8 << 30;
+
 /// Whatever is left out keeps its default, or on `resume` the value that the run had.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Carrying it out (none of these changes the output)")]
 pub struct EngineOptions {
-    /// Worker processes in all [default: one for each core]
+    /// Worker processes in all [default: one for each core, or fewer for a small local run]
     #[arg(long, value_name = "N")]
     workers: Option<u32>,
     /// Agents to start on this machine, each with a data folder of its own [default: as many as --copies]
@@ -30,7 +36,7 @@ pub struct EngineOptions {
     /// The starting placement [default: auto]
     #[arg(long, value_parser = one_of::<Placement>())]
     placement: Option<Placement>,
-    /// Each worker's budget, such as 256MiB [default: 512MiB]
+    /// Each worker's budget, such as 256MiB [default: 512MiB, or more for a local run with few workers]
     #[arg(long, value_name = "SIZE")]
     memory: Option<bytesize::ByteSize>,
     /// Machines that hold each checkpoint, 2 or more [default: 2]
@@ -82,6 +88,16 @@ impl EngineOptions {
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         Ok(settings)
+    }
+
+    /// For a new run on this machine, whose defaults suit the machine and the model.
+    pub fn local_settings(&self, spec: &ModelSpec) -> anyhow::Result<Settings> {
+        let cores = std::thread::available_parallelism()?.get() as u32;
+        let workers = self.workers.unwrap_or((spec.lps / FEWEST_LPS_FOR_A_WORKER).max(2).min(cores));
+        let share =
+            (tidewarp_process::machine_bytes() / 2).min(MOST_BYTES_SHARED) / u64::from(workers.max(1));
+        let usual = Settings::default();
+        self.settings(&Settings { workers: Some(workers), memory: usual.memory.max(share), ..usual })
     }
 
     /// How many agents a local run has.

@@ -64,7 +64,8 @@ impl Folder {
         let (folder, columns) = (&mut self.tables[table], &truth.spec.tables[table]);
         let (index, width) = (folder.ledger.parts(), columns.width());
         let rest = &truth.rows_before(table, u64::MAX)[folder.ledger.digest().rows as usize * width..];
-        let whole = &rest[..rest.len().min(PartSizes::of(&truth.spec).rows_in(index) as usize * width)];
+        let whole =
+            &rest[..rest.len().min(PartSizes::of(&truth.spec, columns).rows_in(index) as usize * width)];
         if part.piece.id.kind == PieceKind::Part {
             let expected = encode_part(columns, whole).expect("the oracle's rows fit their table");
             assert!(bytes == expected.parquet, "{} is not the sequential run's part {index}", part.piece.id);

@@ -1,6 +1,7 @@
 //! What this machine offers: a place to save files, and figures about its processors.
 
 pub(crate) mod bucket;
+pub(crate) mod build;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
 

@@ -165,9 +165,10 @@ impl<M: Model> Tile<M> {
     }
 
     pub fn footprint(&self) -> Footprint {
-        let rows = self.rows.iter().map(|rows| rows.capacity() * size_of::<u64>()).sum::<usize>()
-            + self.faults.capacity() * 2 * size_of::<Fault>();
-        Footprint { total: self.settled_bytes + self.pending.bytes() + rows, history: 0, rows }
+        let faults = self.faults.capacity() * 2 * size_of::<Fault>();
+        let [rows, room_for_rows] = [Vec::len, Vec::capacity]
+            .map(|words| faults + self.rows.iter().map(words).sum::<usize>() * size_of::<u64>());
+        Footprint { total: self.settled_bytes + self.pending.bytes() + room_for_rows, history: 0, rows }
     }
 
     pub fn count_remote_messages(&mut self, count: u64) {

@@ -22,6 +22,11 @@ struct Past<M: Model> {
 }
 
 impl<M: Model> Tile<M> {
+    /// The most that a table's rows can add to a cut, unless it closes the run.
+    pub fn row_words(&self, table: usize) -> usize {
+        self.rows[table].len()
+    }
+
     /// Adds the tile to a cut, and runs on undisturbed.
     pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
         let mut past = self.look_back(time, &scratch.history);
@@ -45,11 +50,7 @@ impl<M: Model> Tile<M> {
                 .cloned(),
         };
         for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&scratch.spec.tables) {
-            let mut later = Vec::new();
-            for row in rows.chunks_exact(table.width()) {
-                if row[0] < time { &mut *taken } else { &mut later }.extend_from_slice(row);
-            }
-            *rows = later;
+            take_rows_before(time, table.width(), rows, taken);
         }
         if time > scratch.spec.end {
             self.close(&mut past, scratch, cut);
@@ -144,6 +145,26 @@ impl<M: Model> Tile<M> {
             }
         }
         Ok(tile)
+    }
+}
+
+/// Leaves room for as many rows again, so that a tile does not grow its memory afresh after every cut.
+fn take_rows_before(time: Time, width: usize, rows: &mut Vec<u64>, taken: &mut Vec<u64>) {
+    let length = rows.len();
+    let early = width * rows.chunks_exact(width).take_while(|row| row[0] < time).count();
+    taken.extend_from_slice(&rows[..early]);
+    let mut kept = 0;
+    for start in (early..length).step_by(width) {
+        if rows[start] < time {
+            taken.extend_from_slice(&rows[start..start + width]);
+        } else {
+            rows.copy_within(start..start + width, kept);
+            kept += width;
+        }
+    }
+    rows.truncate(kept);
+    if rows.capacity() > 2 * length {
+        rows.shrink_to(length);
     }
 }
 

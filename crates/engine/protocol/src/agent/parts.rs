@@ -50,7 +50,7 @@ impl Parts {
         for cut in cuts {
             summary.tiles_by_worker.push(cut.tiles.iter().map(|(tile, _)| *tile).collect());
             summary.sums += cut.sums;
-            summary.took += cut.took;
+            summary.took = summary.took.saturating_add(cut.took);
             summary.spans.resize(cut.rows.len(), Vec::new());
             for (spans, blocks) in summary.spans.iter_mut().zip(&cut.rows) {
                 spans.extend(blocks.iter().map(|block| block.span));

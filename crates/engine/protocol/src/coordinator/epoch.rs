@@ -189,6 +189,7 @@ impl Epoch {
             return Ok(None);
         };
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
+        self.schedule.note_published(context.now);
         self.members.broadcast(&Broadcast::Saved(manifest.id, self.copies.completeness()), context);
         if manifest.outcome != Outcome::Running {
             self.members.broadcast(&Broadcast::Dismiss, context);
@@ -211,10 +212,9 @@ impl Epoch {
         if gvt > manifest.spec.end {
             context.telemetry.note_last_event(now);
         }
-        let is_wanted = gvt == fixed_cut
-            || self.schedule.is_due(now)
-            || rounds.wants_cut()
-            || self.members.newcomer.is_some();
+        let is_scheduled = self.schedule.is_due(now, manifest.spec.end.saturating_sub(gvt));
+        let is_wanted =
+            gvt == fixed_cut || is_scheduled || rounds.wants_cut() || self.members.newcomer.is_some();
         let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {

@@ -37,7 +37,7 @@ fn divide(last: &Manifest, table: usize, new_rows: &BlockIndex, is_final: bool) 
     if total == waiting && !is_final {
         return Vec::new();
     }
-    let parts = PartSizes::of(&last.spec).positions_from(last.parts[table].len());
+    let parts = PartSizes::of(&last.spec, &last.spec.tables[table]).positions_from(last.parts[table].len());
     let products = parts.take_while(|rows| rows.start < total).map(|rows| {
         let product = if rows.end <= total || is_final { Product::Part } else { Product::Tail };
         let [start, end] = [rows.start, rows.end.min(total)].map(|row| row.saturating_sub(waiting));
