@@ -55,6 +55,18 @@ struct Leadership {
     /// What the register is known to have held last, and when that was found.
     recorded: Record,
     recorded_at: Duration,
+    tenure: Tenure,
+    advanced_at: Duration,
+}
+
+/// A coordinator that was paused may have been replaced, and its successor may have deleted the pieces whose receipts are
+/// waiting for it. So it looks at the record before it acts on them.
+#[derive(PartialEq)]
+enum Tenure {
+    Held,
+    InDoubt,
+    /// The request that is under way began after the pause.
+    BeingChecked,
 }
 
 enum Request {
@@ -92,6 +104,13 @@ impl Election {
         if let Role::Leader(leadership) = &mut self.role { Some(&mut leadership.coordinator) } else { None }
     }
 
+    pub fn next_poll(&self) -> Option<Duration> {
+        match &self.role {
+            Role::Leader(Leadership { coordinator, tenure: Tenure::Held, .. }) => coordinator.next_poll(),
+            _ => None,
+        }
+    }
+
     /// Why no agent of this build can coordinate, if the record is the reason.
     pub fn obstacle(&self) -> Option<&UnusableRecord> {
         if let Role::Barred(obstacle) = &self.role { Some(obstacle) } else { None }
@@ -115,12 +134,21 @@ impl Election {
 
     /// Lets the coordinator act. Writes its record if that has changed, and otherwise reads it now and then.
     pub fn advance(&mut self, now: Duration, outbox: &mut Outbox) {
-        let Role::Leader(Leadership { coordinator, recorded, recorded_at }) = &mut self.role else { return };
-        coordinator.advance(now, recorded, outbox);
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let Leadership { coordinator, recorded, recorded_at, tenure, advanced_at } = leadership;
+        if now >= std::mem::replace(advanced_at, now) + timing::CHALLENGE {
+            *tenure = Tenure::InDoubt;
+        }
+        if *tenure == Tenure::Held {
+            coordinator.advance(now, recorded, outbox);
+        }
         if self.request.is_some() || now < self.next_request {
             return;
         }
-        if coordinator.record().revision != recorded.revision {
+        if *tenure != Tenure::Held {
+            *tenure = Tenure::BeingChecked;
+            self.read(outbox);
+        } else if coordinator.record().revision != recorded.revision {
             let record = coordinator.record().clone();
             outbox
                 .push(AgentOutput::SwapRegister { expected: Some(recorded.encode()), new: record.encode() });
@@ -287,13 +315,22 @@ impl Election {
         let predecessor = self.leader.replace(record.coordinator.clone());
         (self.term, self.next_request) = (record.term, now);
         let coordinator = Coordinator::new(now, &self.config, record.clone(), predecessor, outbox);
-        self.role = Role::Leader(Leadership { coordinator, recorded: record, recorded_at: now });
+        self.role = Role::Leader(Leadership {
+            coordinator,
+            recorded: record,
+            recorded_at: now,
+            tenure: Tenure::Held,
+            advanced_at: now,
+        });
     }
 
     /// Takes note of what the register holds. A record of this term is one of this coordinator's own writes, perhaps one
     /// whose answer was lost, and perhaps with a challenge added.
     fn confirm(&mut self, now: Duration, record: Option<Record>, outbox: &mut Outbox) {
         let Role::Leader(leadership) = &mut self.role else { return };
+        if leadership.tenure == Tenure::BeingChecked {
+            leadership.tenure = Tenure::Held;
+        }
         let holder = |record: &Record| (record.term, record.coordinator.clone(), record.incarnation);
         match record.filter(|record| holder(record) == holder(&leadership.recorded)) {
             Some(record) => (leadership.recorded, leadership.recorded_at) = (record, now),

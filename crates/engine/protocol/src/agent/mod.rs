@@ -130,8 +130,7 @@ impl Agent {
 
     /// When to call [`Agent::tick`]. Any input may bring it forward.
     pub fn next_tick(&self) -> Duration {
-        let next_poll = self.election.coordinator().and_then(|coordinator| coordinator.next_poll());
-        next_poll.map_or(self.next_tick, |next_poll| next_poll.min(self.next_tick))
+        self.election.next_poll().map_or(self.next_tick, |next_poll| next_poll.min(self.next_tick))
     }
 
     pub fn tick(&mut self, now: Duration) {
