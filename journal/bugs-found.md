@@ -132,6 +132,9 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
 8. **A run could lose its settings, and go on with two copies where three were asked for** (seed 5,006,976). If a new coordinator's
    first epoch found no manifest, the job took the default settings and kept them when a manifest came. The checker had taken the
    number of copies from the manifest itself, so only the new check of a confirmed command saw it. It now compares the two.
+9. **A paused coordinator wrote a manifest whose pieces were gone** (seed 2,527, when a change to saving shifted the timing). It woke
+   to the receipts of its last checkpoint, whose state its successor had by then replaced and deleted. That manifest could never
+   have been published. A coordinator that has been still for a second now reads the record before it acts again.
 
 ### Seen, and not fixed
 

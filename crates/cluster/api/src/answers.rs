@@ -1,5 +1,7 @@
 //! What an agent answers, as JSON.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Address;
 use tidewarp_model::Time;
@@ -59,6 +61,19 @@ pub struct PartLocation {
     pub url: String,
     /// At each of its holders.
     pub urls: Vec<String>,
+}
+
+/// `GET /runs/RUN/parts-kept`. It is a hint: only a published manifest makes a piece part of the results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartsKept {
+    pub pieces: Vec<String>,
+    /// The `from` of the next request.
+    pub next: u64,
+}
+
+impl PartsKept {
+    /// For which an agent holds the request if it has nothing to name.
+    pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 }
 
 /// `GET /agent`.

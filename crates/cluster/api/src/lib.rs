@@ -4,7 +4,8 @@ mod answers;
 mod requests;
 
 pub use answers::{
-    AgentStatus, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus,
+    AgentStatus, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, PartsKept, RunDetails, RunStatus,
+    TableStatus,
 };
 pub use requests::{Cancellation, Resumption, Submission};
 pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow};

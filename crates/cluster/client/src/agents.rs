@@ -130,6 +130,17 @@ impl Agents {
         }
     }
 
+    pub(crate) fn known(&self) -> Vec<Address> {
+        self.roster().known.clone()
+    }
+
+    /// Asks one agent, once, and gives up where [`Agents::ask`] would turn to another.
+    pub(crate) async fn ask_only(&self, agent: &str, question: &Question<'_>) -> Result<Bytes, Error> {
+        let response = timeout(question.needs + HEDGE, self.send(agent, question, Duration::ZERO)).await;
+        let response = response.unwrap_or_else(|_| Err("no answer".into()));
+        receive(response, question, STALL_LIMIT).await.map_err(Error::Unanswered)?
+    }
+
     /// Asks one agent after another, and takes the first good answer. It is empty for "204 No Content".
     pub(crate) async fn ask(&self, question: &Question<'_>, patience: Duration) -> Result<Bytes, Error> {
         let mut unasked = self.candidates(question.piece);

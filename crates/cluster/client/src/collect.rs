@@ -11,6 +11,7 @@ use tidewarp_rows::{RowDigest, Tail};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::early_parts::EarlyParts;
 use crate::{Error, Watch};
 
 /// For each table. A run's last checkpoint brings dozens of parts from as many machines, all at once.
@@ -19,7 +20,10 @@ const DOWNLOADS_AT_ONCE: usize = 48;
 /// Succeeds once the folder holds every part of a finished run. Otherwise each table is left with as long a
 /// prefix as could be had, its tail included. Parts that are there already are checked, and kept if intact.
 pub async fn collect(watch: &Watch, folder: &Arc<Writer>) -> Result<(), Error> {
-    let tables = (0..watch.manifest().parts.len()).map(|table| collect_table(watch, folder, table));
+    let early = Arc::new(EarlyParts::new(watch, folder));
+    let listener = early.clone();
+    let _listening = AbortOnDropHandle::new(tokio::spawn(async move { listener.listen().await }));
+    let tables = (0..watch.manifest().parts.len()).map(|table| collect_table(watch, folder, &early, table));
     // A fault of this machine ends everything at once. A missing part ends only its own table.
     let tables = tables.map(|table| async {
         match table.await {
@@ -31,11 +35,22 @@ pub async fn collect(watch: &Watch, folder: &Arc<Writer>) -> Result<(), Error> {
     watch.end().await
 }
 
-async fn collect_table(watch: &Watch, folder: &Arc<Writer>, table: usize) -> Result<(), Error> {
+async fn collect_table(
+    watch: &Watch,
+    folder: &Arc<Writer>,
+    early: &Arc<EarlyParts>,
+    table: usize,
+) -> Result<(), Error> {
     let name: Arc<str> = watch.manifest().spec.tables[table].name.as_str().into();
     let start = |(index, part)| {
-        let download =
-            Download { watch: watch.clone(), folder: folder.clone(), name: name.clone(), table, index };
+        let download = Download {
+            watch: watch.clone(),
+            folder: folder.clone(),
+            early: early.clone(),
+            name: name.clone(),
+            table,
+            index,
+        };
         AbortOnDropHandle::new(tokio::spawn(download.check_or_fetch(part)))
     };
     let mut downloads = pin!(watch.parts(table).map(start).buffered(DOWNLOADS_AT_ONCE));
@@ -57,6 +72,7 @@ async fn collect_table(watch: &Watch, folder: &Arc<Writer>, table: usize) -> Res
 struct Download {
     watch: Watch,
     folder: Arc<Writer>,
+    early: Arc<EarlyParts>,
     name: Arc<str>,
     table: usize,
     index: usize,
@@ -64,11 +80,14 @@ struct Download {
 
 impl Download {
     async fn check_or_fetch(self, part: Part) -> Result<(CheckedPart, RowDigest), Error> {
-        let Self { watch, folder, name, table, index } = self;
-        let reader = folder.clone();
-        let find = move || reader.find_part(&name, index, |bytes| part.piece.id.matches(&bytes));
+        let Self { watch, folder, early, name, table, index } = self;
+        let (reader, id) = (folder.clone(), part.piece.id);
+        let find = move || reader.find_part(&name, index, |bytes| id.matches(&bytes));
         if let Some(found) = on_disk(find).await? {
             return Ok((found, part.digest));
+        }
+        if let Some(draft) = early.claim(id).await {
+            return Ok((draft, part.digest));
         }
         let first_row = watch.manifest().parts[table][..index].iter().map(|part| part.digest.rows).sum();
         let bytes = watch.fetch(table, first_row).await?.bytes;

@@ -6,8 +6,10 @@ use bytes::Bytes;
 use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewarp_api::{AgentStatus, Cancellation, Overview, Resumption, RunStatus, Submission, TimelineRow};
-use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceRef, RunId, Settings};
+use tidewarp_api::{
+    AgentStatus, Cancellation, Overview, PartsKept, Resumption, RunStatus, Submission, TimelineRow,
+};
+use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE};
 use tidewarp_model::Scenario;
 
@@ -94,6 +96,19 @@ impl Run {
     pub async fn piece(&self, piece: &PieceRef, patience: Duration) -> Result<Bytes, Error> {
         let question = Question { piece: Some(piece), ..Question::get(format!("/pieces/{}", piece.id)) };
         self.agents.ask(&question, patience).await
+    }
+
+    /// Waits a while for one agent to name parts that it has written, published or not.
+    pub(crate) async fn parts_kept_by(&self, agent: &str, from: u64) -> Result<PartsKept, Error> {
+        let question =
+            Question { needs: PartsKept::LONGEST_WAIT, ..self.get(&format!("/parts-kept?from={from}")) };
+        from_json(&self.agents.ask_only(agent, &question).await?)
+    }
+
+    /// A piece's bytes from one agent's own disk, checked against its hash.
+    pub(crate) async fn piece_from(&self, agent: &str, id: PieceId) -> Result<Bytes, Error> {
+        let (piece, path) = (id.into(), format!("/pieces/{id}?local=true"));
+        self.agents.ask_only(agent, &Question { piece: Some(&piece), ..Question::get(path) }).await
     }
 
     pub async fn overview(&self) -> Result<Overview, Error> {

@@ -28,7 +28,7 @@ pub struct SavedRows {
 /// Clones share one request to the cluster, which ends with the last of them.
 #[derive(Clone)]
 pub struct Watch {
-    run: Run,
+    pub(crate) run: Run,
     view: watch::Receiver<View>,
     _task: Arc<AbortOnDropHandle<()>>,
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, EpochId, Manifest, RunId, StopReason};
+use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceId, RunId, StopReason};
 
 use crate::{Assignment, BlockingTask, Broadcast, Message, Order, Refusal, ToAgent};
 
@@ -37,6 +37,8 @@ pub enum AgentOutput {
         run: RunId,
         reason: StopReason,
     },
+    /// A hint that lets clients fetch a part before it is published.
+    PartKept(PieceId),
     /// A hint to wake readers. Only the record says what is published.
     Published(Arc<Manifest>),
 }

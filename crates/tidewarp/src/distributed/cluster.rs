@@ -34,6 +34,8 @@ impl Cluster {
     /// Local agents keep their data in `folder`.
     pub fn reach(engine: &Engine, folder: &Arc<Writer>, access: &Access) -> anyhow::Result<Self> {
         let job = engine.job().context("this run has no agents")?.clone();
+        // It keeps a few connections to every agent.
+        tidewarp_process::allow_many_files()?;
         let (agents, local, token_file, advice) = match engine {
             Engine::Cluster { urls, credentials, .. } => {
                 let advice = "the run may still be going on, and `tidewarp resume` attends to it again";

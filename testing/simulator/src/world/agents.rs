@@ -76,6 +76,7 @@ impl World<'_> {
                 AgentOutput::Answer { request, result } => self.hear_answer(life.machine, request, result),
                 AgentOutput::Stopping { run: RUN, reason } => self.judge_stop(life.machine, &reason),
                 AgentOutput::Stopping { .. } => {}
+                AgentOutput::PartKept(_) => {}
                 AgentOutput::Published(manifest) => {
                     if manifest.id.sequence > 0 || manifest.outcome != Outcome::Running {
                         self.checker.logged.clear();

@@ -135,6 +135,7 @@ impl Driver {
                     }
                 }
                 AgentOutput::Stopping { run, reason } => tracing::error!(%run, "stopping the run: {reason}"),
+                AgentOutput::PartKept(part) => io.handle.recent_parts.send_modify(|parts| parts.add(part)),
                 AgentOutput::Published(manifest) => {
                     let Manifest { id, gvt, outcome, .. } = &*manifest;
                     tracing::info!(run = %manifest.run(), %id.epoch, id.sequence, gvt, ?outcome, "saved");

@@ -8,6 +8,8 @@ use tidewarp_checkpoint::Manifest;
 use tidewarp_protocol::{Agent, AgentInput, Command, Refusal};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::recent_parts::RecentParts;
+
 /// When this many wait, those who bring more must wait too, and so sockets fill and senders slow.
 pub(crate) const MOST_EVENTS: usize = 1024;
 
@@ -32,6 +34,7 @@ pub(crate) struct Handle {
     events: mpsc::Sender<Event>,
     /// The manifest that was last seen published. It is a hint: answers rest on the record.
     pub published: watch::Sender<Option<Arc<Manifest>>>,
+    pub recent_parts: watch::Sender<RecentParts>,
     pub worker_pids: Pids,
     pub traffic: Arc<LinkCounters>,
 }
@@ -40,7 +43,16 @@ impl Handle {
     pub(crate) fn new() -> (Self, mpsc::Receiver<Event>) {
         let (events, inbox) = mpsc::channel(MOST_EVENTS);
         let published = watch::Sender::new(None);
-        (Self { events, published, worker_pids: Pids::default(), traffic: Arc::default() }, inbox)
+        (
+            Self {
+                events,
+                published,
+                recent_parts: watch::Sender::default(),
+                worker_pids: Pids::default(),
+                traffic: Arc::default(),
+            },
+            inbox,
+        )
     }
 
     pub(crate) async fn post(&self, event: Event) {

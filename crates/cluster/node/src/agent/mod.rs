@@ -5,6 +5,7 @@ mod driver;
 mod handle;
 mod links;
 mod options;
+mod recent_parts;
 mod workers;
 
 pub(crate) use coordination::Coordination;

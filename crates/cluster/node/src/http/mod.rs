@@ -86,6 +86,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/resume", post(commands::resume))
         .route("/runs/{run}/manifest", get(results::manifest))
         .route("/runs/{run}/manifests/{id}", get(results::manifest_on_disk))
+        .route("/runs/{run}/parts-kept", get(pieces::lately_kept))
         .route("/runs/{run}/tables/{table}", get(stream::rows))
         .route("/runs/{run}/tables/{table}/parts", get(results::parts))
         .route("/runs/{run}/overview", get(watching::overview))

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use moka::future::Cache;
 use serde::Deserialize;
+use tidewarp_api::PartsKept;
 use tidewarp_checkpoint::{CheckpointId, PieceId, PieceRef, PieceStore, RunId};
 use tidewarp_protocol::AgentInput;
+use tokio::time::timeout;
 
-use super::{Api, Failure, Shared};
+use super::{Api, Failure, Run, Shared};
 
 /// Every reader may meet the same damage, but each report starts the repair afresh.
 const REPAIR_TIME: Duration = Duration::from_secs(15);
@@ -41,6 +44,23 @@ pub(super) async fn serve(
     } else {
         api.piece(id).await
     }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Position {
+    #[serde(default)]
+    from: u64,
+}
+
+pub(super) async fn lately_kept(
+    State(api): Shared,
+    Run(run): Run,
+    Query(Position { from }): Query<Position>,
+) -> Json<PartsKept> {
+    let mut parts = api.context.agent.recent_parts.subscribe();
+    let news = parts.wait_for(|parts| !parts.of_run(run, from).pieces.is_empty());
+    timeout(PartsKept::LONGEST_WAIT, news).await.ok();
+    Json(parts.borrow().of_run(run, from))
 }
 
 impl Api {

@@ -19,7 +19,7 @@ use disk_health::DiskHealth;
 use holdings::Holdings;
 use member::Member;
 use prober::Prober;
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, RunId};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, PieceKind, RunId};
 use tidewarp_model::WorkerId;
 
 use crate::election::Election;
@@ -366,7 +366,12 @@ impl Agent {
                 }
                 inventory.disk_fault = self.disk.fault();
             }
-            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => self.holdings.add_piece(*piece),
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => {
+                self.holdings.add_piece(*piece);
+                if piece.kind == PieceKind::Part {
+                    self.outbox.push(AgentOutput::PartKept(*piece));
+                }
+            }
             TaskOutput::ManifestKept(manifest) => self.holdings.add_manifest(manifest.clone()),
             TaskOutput::Tidied { run, removed } => {
                 self.holdings.remove_manifests(*run, removed);
