@@ -228,8 +228,9 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
     Settings {
         workers: (is_small && rng.one_in(3)).then(|| rng.within(1..=9) as u32),
         balancer: rng.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
-        planner: rng.pick(&[Planner::Shift, Planner::Auto]),
+        planner: rng.pick(&[Planner::Walls, Planner::Diffusion]),
         placement: rng.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
+        tuning: Default::default(),
         memory: TIGHT_MEMORY,
         copies: if cluster.machines > 2 && rng.one_in(4) { 3 } else { 2 },
         pacing: match rng.below(10) {

@@ -1,56 +1,60 @@
 //! Every placement and planner under the cost model: `cargo run --release -p tidewarp-balance --example cost_model`.
 //!
-//! A cell gives the run's seconds, then the tiles moved and a worker's neighbours on other machines.
+//! A cell gives the run's seconds, then the tiles moved and a machine's neighbours.
 
-#[path = "../tests/cost_model/mod.rs"]
+#[path = "../tests/policy/cost_model/mod.rs"]
 mod cost_model;
 
 use cost_model::{CostModel, LoadPattern};
-use tidewarp_balance::{Metric, Placement, Planner};
+use tidewarp_settings::{Metric, Placement, Planner, Settings, Tuning};
 
-const POLICIES: [(&str, Placement, Metric, Planner); 4] = [
-    ("fixed compact", Placement::Compact, Metric::None, Planner::Shift),
-    ("fixed scatter", Placement::Scatter, Metric::None, Planner::Shift),
-    ("shift", Placement::Auto, Metric::Committed, Planner::Shift),
-    ("shift from compact", Placement::Compact, Metric::Committed, Planner::Shift),
-];
+fn policies() -> Vec<(&'static str, Settings)> {
+    let usual = Settings::default;
+    let fixed = |placement| Settings { placement, balancer: Metric::None, ..usual() };
+    let of_three = Tuning { cell: Some([3, 3]), ..Tuning::default() };
+    vec![
+        ("fixed compact", fixed(Placement::Compact)),
+        ("fixed scatter", fixed(Placement::Scatter)),
+        ("fixed bricks", fixed(Placement::Bricks)),
+        ("diffusion", usual()),
+        ("diffusion, cells of 3", Settings { tuning: of_three, ..usual() }),
+        ("diffusion from scatter", Settings { placement: Placement::Scatter, ..usual() }),
+        ("diffusion from compact", Settings { placement: Placement::Compact, ..usual() }),
+        ("walls", Settings { planner: Planner::Walls, ..usual() }),
+    ]
+}
 
 fn main() {
-    println!(
-        "| case | {} |\n|---|{}",
-        POLICIES.map(|policy| policy.0).join(" | "),
-        "---|".repeat(POLICIES.len())
-    );
-    for (place, base) in [("one host", CostModel::one_host()), ("cluster", CostModel::cluster())] {
+    let names: Vec<_> = policies().iter().map(|policy| policy.0).collect();
+    println!("| case | {} |\n|---|{}", names.join(" | "), "---|".repeat(names.len()));
+    for (place, base) in [("cluster", CostModel::cluster()), ("one host", CostModel::one_host())] {
+        let (even, unequal) =
+            (CostModel { load_pattern: LoadPattern::Even, ..base }, CostModel { least_speed: 0.43, ..base });
         let cases = [
-            ("morning", base.clone()),
-            ("even load", CostModel { load_pattern: LoadPattern::Even, ..base.clone() }),
-            (
-                "even load, very noisy",
-                CostModel { load_pattern: LoadPattern::Even, noise: 0.25, ..base.clone() },
-            ),
-            ("jumping spot", CostModel { load_pattern: LoadPattern::Jumpy, ..base.clone() }),
-            ("morning, a tenth slowed", CostModel { slowed: true, ..base.clone() }),
-            ("morning, speeds 0.5 to 1", CostModel { least_speed: 0.5, ..base.clone() }),
+            ("morning", base),
+            ("even load", even),
+            ("even load, very noisy", CostModel { noise: 0.25, ..even }),
+            ("jumping spot", CostModel { load_pattern: LoadPattern::Jumpy, ..base }),
+            ("morning, a tenth slowed", CostModel { slowed: true, ..base }),
+            ("morning, speeds 0.43 to 1", unequal),
+            ("the same, a tenth slowed", CostModel { slowed: true, ..unequal }),
         ];
         for (name, case) in cases {
-            let cells = POLICIES.map(|(_, placement, metric, planner)| {
-                let outcome = case.run(placement, metric, planner);
-                format!("{:.2} s, {}, {:.1}", outcome.seconds, outcome.moves, outcome.remote_neighbours)
-            });
-            println!("| {place}: {name} | {} |", cells.join(" | "));
+            let cell = |(_, settings): &(_, Settings)| {
+                let outcome = case.run(settings);
+                format!("{:.2} s, {}, {:.1}", outcome.seconds, outcome.moves, outcome.neighbours)
+            };
+            println!("| {place}: {name} | {} |", policies().iter().map(cell).collect::<Vec<_>>().join(" | "));
         }
     }
 
     println!();
-    let large = CostModel { side: 559, machines: 400, work_s: 9000.0, ..CostModel::cluster() };
-    for case in [CostModel::one_host(), CostModel::cluster(), large] {
-        for planner in [Planner::Shift, Planner::Auto] {
-            let outcome =
-                CostModel { least_speed: 0.5, ..case }.run(Placement::Auto, Metric::Committed, planner);
-            let (tiles, workers) = (case.side * case.side, case.machines * case.workers_each);
-            let each = outcome.planning / outcome.rounds as u32;
-            println!("{planner}, {tiles} tiles, {workers} workers: {each:.1?} to plan a round");
-        }
+    let crowded = CostModel { workers_each: 100, ..CostModel::cluster() };
+    let large = CostModel { side: 559, machines: 400, work_s: 5000.0, ..CostModel::cluster() };
+    for case in [CostModel::one_host(), CostModel::cluster(), crowded, large] {
+        let outcome = CostModel { least_speed: 0.43, ..case }.run(&Settings::default());
+        let (tiles, workers) = (case.side * case.side, case.machines * case.workers_each);
+        let (each, most) = (outcome.planning / outcome.rounds as u32, outcome.most_moves);
+        println!("{tiles} tiles, {workers} workers: {each:.1?} for a plan, of at most {most} moves");
     }
 }

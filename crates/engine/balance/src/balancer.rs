@@ -1,148 +1,208 @@
 //! From reports to moves.
 
-use tidewarp_model::{TileGeometry, TileId, WorkerId};
+use std::sync::Arc;
 
-use crate::measure::capacity::CapacityMeter;
+use tidewarp_model::{TileGeometry, TileId, WorkerId};
+use tidewarp_settings::Settings;
+
+use crate::measure::capacity::{Capacity, CapacityMeter, Yardstick};
 use crate::measure::demand::DemandMeter;
 use crate::measure::noise::Noise;
-use crate::placement::layout::Layout;
-use crate::planner::input::PlannerInput;
-use crate::planner::memory;
-use crate::planner::shift::Shift;
-use crate::{Metric, Move, NoRoom, Planner, WorkerLoad};
+use crate::placement::deal;
+use crate::placement::graph::{Knowledge, TileGraph};
+use crate::placement::topology::Topology;
+use crate::placement::torus::{Bond, Torus};
+use crate::planner::draft::{Draft, Limits};
+use crate::planner::links::Links;
+use crate::planner::walls::Ring;
+use crate::planner::{diffusion, memory, workers};
+use crate::{Metric, Move, NoRoom, Planner, Tuning, WorkerLoad};
 
-/// A period lasts until some worker has done this much work that counts. While GVT creeps, as it does during a
-/// checkpoint, single reports hold a few bursts and nothing else, and moves would only slow it further.
-const PERIOD_NS: u64 = 50_000_000;
-/// The processor time that moving a tile takes, at each end.
-const MOVE_NS: f64 = 100_000.0;
-const MOVE_NS_PER_BYTE: f64 = 2.0;
-/// The most that one worker spends on moves, as a part of a period's work. It bounds the dip that they cause.
-const MOVING_SHARE: f64 = 0.3;
-/// An overload smaller than this is left alone, however steady it seems: chasing it cost more than it gained.
-const LEAST_TOLERANCE: f64 = 0.10;
-/// The tolerance grows by this multiple of the noise.
-const NOISE_TOLERANCE: f64 = 4.0;
-/// An overload larger than this is relieved, however noisy they are.
-const MOST_TOLERANCE: f64 = 0.25;
+/// A period lasts until some worker has done this much work that counts, or less if workers share cores. While
+/// GVT creeps, single reports hold a few bursts and nothing else, and moves would only slow it further.
+const PERIOD_NS: f64 = 50e6;
+/// With fewer machines, a hot spot is never many hops from room, and a compact start needs no fresh deal.
+const FEWEST_MACHINES_TO_DEAL: usize = 8;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
+#[derive(Clone)]
 pub struct Balancer {
-    metric: Metric,
-    memory_budget: u64,
-    layout: Layout,
-    planner: Shift,
+    settings: Settings,
+    graph: Arc<TileGraph>,
+    topology: Topology,
     demand: DemandMeter,
     capacity: CapacityMeter,
     bytes: Vec<u64>,
     period: Period,
-    noise: Noise,
+    last_estimates: Option<Arc<Estimates>>,
+    machine_noise: Noise,
+    worker_noise: Noise,
+    stage: Stage,
+}
+
+/// How load is being shared between machines.
+#[derive(Clone)]
+enum Stage {
+    /// The start was compact, and no machine has been overloaded yet. These would be the owners in a torus.
+    Compact(Vec<WorkerId>),
+    /// Tiles are on their way to those owners, a part in each period.
+    Dealing(Vec<WorkerId>),
+    Diffusing(Links),
+    Sliding(Ring),
 }
 
 /// Sums over the reports since the last plan.
+#[derive(Clone)]
 struct Period {
-    work_ns: Vec<u64>,
+    work_ns: Vec<f64>,
     virtual_span: f64,
-    system_ns: f64,
+    wall_ns: f64,
+}
+
+struct Estimates {
+    demand: Vec<f64>,
+    capacity: Capacity,
 }
 
 impl Period {
-    fn new(workers: usize) -> Self {
-        Self { work_ns: vec![0; workers], virtual_span: 0.0, system_ns: 0.0 }
+    fn new(topology: &Topology) -> Self {
+        Self { work_ns: vec![0.0; topology.workers()], virtual_span: 0.0, wall_ns: 0.0 }
     }
 }
 
 impl Balancer {
     pub fn new(
-        map: TileGeometry,
+        map: &TileGeometry,
         workers_per_machine: &[u32],
-        metric: Metric,
-        planner: Planner,
-        memory_budget: u64,
+        owners: &[WorkerId],
+        settings: &Settings,
     ) -> Self {
-        let tiles = map.tiles();
-        let layout = Layout::new(&map, workers_per_machine);
+        let (graph, topology) = (TileGraph::new(map), Topology::new(workers_per_machine));
+        let yardstick =
+            if graph.knowledge == Knowledge::Map { Yardstick::Events } else { Yardstick::TimedLoop };
         Self {
-            metric,
-            memory_budget,
-            planner: Shift::new(&layout, planner == Planner::Auto),
-            demand: DemandMeter::new(tiles, metric),
-            capacity: CapacityMeter::new(&layout.topology),
-            bytes: vec![0; tiles],
-            period: Period::new(layout.topology.workers()),
-            noise: Noise::default(),
-            layout,
+            settings: settings.clone(),
+            demand: DemandMeter::new(graph.tiles(), settings.balancer),
+            capacity: CapacityMeter::new(&topology, yardstick),
+            bytes: vec![0; graph.tiles()],
+            period: Period::new(&topology),
+            last_estimates: None,
+            machine_noise: Noise::default(),
+            worker_noise: Noise::default(),
+            stage: Stage::first(&graph, &topology, owners, settings),
+            graph: Arc::new(graph),
+            topology,
         }
     }
 
     /// Takes a report from every worker, and gives the moves worth making.
     pub fn plan(&mut self, owners: &[WorkerId], loads: &[WorkerLoad]) -> Result<Vec<Move>, NoRoom> {
-        self.layout.adopt(owners);
         for tile in loads.iter().flat_map(|load| &load.tiles) {
             self.bytes[tile.tile as usize] = tile.bytes;
         }
-        if self.metric != Metric::None {
-            self.measure(loads);
-            // A worker that shares a core takes that much longer over the same work. Short periods suit only
-            // the planner that then moves few single tiles, since they cannot repay a move.
-            let allows_short_periods = self.planner.minds_crowding;
-            let enough = PERIOD_NS as f64
-                * if allows_short_periods { self.capacity.cores_each(&self.layout.topology) } else { 1.0 };
-            if self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns as f64 >= enough) {
-                self.end_period();
-            }
+        let mut planned = owners.to_vec();
+        if self.settings.balancer != Metric::None && self.measure(loads) {
+            planned = self.end_period(planned);
         }
-        memory::relieve(&mut self.layout, &self.bytes, self.memory_budget)?;
+        let equal = Capacity::of_workers(&self.topology, &vec![1.0; self.topology.workers()]);
+        let limits = Limits { bytes: &self.bytes, ..Limits::none(&self.topology) };
+        let mut draft = Draft::new(&self.graph, &self.topology, planned, &self.graph.sizes, &equal, limits);
+        memory::relieve(&mut draft, self.settings.memory)?;
 
-        let changes = owners.iter().zip(&self.layout.owners).enumerate().filter(|(_, (from, to))| from != to);
+        let changes = owners.iter().zip(&draft.owners).enumerate().filter(|(_, (from, to))| from != to);
         Ok(changes.map(|(tile, (_, &to))| Move { tile: tile as TileId, to }).collect())
     }
 
-    fn measure(&mut self, loads: &[WorkerLoad]) {
-        self.capacity.absorb(&self.layout.topology, loads);
+    /// Says whether the period is over.
+    fn measure(&mut self, loads: &[WorkerLoad]) -> bool {
+        let speeds = self.capacity.absorb(&self.topology, loads);
         for load in loads {
-            let speed = self.capacity.speed(self.layout.topology.machine_of[load.worker as usize]);
-            self.period.work_ns[load.worker as usize] += self.demand.absorb(load, speed);
+            let worker = load.worker as usize;
+            self.period.work_ns[worker] += self.demand.absorb(load, speeds[self.topology.machine_of[worker]]);
             self.period.virtual_span += load.virtual_span as f64 / loads.len() as f64;
-            self.period.system_ns += load.host.system_ns as f64 * speed;
+            self.period.wall_ns += load.host.wall_ns as f64 / loads.len() as f64;
+        }
+        let enough = PERIOD_NS * self.capacity.cores_each(&self.topology);
+        self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= enough)
+    }
+
+    fn end_period(&mut self, owners: Vec<WorkerId>) -> Vec<WorkerId> {
+        let (graph, topology, tuning) = (&*self.graph, &self.topology, &self.settings.tuning);
+        let period = std::mem::replace(&mut self.period, Period::new(topology));
+        let estimates = Arc::new(Estimates {
+            demand: self.demand.end_period(period.virtual_span, tuning),
+            capacity: self.capacity.end_period(topology, tuning),
+        });
+        let Some(last) = self.last_estimates.replace(estimates.clone()) else { return owners };
+        let [before, mut draft] = [&last, &estimates].map(|estimates| {
+            let most_bytes = memory::comfortable(self.settings.memory);
+            let limits = Limits { bytes: &self.bytes, most_bytes, ..Limits::none(topology) };
+            Draft::new(graph, topology, owners.clone(), &estimates.demand, &estimates.capacity, limits)
+        });
+        let tolerance =
+            |noise: f64| (tuning.least_tolerance + tuning.noise_tolerance * noise).min(tuning.most_tolerance);
+        let (machine_times, worker_times) = (draft.machine_times(), draft.worker_times());
+        let for_machines = tolerance(self.machine_noise.observe(&before.machine_times(), &machine_times));
+        let for_workers = tolerance(self.worker_noise.observe(&before.worker_times(), &worker_times));
+
+        // Moves may take no more time than the overload that they are to mend is costing.
+        let slowest = machine_times.iter().copied().fold(0.0, f64::max) / draft.ideal_time();
+        let slowest_worker = worker_times.iter().copied().fold(0.0, f64::max) / draft.ideal_time();
+        let overload = slowest.max(slowest_worker * (1.0 + tuning.fixed_cost)) - 1.0;
+        let share = if matches!(self.stage, Stage::Dealing(_)) { 1.0 } else { overload.max(0.0) };
+        let wall_ns = period.wall_ns.max(PERIOD_NS) * self.capacity.cores_each(topology);
+        draft.limits.moving_ns.fill(share.min(tuning.moving_share) * wall_ns);
+
+        if self.stage.share_out(&mut draft, slowest - 1.0, for_machines, tuning) {
+            workers::even_out(&mut draft, for_workers);
+        }
+        draft.owners
+    }
+}
+
+impl Stage {
+    fn first(graph: &TileGraph, topology: &Topology, owners: &[WorkerId], settings: &Settings) -> Self {
+        let tuning = &settings.tuning;
+        if settings.planner == Planner::Walls {
+            return Self::Sliding(Ring::new(graph, &Torus::new(graph, topology, Bond::Offset, tuning)));
+        }
+        let crossings = |owners: &[WorkerId]| {
+            let machine = |tile: usize| topology.machine_of[owners[tile] as usize];
+            let of_tile = |tile| graph.beside(tile).filter(|&other| machine(other) != machine(tile)).count();
+            (0..graph.tiles()).map(of_tile).sum::<usize>()
+        };
+        let may_deal =
+            graph.knowledge == Knowledge::Map && topology.machines.len() >= FEWEST_MACHINES_TO_DEAL;
+        match may_deal.then(|| deal(graph, topology, Some(Bond::Offset), tuning)) {
+            Some(torus) if 2 * crossings(owners) < crossings(&torus) => Self::Compact(torus),
+            _ => Self::Diffusing(Links::between(graph, topology, owners)),
         }
     }
 
-    fn end_period(&mut self) {
-        let period = std::mem::replace(&mut self.period, Period::new(self.layout.topology.workers()));
-        let demand = self.demand.end_period(period.virtual_span);
-        let Some(noise) = self.noise.observe(&self.layout, &demand) else { return };
-
-        // Busy tiles are the ones that move, and they are larger than most.
-        let total: f64 = demand.iter().sum();
-        let bytes =
-            demand.iter().zip(&self.bytes).map(|(demand, &bytes)| demand * bytes as f64).sum::<f64>() / total;
-        let move_cost = MOVE_NS + MOVE_NS_PER_BYTE * bytes;
-        let period_ns = (total / self.layout.topology.workers() as f64).max(PERIOD_NS as f64);
-        let input = PlannerInput {
-            demand: &demand,
-            rolls_back_often: &self.demand.tiles_that_roll_back_often(),
-            capacity: &self.capacity.estimate(&self.layout.topology),
-            frame_cost: self.frame_cost(period.system_ns),
-            move_cost,
-            tolerance: (LEAST_TOLERANCE + NOISE_TOLERANCE * noise).min(MOST_TOLERANCE),
-            move_limit: (MOVING_SHARE * period_ns / move_cost).ceil() as usize,
-            bytes: &self.bytes,
-            byte_limit: memory::comfortable(self.memory_budget),
-        };
-        self.planner.improve(&input, &mut self.layout);
-    }
-
-    /// What a neighbour costs here. Packets differ tenfold in cost between a loopback and a cloud's
-    /// network, so the price is taken from the time spent in the operating system.
-    fn frame_cost(&self, system_ns: f64) -> f64 {
-        // Without a map the real neighbours are unknown, and are often everyone.
-        let frames: f64 = if self.layout.grid.is_a_row() {
-            self.layout.topology.workers().pow(2) as f64
-        } else {
-            (0..self.layout.topology.workers()).map(|worker| self.layout.frames(worker)).sum()
-        };
-        // Never nothing, so that of two equal moves the one that adds no neighbour wins.
-        (system_ns / frames.max(1.0)).max(1.0)
+    /// Moves tiles between machines. Says whether they are now settled enough for workers to be evened out.
+    fn share_out(&mut self, draft: &mut Draft, overload: f64, tolerance: f64, tuning: &Tuning) -> bool {
+        match self {
+            Self::Compact(_) if overload <= tuning.most_tolerance => {}
+            Self::Compact(torus) => {
+                *self = Self::Dealing(std::mem::take(torus));
+                return self.share_out(draft, overload, tolerance, tuning);
+            }
+            Self::Dealing(torus) => {
+                let before = draft.owners.clone();
+                for (tile, &owner) in torus.iter().enumerate() {
+                    if before[tile] != owner && draft.may_give(tile, owner as usize) {
+                        draft.give(tile, owner as usize);
+                    }
+                }
+                // Tiles for which there is no memory stay where they are.
+                if draft.owners == *torus || draft.owners == before {
+                    *self = Self::Diffusing(Links::between(draft.graph, draft.topology, &draft.owners));
+                }
+                return false;
+            }
+            Self::Diffusing(links) => diffusion::spread(draft, links, tolerance, tuning.linking_overload),
+            Self::Sliding(ring) => ring.slide_walls(draft, tolerance),
+        }
+        true
     }
 }

@@ -12,10 +12,10 @@ mod planner;
 
 pub use balancer::Balancer;
 pub use measure::load::{HostSample, WorkerLoad};
-pub use planner::initial::{inherit, place};
+pub use placement::{inherit, place};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{TileId, WorkerId};
-pub use tidewarp_settings::{Metric, Placement, Planner};
+pub use tidewarp_settings::{Metric, Placement, Planner, Tuning};
 
 /// An order to hand a tile to another worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Work that would block an agent: reading, writing, merging rows and building a model.
+//! Work that would block an agent: reading, writing, merging rows, building a model and planning moves.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,6 +14,7 @@ use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelSpec, Scenario, TileGeometry, TileId};
 
 use crate::agent::Merge;
+use crate::coordinator::planning::{Plan, PlanRequest};
 use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -33,6 +34,7 @@ pub struct TaskResult {
 pub(crate) enum Task {
     TakeInventory(HistoryId),
     BuildModel(Scenario),
+    Plan(PlanRequest),
     ReadManifest { run: RunId, id: CheckpointId },
     ReadScenario(PieceId),
     ReadPiece { piece: PieceId, to: Address },
@@ -61,6 +63,7 @@ pub(crate) enum TaskOutput {
         unreadable: BTreeSet<String>,
     },
     ModelInfo(Result<ModelInfo, String>),
+    Plan(Plan),
     ForCoordinator(ToCoordinator),
     ForAgent(Address, ToAgent),
     /// A new piece for the copyset to keep, and the news of it for the coordinator.
@@ -110,6 +113,7 @@ fn perform(
             Ok(simulation) => Ok(ModelInfo { spec: simulation.spec(), map: simulation.map() }),
             Err(error) => Err(error.to_string()),
         }),
+        Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::ReadManifest { run, id } => {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(Arc::new(store.manifest(run, id)?)))
         }

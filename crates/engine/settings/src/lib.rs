@@ -4,7 +4,7 @@ mod balancing;
 
 use std::time::Duration;
 
-pub use balancing::{Metric, Placement, Planner};
+pub use balancing::{Metric, Placement, Planner, Tuning};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
@@ -16,6 +16,7 @@ pub struct Settings {
     pub balancer: Metric,
     pub planner: Planner,
     pub placement: Placement,
+    pub tuning: Tuning,
     /// Each worker's budget in bytes.
     pub memory: u64,
     /// Machines that hold each piece.
@@ -44,6 +45,7 @@ impl Default for Settings {
             balancer: Metric::Committed,
             planner: Planner::default(),
             placement: Placement::Auto,
+            tuning: Tuning::default(),
             memory: 512 << 20,
             copies: 2,
             pacing: Pacing::Adaptive,
@@ -76,6 +78,7 @@ impl Settings {
             (self.lead >= 1, "lead must be at least 1"),
             (durations.iter().all(|&duration| duration <= day), "no interval or timeout may pass a day"),
             ((0.0..=1.0).contains(&self.churn), "churn must be 0 to 1"),
+            (self.tuning.is_sound(), "a number of the tuning is out of range"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }

@@ -7,7 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
 use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_model::ModelSpec;
-use tidewarp_settings::{Metric, Placement, Planner};
+use tidewarp_settings::{Metric, Placement, Planner, Tuning};
 
 use super::duration;
 use crate::exit::Exit;
@@ -30,7 +30,7 @@ pub struct EngineOptions {
     /// What the balancer evens out [default: committed]
     #[arg(long, value_parser = one_of::<Metric>())]
     balancer: Option<Metric>,
-    /// How the balancer chooses its moves [default: auto]
+    /// How the balancer chooses its moves [default: diffusion]
     #[arg(long, value_parser = one_of::<Planner>())]
     planner: Option<Planner>,
     /// The starting placement [default: auto]
@@ -66,6 +66,9 @@ pub struct EngineOptions {
     /// For experiments: the least time between two such moves
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     churn_interval: Option<Duration>,
+    /// For experiments: numbers for placement and balancing, such as cell=[3,2],fixed_cost=0.3
+    #[arg(long, value_name = "KEY=VALUE,...", value_parser = tuning)]
+    tuning: Option<Tuning>,
 }
 
 impl EngineOptions {
@@ -75,6 +78,7 @@ impl EngineOptions {
             balancer: self.balancer.unwrap_or(base.balancer),
             planner: self.planner.unwrap_or(base.planner),
             placement: self.placement.unwrap_or(base.placement),
+            tuning: self.tuning.unwrap_or(base.tuning),
             memory: self.memory.map_or(base.memory, |size| size.as_u64()),
             copies: self.copies.unwrap_or(base.copies),
             checkpoint_interval: self.checkpoint_interval.or(base.checkpoint_interval),
@@ -117,6 +121,10 @@ where
     T: VariantNames + FromStr<Err = strum::ParseError> + Clone + Send + Sync + 'static,
 {
     PossibleValuesParser::new(T::VARIANTS).try_map(|name| name.parse::<T>())
+}
+
+fn tuning(keys: &str) -> Result<Tuning, toml::de::Error> {
+    serde::Deserialize::deserialize(toml::de::ValueDeserializer::parse(&format!("{{{keys}}}"))?)
 }
 
 fn pacing() -> impl TypedValueParser<Value = Pacing> {

@@ -63,7 +63,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
 }
 
 pub fn first_owners(plan: &Plan) -> Vec<WorkerId> {
-    tidewarp_balance::place(&plan.subject.simulation.map(), &[1; WORKERS as usize], plan.settings.placement)
+    tidewarp_balance::place(&plan.subject.simulation.map(), &[1; WORKERS as usize], &plan.settings)
 }
 
 /// Demands the oracle's result.

@@ -1,36 +1,46 @@
 //! How much work each worker and machine could do, were it never short of work.
 //!
-//! Nothing here looks at events, so neither waiting for others nor undone work lowers a capacity.
+//! Nothing here counts events in a second, so neither waiting for others nor undone work lowers a capacity.
 
-use crate::measure::median::Recent;
+use tidewarp_settings::Tuning;
+
+use crate::measure::median::{Recent, median};
+use crate::measure::ratio::Ratio;
 use crate::placement::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
-/// How far above an equal part of a shared machine one worker can go, by running while the others wait.
-const BORROWING: f64 = 1.5;
 /// Queueing for this part of the time shows that something else wants the core.
 const TELLING_QUEUE: f64 = 0.25;
 /// Nobody is written off, or it would get no work by which to show that it has recovered.
 const LEAST_SHARE: f64 = 0.05;
 
-/// Capacities, in cores of average speed.
-#[derive(Clone)]
+/// Capacities, in cores of the usual speed.
 pub struct Capacity {
     pub workers: Vec<f64>,
     pub machines: Vec<f64>,
-    /// The machines that have more workers than cores.
-    pub crowded: usize,
+    /// The demand that each machine must meet besides its tiles', as a part of the mean machine's.
+    pub fixed_cost: f64,
 }
 
 impl Capacity {
-    pub fn equal(topology: &Topology) -> Self {
-        let machines = topology.machines.iter().map(|workers| workers.len() as f64).collect();
-        Self { workers: vec![1.0; topology.workers()], machines, crowded: 0 }
+    pub fn of_workers(topology: &Topology, workers: &[f64]) -> Self {
+        Self { workers: workers.to_vec(), machines: topology.by_machine(workers), fixed_cost: 0.0 }
     }
 }
 
+/// How the speeds of machines are compared.
+#[derive(Clone, Copy)]
+pub enum Yardstick {
+    /// By the time of an event. It is the truer, since it meets the same caches and memory, but it needs every
+    /// machine to have much the same mix of events.
+    Events,
+    TimedLoop,
+}
+
 /// Estimates capacities from what the operating system reports.
+#[derive(Clone)]
 pub struct CapacityMeter {
+    yardstick: Yardstick,
     /// For each worker, the part of a core that it gets when it wants one.
     shares: Vec<Recent>,
     machines: Vec<Machine>,
@@ -41,40 +51,51 @@ struct Machine {
     cores: f64,
     /// The cores that its workers could get between them.
     attainable: Recent,
-    speeds: Recent,
-    /// Over the average of all machines.
-    speed: f64,
+    /// Over the median of all machines.
+    speed: Ratio,
 }
 
 impl CapacityMeter {
-    pub fn new(topology: &Topology) -> Self {
+    pub fn new(topology: &Topology, yardstick: Yardstick) -> Self {
         Self {
+            yardstick,
             shares: vec![Recent::default(); topology.workers()],
             machines: vec![Machine::default(); topology.machines.len()],
         }
     }
 
-    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad]) {
+    /// Gives each machine's speed during these reports, over the median of all.
+    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad]) -> Vec<f64> {
         let mut samples = vec![Vec::new(); self.machines.len()];
-        for load in loads.iter().filter(|load| load.host.wall_ns > 0 && load.host.cores > 0) {
-            self.shares[load.worker as usize].add(share(&load.host));
-            samples[topology.machine_of[load.worker as usize]].push(load.host);
+        let mut speeds = vec![Ratio::default(); self.machines.len()];
+        for load in loads {
+            let machine = topology.machine_of[load.worker as usize];
+            if load.host.wall_ns > 0 && load.host.cores > 0 {
+                self.shares[load.worker as usize].add(share(&load.host));
+                samples[machine].push(load.host);
+            }
+            match self.yardstick {
+                Yardstick::TimedLoop => speeds[machine].add(load.host.speed.into(), 1.0),
+                Yardstick::Events => (load.tiles.iter()).for_each(|tile| {
+                    speeds[machine].add(tile.committed_events as f64, tile.committed_ns as f64)
+                }),
+            }
         }
-        for (machine, samples) in self.machines.iter_mut().zip(samples) {
-            let Some(cores) = samples.iter().map(|host| host.cores).max() else { continue };
-            machine.cores = cores.into();
-            machine.attainable.add(attainable_cores(&samples, machine.cores));
-            machine
-                .speeds
-                .add(samples.iter().map(|host| f64::from(host.speed)).sum::<f64>() / samples.len() as f64);
-        }
-
-        let speed = |machine: &Machine| machine.speeds.median().filter(|speed| speed.is_normal());
-        let known: Vec<f64> = self.machines.iter().filter_map(speed).collect();
-        let average = known.iter().sum::<f64>() / known.len() as f64;
-        for machine in &mut self.machines {
-            machine.speed = speed(machine).map_or(1.0, |speed| speed / average);
-        }
+        let speeds = || speeds.iter().map(|speed| speed.value().filter(|speed| speed.is_normal()));
+        let usual = median(speeds().flatten().collect()).unwrap_or(1.0);
+        // A report counts for as much as was done in it.
+        let weight =
+            loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.committed_events as f64).sum::<f64>();
+        let note = |((machine, samples), speed): ((&mut Machine, Vec<HostSample>), Option<f64>)| {
+            if let Some(cores) = samples.iter().map(|host| host.cores).max() {
+                machine.cores = cores.into();
+                machine.attainable.add(attainable_cores(&samples, machine.cores));
+            }
+            let speed = speed.map_or(machine.speed(), |speed| speed / usual);
+            machine.speed.add(speed * weight, weight);
+            speed
+        };
+        self.machines.iter_mut().zip(samples).zip(speeds()).map(note).collect()
     }
 
     /// The part of a core that there is for each worker. It is 1 if there are enough, or nothing is known.
@@ -83,28 +104,32 @@ impl CapacityMeter {
         if cores == 0.0 { 1.0 } else { (cores / topology.workers() as f64).min(1.0) }
     }
 
-    pub fn speed(&self, machine: usize) -> f64 {
-        self.machines[machine].speed
-    }
-
-    pub fn estimate(&self, topology: &Topology) -> Capacity {
-        let mut capacity = Capacity { workers: Vec::new(), machines: Vec::new(), crowded: 0 };
-        for (workers, machine) in topology.machines.iter().zip(&self.machines) {
-            let count = workers.len() as f64;
+    /// Gives the capacities, and lets the past fade.
+    pub fn end_period(&mut self, topology: &Topology, tuning: &Tuning) -> Capacity {
+        let mut capacity =
+            Capacity { workers: Vec::new(), machines: Vec::new(), fixed_cost: tuning.fixed_cost };
+        for (workers, machine) in topology.machines.iter().zip(&mut self.machines) {
+            let (count, speed) = (workers.len() as f64, machine.speed());
+            machine.speed.fade(tuning.timing_memory);
             if machine.cores == 0.0 || count <= machine.cores {
                 let shares = self.shares[workers.clone()].iter().map(|share| share.median().unwrap_or(1.0));
-                capacity.workers.extend(shares.map(|share| share * machine.speed));
+                capacity.workers.extend(shares.map(|share| share * speed));
                 capacity.machines.push(capacity.workers[workers.clone()].iter().sum());
             } else {
                 // Workers that share cores queue behind each other, so only the machine's total means much.
                 let attainable = machine.attainable.median().unwrap_or(machine.cores);
-                let each = (BORROWING * attainable / count).min(attainable / machine.cores);
-                capacity.workers.resize(workers.end, each * machine.speed);
-                capacity.machines.push(attainable * machine.speed);
-                capacity.crowded += 1;
+                let each = (tuning.borrowing * attainable / count).min(attainable / machine.cores);
+                capacity.workers.resize(workers.end, each * speed);
+                capacity.machines.push(attainable * speed);
             }
         }
         capacity
+    }
+}
+
+impl Machine {
+    fn speed(&self) -> f64 {
+        self.speed.value().unwrap_or(1.0)
     }
 }
 

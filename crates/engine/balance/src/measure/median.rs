@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-/// Saving a checkpoint takes cores for a few reports in every twenty, and that must not count.
-const SAMPLES: usize = 9;
+/// One burst of other work must not count, but a slowdown must be believed within a few reports.
+const SAMPLES: usize = 3;
 
 pub fn median(mut values: Vec<f64>) -> Option<f64> {
     let middle = values.len() / 2;
@@ -20,8 +20,8 @@ impl Recent {
         self.0.truncate(SAMPLES);
     }
 
-    /// `None` until there are enough samples to outvote a burst.
+    /// Of two samples this is the greater, so that one low one is not believed. `None` until there are two.
     pub fn median(&self) -> Option<f64> {
-        median(self.0.iter().copied().collect()).filter(|_| self.0.len() > SAMPLES / 2)
+        median(self.0.iter().copied().collect()).filter(|_| self.0.len() > 1)
     }
 }

@@ -5,3 +5,4 @@ pub mod demand;
 pub mod load;
 pub mod median;
 pub mod noise;
+mod ratio;

@@ -1,27 +1,26 @@
-//! How unsteady the estimates of demand are, so that the balancer does not chase them.
+//! How unsteady the estimates are, so that the balancer does not chase them.
 
 use crate::measure::median::median;
-use crate::placement::layout::Layout;
 
 /// The weight of the newest period.
 const SMOOTHING: f64 = 0.3;
 
-#[derive(Default)]
-pub struct Noise {
-    previous: Vec<f64>,
-    level: Option<f64>,
-}
+#[derive(Clone, Default)]
+pub struct Noise(Option<f64>);
 
 impl Noise {
-    /// Gives the part by which a typical worker's demand changes in a period, once there have been two.
-    pub fn observe(&mut self, layout: &Layout, demand: &[f64]) -> Option<f64> {
-        let before = layout.totals(&std::mem::replace(&mut self.previous, demand.to_vec()));
-        let pairs = layout.totals(demand).into_iter().zip(before).filter(|&(_, before)| before > 0.0);
-        let changes: Vec<f64> = pairs.map(|(after, before)| after / before).collect();
+    /// Takes the times of some workers or machines by the last period's estimates and by this one's, for the same
+    /// tiles. Gives the part by which a typical one's time changes in a period.
+    pub fn observe(&mut self, before: &[f64], after: &[f64]) -> f64 {
+        let pairs = before.iter().zip(after).filter(|&(&before, _)| before > 0.0);
+        let changes: Vec<f64> = pairs.map(|(before, after)| after / before).collect();
         // Medians, since neither a rise that everyone shares nor a hot spot on a few is noise.
-        let common = median(changes.clone()).filter(|&common| common > 0.0)?;
-        let latest = median(changes.iter().map(|change| (change / common - 1.0).abs()).collect())?;
-        self.level = Some(self.level.map_or(latest, |level| level + (latest - level) * SMOOTHING));
-        self.level
+        let common = median(changes.clone()).filter(|&common| common > 0.0);
+        let latest = common
+            .and_then(|common| median(changes.iter().map(|change| (change / common - 1.0).abs()).collect()));
+        if let Some(latest) = latest {
+            self.0 = Some(self.0.map_or(latest, |level| level + (latest - level) * SMOOTHING));
+        }
+        self.0.unwrap_or(0.0)
     }
 }

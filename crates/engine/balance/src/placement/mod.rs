@@ -1,7 +1,65 @@
-//! Where tiles and workers lie, and the patterns in which tiles can be dealt out.
+//! Who owns each tile before anything has been measured.
 
-pub mod columns;
-pub mod grid;
-pub mod layout;
+mod bisection;
+pub mod graph;
+mod inheritance;
 pub mod topology;
 pub mod torus;
+
+use graph::TileGraph;
+pub use inheritance::inherit;
+use tidewarp_model::{TileGeometry, WorkerId};
+use tidewarp_settings::{Metric, Placement, Settings, Tuning};
+use topology::Topology;
+use torus::{Bond, Torus};
+
+use crate::measure::capacity::Capacity;
+use crate::planner::draft::{Draft, Limits};
+use crate::planner::links::Links;
+use crate::planner::{diffusion, workers};
+
+/// With fewer tiles than this for each machine, every placement is scattered, and a cut is the more even.
+const FEWEST_TILES_TO_SCATTER: usize = 16;
+/// How uneven the numbers of LPs may be at the start.
+const TOLERANCE: f64 = 0.08;
+
+/// The owner of each tile at the start of a run.
+pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Settings) -> Vec<WorkerId> {
+    let bond = match settings.placement {
+        Placement::Auto if map.positions.is_none() => None,
+        Placement::Compact => None,
+        Placement::Auto if settings.balancer == Metric::None => Some(Bond::Stacked),
+        Placement::Scatter => Some(Bond::Stacked),
+        Placement::Auto | Placement::Bricks => Some(Bond::Offset),
+    };
+    deal(&TileGraph::new(map), &Topology::new(workers_per_machine), bond, &settings.tuning)
+}
+
+/// Round a torus with this bond, or with none in compact parts.
+pub(crate) fn deal(
+    graph: &TileGraph,
+    topology: &Topology,
+    bond: Option<Bond>,
+    tuning: &Tuning,
+) -> Vec<WorkerId> {
+    let has_enough =
+        graph.tiles() >= topology.workers().max(FEWEST_TILES_TO_SCATTER * topology.machines.len());
+    match bond.filter(|_| has_enough) {
+        Some(bond) => {
+            let owners = Torus::new(graph, topology, bond, tuning).deal(graph, topology);
+            even_out(graph, topology, owners, &vec![1.0; topology.workers()])
+        }
+        None => bisection::cut(graph, topology),
+    }
+}
+
+/// Brings each worker's number of LPs near to its share, and adds no link between machines.
+fn even_out(graph: &TileGraph, topology: &Topology, owners: Vec<WorkerId>, shares: &[f64]) -> Vec<WorkerId> {
+    let (capacity, limits) = (Capacity::of_workers(topology, shares), Limits::none(topology));
+    let mut links = Links::between(graph, topology, &owners);
+    let mut draft = Draft::new(graph, topology, owners, &graph.sizes, &capacity, limits);
+    diffusion::spread(&mut draft, &mut links, TOLERANCE, f64::INFINITY);
+    workers::even_out(&mut draft, TOLERANCE);
+    workers::employ_the_idle(&mut draft);
+    draft.owners
+}

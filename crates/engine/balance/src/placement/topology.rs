@@ -1,8 +1,11 @@
 //! Which workers share a machine.
 
-use std::ops::Range;
+use std::ops::{AddAssign, Range};
+
+use tidewarp_model::WorkerId;
 
 /// The workers of a run, by machine. Machines without workers are left out.
+#[derive(Clone)]
 pub struct Topology {
     pub machines: Vec<Range<usize>>,
     pub machine_of: Vec<usize>,
@@ -24,7 +27,15 @@ impl Topology {
         self.machine_of.len()
     }
 
-    pub fn share_a_machine(&self, one: usize, other: usize) -> bool {
-        self.machine_of[one] == self.machine_of[other]
+    /// Adds up an amount for each tile, by worker.
+    pub fn by_worker<T: Copy + Default + AddAssign>(&self, owners: &[WorkerId], amounts: &[T]) -> Vec<T> {
+        let mut totals = vec![T::default(); self.workers()];
+        owners.iter().zip(amounts).for_each(|(&owner, &amount)| totals[owner as usize] += amount);
+        totals
+    }
+
+    /// Adds up an amount for each worker, by machine.
+    pub fn by_machine(&self, amounts: &[f64]) -> Vec<f64> {
+        self.machines.iter().map(|workers| amounts[workers.clone()].iter().sum()).collect()
     }
 }

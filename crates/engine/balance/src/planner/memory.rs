@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use tidewarp_model::WorkerId;
 
 use crate::NoRoom;
-use crate::placement::layout::Layout;
+use crate::planner::draft::Draft;
 
 /// Percentages of the budget. The gap between the first two keeps a tile from being passed back.
 const ACCEPT_UP_TO: u64 = 55;
@@ -22,28 +22,25 @@ fn percent(budget: u64, percent: u64) -> u64 {
 }
 
 /// Moves tiles off workers that are too full.
-pub fn relieve(layout: &mut Layout, bytes: &[u64], budget: u64) -> Result<(), NoRoom> {
-    let mut held = layout.totals(bytes);
-    if held.iter().all(|&held| held <= percent(budget, SHED_ABOVE)) {
-        return Ok(());
-    }
-    for (worker, mut tiles) in layout.holdings().into_iter().enumerate() {
-        if held[worker] <= percent(budget, SHED_ABOVE) {
+pub fn relieve(draft: &mut Draft, budget: u64) -> Result<(), NoRoom> {
+    let bytes = draft.limits.bytes;
+    for worker in 0..draft.topology.workers() {
+        if draft.held_bytes[worker] <= percent(budget, SHED_ABOVE) {
             continue;
         }
-        tiles.sort_by_key(|&tile| Reverse(bytes[tile]));
+        let mut tiles = draft.holdings[worker].clone();
+        tiles.sort_by_key(|&tile| (Reverse(bytes[tile]), tile));
         for tile in tiles.into_iter().take_while(|&tile| bytes[tile] > 0) {
-            if held[worker] <= comfortable(budget) {
+            if draft.held_bytes[worker] <= comfortable(budget) {
                 break;
             }
-            if let Some(to) = receiver(layout, &held, worker, bytes[tile], budget) {
-                layout.give(tile, to);
-                held[worker] -= bytes[tile];
-                held[to] += bytes[tile];
+            if let Some(to) = receiver(draft, tile, budget) {
+                draft.give(tile, to);
             }
         }
     }
 
+    let held = &draft.held_bytes;
     match held.iter().position(|&held| held > percent(budget, STOP_ABOVE)) {
         None => Ok(()),
         Some(worker) => Err(NoRoom {
@@ -56,9 +53,12 @@ pub fn relieve(layout: &mut Layout, bytes: &[u64], budget: u64) -> Result<(), No
     }
 }
 
-/// A neighbour with room, or else the emptiest worker, if it would stay clearly emptier than this one.
-fn receiver(layout: &Layout, held: &[u64], worker: usize, bytes: u64, budget: u64) -> Option<usize> {
-    let emptiest_neighbour = layout.neighbours(worker).min_by_key(|&other| held[other]);
+/// A worker with room that is beside the tile or on its machine, or else the emptiest worker, if it would stay clearly emptier than this one.
+fn receiver(draft: &Draft, tile: usize, budget: u64) -> Option<usize> {
+    let (held, worker, bytes) = (&draft.held_bytes, draft.owner(tile), draft.limits.bytes[tile]);
+    let neighbours = draft.graph.beside(tile).map(|other| draft.owner(other));
+    let neighbours = neighbours.chain(draft.topology.machines[draft.machine(tile)].clone());
+    let emptiest_neighbour = neighbours.min_by_key(|&other| held[other]);
     emptiest_neighbour.filter(|&other| held[other] + bytes <= comfortable(budget)).or_else(|| {
         let limit =
             comfortable(budget).max(held[worker].saturating_sub(percent(budget, SHED_ABOVE - ACCEPT_UP_TO)));

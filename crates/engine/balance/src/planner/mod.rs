@@ -1,9 +1,10 @@
-//! From estimates to a better layout.
+//! Which tiles to move. Load is shared between machines first, by `diffusion` or `walls`, and then between the
+//! workers of each. All of them work on one `Draft`.
 
-pub mod initial;
-pub mod input;
+pub mod diffusion;
+pub mod draft;
+pub mod links;
 pub mod memory;
-pub mod repartition_gate;
-pub mod shift;
-pub mod slow_machines;
-pub mod transfer;
+mod transfer;
+pub mod walls;
+pub mod workers;

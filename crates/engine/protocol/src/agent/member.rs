@@ -159,6 +159,7 @@ impl Member {
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
             | TaskOutput::ModelInfo(_)
+            | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}
             TaskOutput::Inventory { inventory, .. } => {
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)

@@ -386,6 +386,7 @@ impl Agent {
         }
         match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {
             (TaskOutput::ModelInfo(info), Some(coordinator), _) => coordinator.take_model_info(epoch, info),
+            (TaskOutput::Plan(plan), Some(coordinator), _) => coordinator.take_plan(epoch, plan),
             (output, _, Some(member)) => member.take_output(output, &mut self.outbox),
             _ => {}
         }

@@ -10,6 +10,7 @@ use super::checkpoint::Checkpoint;
 use super::context::{EpochEnd, JobContext};
 use super::cut_schedule::CutSchedule;
 use super::members::Members;
+use super::planning::Plan;
 use super::publication::{Copies, Publication};
 use super::recovery::EpochPlan;
 use super::rounds::Rounds;
@@ -148,6 +149,12 @@ impl Epoch {
         }
     }
 
+    pub fn take_plan(&mut self, plan: Plan) {
+        if let Phase::Running(rounds) = &mut self.phase {
+            rounds.take_plan(plan);
+        }
+    }
+
     /// Gives a manifest if one has just been saved.
     pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
         self.members.check(context)?;
@@ -202,7 +209,7 @@ impl Epoch {
     fn poll(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
         let Phase::Running(rounds) = &mut self.phase else { return Ok(()) };
         let (now, manifest) = (context.now, &self.manifest);
-        rounds.conclude(context)?;
+        rounds.conclude(self.members.epoch, context)?;
         if rounds.next_poll().is_none_or(|due| now < due) {
             return Ok(());
         }

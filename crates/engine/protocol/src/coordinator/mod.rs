@@ -19,6 +19,7 @@ mod job;
 mod members;
 mod pace;
 mod part_orders;
+pub(crate) mod planning;
 mod publication;
 mod recovery;
 mod repair_job;
@@ -137,6 +138,12 @@ impl Coordinator {
     pub fn link_broke(&mut self, peer: &Address) {
         for job in self.jobs.values_mut() {
             job.accuse(peer, format!("the coordinator's link to {peer} broke"));
+        }
+    }
+
+    pub fn take_plan(&mut self, epoch: EpochId, plan: planning::Plan) {
+        if let Some(Job::Run(job)) = self.job_in(epoch) {
+            job.take_plan(plan);
         }
     }
 

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::{Balancer, Move, WorkerLoad};
-use tidewarp_checkpoint::{Settings, StopReason};
+use tidewarp_balance::Move;
+use tidewarp_checkpoint::{EpochId, Settings, StopReason};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
 use super::pace::PaceController;
+use super::planning::{Plan, PlanRequest, Planner, Planning};
 use crate::round::Tally;
+use crate::task::Task;
 use crate::validation::{Verdict, require};
 use crate::{Measurement, Poll, Report, Work};
 
@@ -41,7 +43,7 @@ pub struct Rounds {
     machines: usize,
     workers: u32,
     owners: Vec<WorkerId>,
-    balancer: Balancer,
+    planning: Planning,
     moves: Vec<Move>,
     measured_at: Duration,
     churned_at: Duration,
@@ -66,13 +68,11 @@ impl Rounds {
             machines: work.workers_per_machine.len(),
             workers,
             owners: work.owners.clone(),
-            balancer: Balancer::new(
+            planning: Planning::Idle(Box::new(Planner::Unbuilt {
                 map,
-                &work.workers_per_machine,
-                settings.balancer,
-                settings.planner,
-                settings.memory,
-            ),
+                workers_per_machine: work.workers_per_machine.clone(),
+                settings: settings.clone(),
+            })),
             moves: Vec::new(),
             measured_at: now,
             churned_at: now,
@@ -120,7 +120,10 @@ impl Rounds {
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
         let may_move = may_move && self.still_rounds < 2;
         let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };
-        let is_settled = self.moves.is_empty() && moves.is_empty() && self.is_everyone_home;
+        let is_settled = self.moves.is_empty()
+            && moves.is_empty()
+            && self.is_everyone_home
+            && matches!(self.planning, Planning::Idle(_));
         let measure = self.is_closed || (is_settled && now >= self.measured_at + interval);
         if measure {
             self.measured_at = now;
@@ -135,8 +138,13 @@ impl Rounds {
         }
     }
 
+    pub fn take_plan(&mut self, plan: Plan) {
+        self.planning = Planning::Done(plan);
+    }
+
     /// Ends the round, if everyone has reported.
-    pub fn conclude(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+    pub fn conclude(&mut self, epoch: EpochId, context: &mut JobContext) -> Result<(), EpochEnd> {
+        self.adopt_plan(context)?;
         let Some(report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
         self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
         let (before, pace) = (self.gvt(), self.pace.pace());
@@ -156,7 +164,7 @@ impl Rounds {
 
         if !report.measurements.is_empty() {
             context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
-            self.plan_moves(report.measurements, context)?;
+            self.ask_for_plan(report.measurements, epoch, context);
         }
         if self.settings.churn > 0.0 && context.now >= self.churned_at + self.settings.churn_interval {
             self.churned_at = context.now;
@@ -175,18 +183,33 @@ impl Rounds {
         )
     }
 
-    fn plan_moves(&mut self, measurements: Vec<Measurement>, context: &JobContext) -> Result<(), EpochEnd> {
-        let mut loads: Vec<WorkerLoad> =
-            measurements.into_iter().map(|measurement| measurement.load).collect();
-        loads.sort_unstable_by_key(|load| load.worker);
-        match self.balancer.plan(&self.owners, &loads) {
-            _ if self.is_closed => {}
-            Ok(moves) => self.moves = moves,
+    fn ask_for_plan(&mut self, measurements: Vec<Measurement>, epoch: EpochId, context: &mut JobContext) {
+        match std::mem::replace(&mut self.planning, Planning::Busy) {
+            Planning::Idle(planner) if !self.is_closed => {
+                let loads = measurements.into_iter().map(|measurement| measurement.load).collect();
+                let request = PlanRequest { planner, owners: self.owners.clone(), loads };
+                context.outbox.push(Task::Plan(request).for_epoch(epoch));
+            }
+            planning => self.planning = planning,
+        }
+    }
+
+    fn adopt_plan(&mut self, context: &JobContext) -> Result<(), EpochEnd> {
+        let moves;
+        (self.planning, moves) = match std::mem::replace(&mut self.planning, Planning::Busy) {
+            Planning::Done(Plan { planner, moves }) => (Planning::Idle(planner), Some(moves)),
+            planning => (planning, None),
+        };
+        match moves.filter(|_| !self.is_closed) {
+            None => {}
+            // Moves that are waiting now are churn, which takes the place of a rebalance.
+            Some(Ok(_)) if !self.moves.is_empty() => {}
+            Some(Ok(moves)) => self.moves = moves,
             // A machine that is missing, or back but not yet at work, may bring the room.
-            Err(no_room) if self.machines == context.roster.known().count() => {
+            Some(Err(no_room)) if self.machines == context.roster.known().count() => {
                 return Err(EpochEnd::Fatal(StopReason::NoRoom(no_room.to_string())));
             }
-            Err(no_room) => return Err(EpochEnd::Shortage(StopReason::NoRoom(no_room.to_string()))),
+            Some(Err(no_room)) => return Err(EpochEnd::Shortage(StopReason::NoRoom(no_room.to_string()))),
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use tidewarp_model::Scenario;
 
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
+use super::planning::Plan;
 use super::recovery::{Base, Goal, Launch, Model, plan_epoch};
 use super::stage::Stage;
 use crate::task::ModelInfo;
@@ -98,6 +99,12 @@ impl RunJob {
         let Intent::Resume { settings, recompute: false } = intent else { return false };
         let is_going = matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened());
         is_going && (settings.is_none() || *settings == self.settings)
+    }
+
+    pub fn take_plan(&mut self, plan: Plan) {
+        if let Stage::Active(epoch) = &mut self.stage {
+            epoch.take_plan(plan);
+        }
     }
 
     pub fn take_model_info(&mut self, info: Result<ModelInfo, String>) {

@@ -185,9 +185,9 @@ fn share_out(
         });
     }
     let owners = if previous.iter().any(Option::is_some) {
-        tidewarp_balance::inherit(&geometry, &workers_per_machine, settings.placement, &previous)
+        tidewarp_balance::inherit(&geometry, &workers_per_machine, &settings, &previous)
     } else {
-        tidewarp_balance::place(&geometry, &workers_per_machine, settings.placement)
+        tidewarp_balance::place(&geometry, &workers_per_machine, &settings)
     };
     settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
     let work = Work { scenario, settings, gvt: manifest.gvt, workers_per_machine, owners, sources };

@@ -1,7 +1,7 @@
 //! A cost model of a run: a formula for the load, and another for the time that machines take over it.
 //!
-//! It charges for packets, crossings and moves, and adds noise to what it reports. It has no queues, and
-//! rollback only where a test asks for it.
+//! It charges for links between machines, events that cross borders, and moves, and adds noise to what it reports.
+//! It has no latency and no queues, and rollback only where a test asks for it.
 
 mod load_pattern;
 
@@ -9,21 +9,24 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 pub use load_pattern::LoadPattern;
-use tidewarp_balance::{Balancer, HostSample, Metric, Placement, Planner, WorkerLoad, place};
+use tidewarp_balance::{Balancer, HostSample, WorkerLoad, place};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
+use tidewarp_settings::Settings;
 
 const PERIOD_NS: f64 = 150e6;
 const EVENT_NS: f64 = 300.0;
-const MOVE_NS: f64 = 150e3;
-/// A worker sends each neighbour this many frames in a run.
+const MOVE_NS: f64 = 400e3;
+const TILE_BYTES: u64 = 50_000;
+/// A machine sends each neighbour this many packets in a run, and receives as many.
 const STEPS: f64 = 1400.0;
-const LOCAL_FRAME_NS: f64 = 20e3;
-/// The extra cost of a tile for each side that it shares with another worker, as a part of its load.
-const CROSSING: f64 = 0.01;
+/// The extra cost of a tile for each side that it shares with another worker, and with another machine, as a part
+/// of its load.
+const CROSSING_WORKERS: f64 = 0.01;
+const CROSSING_MACHINES: f64 = 0.06;
 
 /// A square city of tiles on some machines.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub struct CostModel {
     pub side: usize,
     pub load_pattern: LoadPattern,
@@ -32,15 +35,16 @@ pub struct CostModel {
     pub machines: usize,
     pub workers_each: usize,
     pub cores_each: usize,
-    pub remote_frame_ns: f64,
+    /// At each end.
+    pub packet_ns: f64,
     /// Machines' speeds are spread evenly from 1 down to this.
     pub least_speed: f64,
-    /// Whether outside load takes half of every tenth worker's core, or of every tenth machine if its
-    /// workers share cores, from a third of the way through.
+    /// Whether outside load takes 60% of every tenth worker's core, or of every tenth machine if its workers share
+    /// cores, from a third of the way through.
     pub slowed: bool,
     /// Whether workers with time to spare fill it with work that is undone.
     pub wasteful: bool,
-    /// Each report of a worker's costs is out by up to this part.
+    /// Each report of a machine's costs, of a worker's and of a tile's is out by up to this part.
     pub noise: f64,
 }
 
@@ -48,48 +52,57 @@ pub struct CostModel {
 pub struct Outcome {
     pub seconds: f64,
     pub moves: usize,
+    /// The most in any one period.
+    pub most_moves: usize,
     pub rounds: usize,
-    /// For a worker, averaged over the run.
-    pub remote_neighbours: f64,
+    /// For a machine, averaged over the run.
+    pub neighbours: f64,
     pub planning: Duration,
 }
 
 pub fn square_map(side: usize) -> TileGeometry {
     let positions = (0..side * side).map(|tile| [(tile % side) as f32, (tile / side) as f32]).collect();
-    TileGeometry { sizes: vec![64; side * side], borders: Vec::new(), positions: Some(positions) }
+    TileGeometry { sizes: vec![64; side * side], positions: Some(positions), borders: Vec::new() }
 }
 
 /// Every pair of touching tiles on a square map.
-pub fn sides(side: usize) -> impl Iterator<Item = (usize, usize)> {
+pub fn sides(side: usize) -> impl Iterator<Item = [usize; 2]> {
     (0..side).flat_map(move |line| {
         (1..side).flat_map(move |step| {
-            [(line * side + step - 1, line * side + step), ((step - 1) * side + line, step * side + line)]
+            [[line * side + step - 1, line * side + step], [(step - 1) * side + line, step * side + line]]
         })
     })
 }
 
-/// Every pair of workers that own touching tiles on a square map, in both orders.
-pub fn neighbours(side: usize, owners: &[WorkerId]) -> BTreeSet<(usize, usize)> {
-    let pairs = sides(side).map(|(one, other)| (owners[one] as usize, owners[other] as usize));
-    pairs.filter(|(one, other)| one != other).flat_map(|(one, other)| [(one, other), (other, one)]).collect()
+/// Every pair of machines that own touching tiles on a square map, in both orders.
+pub fn links(side: usize, machine_of_tile: impl Fn(usize) -> usize) -> BTreeSet<[usize; 2]> {
+    let pairs = sides(side).map(|tiles| tiles.map(&machine_of_tile)).filter(|[one, other]| one != other);
+    pairs.flat_map(|[one, other]| [[one, other], [other, one]]).collect()
 }
 
 impl CostModel {
     /// The main job on 100 machines of two cores, where packets are dear.
     pub fn cluster() -> Self {
-        Self { machines: 100, workers_each: 6, cores_each: 2, remote_frame_ns: 170e3, ..Self::one_host() }
+        Self {
+            machines: 100,
+            workers_each: 6,
+            cores_each: 2,
+            packet_ns: 100e3,
+            work_s: 500.0,
+            ..Self::one_host()
+        }
     }
 
     /// The main job with a core for each of 30 workers.
     pub fn one_host() -> Self {
         Self {
-            side: 177,
+            side: 178,
             load_pattern: LoadPattern::Morning,
             work_s: 900.0,
             machines: 2,
             workers_each: 15,
             cores_each: 32,
-            remote_frame_ns: LOCAL_FRAME_NS,
+            packet_ns: 10e3,
             least_speed: 1.0,
             slowed: false,
             wasteful: false,
@@ -97,26 +110,22 @@ impl CostModel {
         }
     }
 
-    pub fn run(&self, placement: Placement, metric: Metric, planner: Planner) -> Outcome {
-        let topology = vec![self.workers_each as u32; self.machines];
-        let map = square_map(self.side);
-        let mut owners = place(&map, &topology, placement);
-        let mut balancer = Balancer::new(map, &topology, metric, planner, u64::MAX);
+    pub fn run(&self, settings: &Settings) -> Outcome {
+        let (map, topology) = (square_map(self.side), vec![self.workers_each as u32; self.machines]);
+        let mut owners = place(&map, &topology, settings);
+        let mut balancer = Balancer::new(&map, &topology, &owners, settings);
         let mut moved = vec![0.0; self.workers()];
         let (mut outcome, mut now) = (Outcome::default(), 0.0);
 
         while now < 1.0 {
             let rates = self.rates(now, &owners);
-            let whole_run_ns = self.time_for(now, |worker| rates.useful[worker] + rates.frames[worker]);
-            let span = (PERIOD_NS / whole_run_ns).min(0.02).min(1.0 - now + 1e-9);
-            let needed = |worker: usize| {
-                (rates.useful[worker] + rates.frames[worker]) * span + moved[worker] * MOVE_NS
-            };
-            let wall_ns = self.time_for(now, needed);
+            let whole_run_ns = self.time_for(now, |worker| rates.workers[worker]);
+            let span = (PERIOD_NS / whole_run_ns).min(1.0 - now + 1e-9);
+            let wall_ns = self.time_for(now, |worker| rates.workers[worker] * span + moved[worker] * MOVE_NS);
             let loads = self.reports(now, span, wall_ns, &owners, &rates);
 
             let started = Instant::now();
-            let moves = balancer.plan(&owners, &loads).expect("the budget is unlimited");
+            let moves = balancer.plan(&owners, &loads).expect("there is memory enough");
             outcome.planning += started.elapsed();
             moved.fill(0.0);
             for order in &moves {
@@ -126,8 +135,9 @@ impl CostModel {
             now += span;
             outcome.seconds += wall_ns / 1e9;
             outcome.moves += moves.len();
+            outcome.most_moves = outcome.most_moves.max(moves.len());
             outcome.rounds += 1;
-            outcome.remote_neighbours += span * rates.remote_pairs as f64 / self.workers() as f64;
+            outcome.neighbours += span * rates.links as f64 / self.machines as f64;
         }
         outcome
     }
@@ -137,13 +147,14 @@ impl CostModel {
     }
 
     fn speed(&self, worker: usize) -> f64 {
-        1.0 - (1.0 - self.least_speed) * (worker / self.workers_each * 37 % 100) as f64 / 99.0
+        let machine = (worker / self.workers_each) as u64;
+        1.0 - (1.0 - self.least_speed) * (mix(machine + 1) % 100) as f64 / 99.0
     }
 
     /// The part of a core that outside load leaves to a worker.
     fn share(&self, now: f64, worker: usize) -> f64 {
         let victim = if self.workers_each > self.cores_each { worker / self.workers_each } else { worker };
-        if self.slowed && now > 1.0 / 3.0 && victim % 10 == 3 { 0.5 } else { 1.0 }
+        if self.slowed && now > 1.0 / 3.0 && victim % 10 == 3 { 0.4 } else { 1.0 }
     }
 
     /// The wall time that the slowest worker or machine needs for this work.
@@ -157,24 +168,24 @@ impl CostModel {
     }
 
     fn rates(&self, now: f64, owners: &[WorkerId]) -> Rates {
-        let plain = self.load_pattern.load(self.side, now);
-        let mut tiles = plain.clone();
-        for (one, other) in sides(self.side).filter(|&(one, other)| owners[one] != owners[other]) {
-            tiles[one] += plain[one] * CROSSING;
-            tiles[other] += plain[other] * CROSSING;
+        let tiles: Vec<f64> =
+            self.load_pattern.load(self.side, now).iter().map(|part| part * self.work_s * 1e9).collect();
+        let machine = |tile: usize| owners[tile] as usize / self.workers_each;
+        let mut workers = vec![0.0; self.workers()];
+        tiles.iter().zip(owners).for_each(|(tile, &owner)| workers[owner as usize] += tile);
+        for pair in sides(self.side).filter(|&[one, other]| owners[one] != owners[other]) {
+            let crossing =
+                if machine(pair[0]) == machine(pair[1]) { CROSSING_WORKERS } else { CROSSING_MACHINES };
+            pair.iter().for_each(|&tile| workers[owners[tile] as usize] += tiles[tile] * crossing);
         }
-        let zeros = vec![0.0; self.workers()];
-        let mut rates = Rates { tiles, useful: zeros.clone(), frames: zeros, remote_pairs: 0 };
-        for (tile, &owner) in rates.tiles.iter_mut().zip(owners) {
-            *tile *= self.work_s * 1e9;
-            rates.useful[owner as usize] += *tile;
+        let links = links(self.side, machine);
+        for [machine, _] in &links {
+            let each = 2.0 * STEPS * self.packet_ns / self.workers_each as f64;
+            workers[machine * self.workers_each..][..self.workers_each]
+                .iter_mut()
+                .for_each(|rate| *rate += each);
         }
-        for (one, other) in neighbours(self.side, owners) {
-            let remote = one / self.workers_each != other / self.workers_each;
-            rates.frames[one] += STEPS * if remote { self.remote_frame_ns } else { LOCAL_FRAME_NS };
-            rates.remote_pairs += usize::from(remote);
-        }
-        rates
+        Rates { tiles, workers, links: links.len() }
     }
 
     fn reports(
@@ -188,8 +199,7 @@ impl CostModel {
         let jitter = |name: usize| {
             1.0 + self.noise * (mix(mix(now.to_bits()) ^ name as u64) as i64 as f64 / i64::MAX as f64)
         };
-        let needed_ns =
-            |worker: usize| (rates.useful[worker] + rates.frames[worker]) * span / self.speed(worker);
+        let needed_ns = |worker: usize| rates.workers[worker] * span / self.speed(worker);
         let cpu_ns =
             |worker: usize| if self.wasteful { wall_ns * self.share(now, worker) } else { needed_ns(worker) };
 
@@ -201,31 +211,29 @@ impl CostModel {
             let host = HostSample {
                 wall_ns: wall_ns as u64,
                 cpu_ns: cpu_ns(worker) as u64,
-                system_ns: (rates.frames[worker] * span / self.speed(worker)) as u64,
                 run_queue_ns: (cpu_ns(worker) * crowding / share).min(wall_ns) as u64
                     - cpu_ns(worker).min(wall_ns) as u64,
                 machine_idle_ns: if share < 1.0 { 0 } else { (cores * wall_ns - ours) as u64 },
                 cores: self.cores_each as u32,
                 speed: (self.speed(worker) * jitter(!worker)) as f32,
+                ..HostSample::default()
             };
-            WorkerLoad {
-                worker: worker as WorkerId,
-                virtual_span: (span * 21_600_000.0) as u64,
-                host,
-                tiles: Vec::new(),
-            }
+            let virtual_span = (span * 21_600_000.0) as u64;
+            WorkerLoad { worker: worker as WorkerId, virtual_span, host, tiles: Vec::new() }
         };
         let mut loads: Vec<WorkerLoad> = (0..self.workers()).map(report).collect();
         for (tile, &owner) in owners.iter().enumerate() {
             let owner = owner as usize;
-            let events = rates.tiles[tile] * span / EVENT_NS * jitter((tile + 1) << 16);
-            let committed_ns = events * EVENT_NS / self.speed(owner) * jitter(owner);
+            let events = rates.tiles[tile] * span / EVENT_NS * jitter((tile + 1) << 32);
+            let timing = jitter(owner) * jitter((owner / self.workers_each + 1) << 16);
+            let committed_ns = events * EVENT_NS / self.speed(owner) * timing;
             loads[owner].tiles.push(TileLoad {
                 tile: tile as u32,
                 committed_ns: committed_ns as u64,
                 executed_ns: (committed_ns * cpu_ns(owner) / needed_ns(owner)) as u64,
                 committed_events: events as u64,
                 executed_events: (events * cpu_ns(owner) / needed_ns(owner)) as u64,
+                bytes: TILE_BYTES,
                 ..TileLoad::default()
             });
         }
@@ -236,7 +244,7 @@ impl CostModel {
 /// The work of a whole run, in nanoseconds at speed 1, if it all were like this moment.
 struct Rates {
     tiles: Vec<f64>,
-    useful: Vec<f64>,
-    frames: Vec<f64>,
-    remote_pairs: usize,
+    /// With their crossings, and their part of their machine's packets.
+    workers: Vec<f64>,
+    links: usize,
 }

@@ -1,0 +1,176 @@
+//! A plan in the making: who would hold each tile, and how long each worker and machine would then take.
+
+use std::ops::Range;
+
+use tidewarp_model::WorkerId;
+
+use crate::measure::capacity::Capacity;
+use crate::placement::graph::TileGraph;
+use crate::placement::topology::Topology;
+
+/// The processor time that moving a tile takes, at each end.
+const MOVE_NS: f64 = 200_000.0;
+const MOVE_NS_PER_BYTE: f64 = 4.0;
+
+/// Something that holds tiles.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holder {
+    Machine(usize),
+    Worker(usize),
+}
+
+/// What bounds the moves that are made for the sake of speed.
+pub struct Limits<'a> {
+    /// The size of each tile, or of none.
+    pub bytes: &'a [u64],
+    /// The most that a worker may come to hold.
+    pub most_bytes: u64,
+    /// What each worker may still spend on moves. One with any left may make one more.
+    pub moving_ns: Vec<f64>,
+}
+
+impl Limits<'_> {
+    pub fn none(topology: &Topology) -> Self {
+        Self { bytes: &[], most_bytes: u64::MAX, moving_ns: vec![f64::INFINITY; topology.workers()] }
+    }
+
+    fn bytes_of(&self, tile: usize) -> u64 {
+        self.bytes.get(tile).copied().unwrap_or(0)
+    }
+}
+
+pub struct Draft<'a> {
+    pub graph: &'a TileGraph,
+    pub topology: &'a Topology,
+    pub demand: &'a [f64],
+    pub capacity: &'a Capacity,
+    pub limits: Limits<'a>,
+    pub owners: Vec<WorkerId>,
+    /// Each worker's tiles, and their size.
+    pub holdings: Vec<Vec<usize>>,
+    pub held_bytes: Vec<u64>,
+    worker_loads: Vec<f64>,
+    /// With the fixed cost.
+    machine_loads: Vec<f64>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(
+        graph: &'a TileGraph,
+        topology: &'a Topology,
+        owners: Vec<WorkerId>,
+        demand: &'a [f64],
+        capacity: &'a Capacity,
+        limits: Limits<'a>,
+    ) -> Self {
+        let mut holdings = vec![Vec::new(); topology.workers()];
+        owners.iter().enumerate().for_each(|(tile, &owner)| holdings[owner as usize].push(tile));
+        let (held_bytes, worker_loads) =
+            (topology.by_worker(&owners, limits.bytes), topology.by_worker(&owners, demand));
+        let fixed = capacity.fixed_cost * worker_loads.iter().sum::<f64>() / topology.machines.len() as f64;
+        let machine_loads = topology.by_machine(&worker_loads).iter().map(|load| load + fixed).collect();
+        Self {
+            graph,
+            topology,
+            demand,
+            capacity,
+            limits,
+            owners,
+            holdings,
+            held_bytes,
+            worker_loads,
+            machine_loads,
+        }
+    }
+
+    pub fn owner(&self, tile: usize) -> usize {
+        self.owners[tile] as usize
+    }
+
+    pub fn machine(&self, tile: usize) -> usize {
+        self.topology.machine_of[self.owner(tile)]
+    }
+
+    pub fn workers(&self, holder: Holder) -> Range<usize> {
+        match holder {
+            Holder::Machine(machine) => self.topology.machines[machine].clone(),
+            Holder::Worker(worker) => worker..worker + 1,
+        }
+    }
+
+    /// The demand of its tiles alone.
+    pub fn demand_on(&self, holder: Holder) -> f64 {
+        self.worker_loads[self.workers(holder)].iter().sum()
+    }
+
+    fn load_and_capacity(&self, holder: Holder) -> (f64, f64) {
+        match holder {
+            Holder::Machine(machine) => (self.machine_loads[machine], self.capacity.machines[machine]),
+            Holder::Worker(worker) => (self.worker_loads[worker], self.capacity.workers[worker]),
+        }
+    }
+
+    /// How long it would take over a period's work.
+    pub fn time(&self, holder: Holder) -> f64 {
+        let (load, capacity) = self.load_and_capacity(holder);
+        load / capacity
+    }
+
+    /// The demand that it could take on and still finish in this time. It is negative if it must shed some.
+    pub fn room(&self, holder: Holder, time: f64) -> f64 {
+        let (load, capacity) = self.load_and_capacity(holder);
+        time * capacity - load
+    }
+
+    pub fn machine_times(&self) -> Vec<f64> {
+        (0..self.machine_loads.len()).map(|machine| self.time(Holder::Machine(machine))).collect()
+    }
+
+    pub fn worker_times(&self) -> Vec<f64> {
+        (0..self.worker_loads.len()).map(|worker| self.time(Holder::Worker(worker))).collect()
+    }
+
+    /// The time that every machine would take if the load were shared perfectly.
+    pub fn ideal_time(&self) -> f64 {
+        self.machine_loads.iter().sum::<f64>() / self.capacity.machines.iter().sum::<f64>()
+    }
+
+    /// Whether the limits allow this move.
+    pub fn may_give(&self, tile: usize, to: usize) -> bool {
+        let Limits { most_bytes, moving_ns, .. } = &self.limits;
+        let fits = self.held_bytes[to].saturating_add(self.limits.bytes_of(tile)) <= *most_bytes;
+        fits && moving_ns[self.owner(tile)] > 0.0 && moving_ns[to] > 0.0
+    }
+
+    pub fn give(&mut self, tile: usize, to: usize) {
+        let (from, demand, bytes) = (self.owner(tile), self.demand[tile], self.limits.bytes_of(tile));
+        self.owners[tile] = to as WorkerId;
+        self.holdings[from].retain(|&held| held != tile);
+        self.holdings[to].push(tile);
+        self.held_bytes[from] -= bytes;
+        self.held_bytes[to] += bytes;
+        for (worker, change) in [(from, -demand), (to, demand)] {
+            self.worker_loads[worker] += change;
+            self.machine_loads[self.topology.machine_of[worker]] += change;
+            self.limits.moving_ns[worker] -= MOVE_NS + MOVE_NS_PER_BYTE * bytes as f64;
+        }
+    }
+
+    /// Gives a tile to one of a holder's workers, if the limits allow. It goes to one that has a tile beside it,
+    /// unless that would make it the slowest by far, and otherwise to the one with most time to spare.
+    pub fn hand_to(&mut self, tile: usize, holder: Holder) -> bool {
+        let workers = self.workers(holder);
+        let time_after =
+            |worker: usize| (self.worker_loads[worker] + self.demand[tile]) / self.capacity.workers[worker];
+        let quickest = |workers: &mut dyn Iterator<Item = usize>| {
+            let able = workers.filter(|&worker| self.may_give(tile, worker));
+            able.min_by(|&one, &other| time_after(one).total_cmp(&time_after(other)))
+        };
+        let mut beside =
+            self.graph.beside(tile).map(|other| self.owner(other)).filter(|owner| workers.contains(owner));
+        let neighbour = quickest(&mut beside).filter(|&worker| time_after(worker) <= self.time(holder));
+        let Some(to) = neighbour.or_else(|| quickest(&mut workers.clone())) else { return false };
+        self.give(tile, to);
+        true
+    }
+}

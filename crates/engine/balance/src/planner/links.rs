@@ -1,0 +1,48 @@
+//! Which machines are neighbours. Each such pair swaps a packet at every step, so a link is dear to add.
+
+use tidewarp_model::WorkerId;
+
+use super::draft::Draft;
+use crate::placement::graph::{Knowledge, TileGraph};
+use crate::placement::topology::Topology;
+
+/// Each machine's neighbours, in order.
+#[derive(Clone)]
+pub struct Links(Vec<Vec<usize>>);
+
+impl Links {
+    pub fn between(graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Self {
+        let machines = topology.machines.len();
+        if graph.knowledge == Knowledge::Nothing {
+            return Self(
+                (0..machines).map(|one| (0..machines).filter(|&other| other != one).collect()).collect(),
+            );
+        }
+        let mut links = Self(vec![Vec::new(); machines]);
+        links.note(graph, topology, owners);
+        links
+    }
+
+    /// Adds the links that these owners need. One that is no longer needed stays, and may be used again.
+    pub fn note(&mut self, graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) {
+        let machine = |tile: usize| topology.machine_of[owners[tile] as usize];
+        for tile in 0..graph.tiles() {
+            let (one, others) = (machine(tile), graph.beside(tile).map(machine));
+            for other in others.filter(|&other| other != one) {
+                if let Err(place) = self.0[one].binary_search(&other) {
+                    self.0[one].insert(place, other);
+                }
+            }
+        }
+    }
+
+    pub fn of(&self, machine: usize) -> &[usize] {
+        &self.0[machine]
+    }
+
+    /// Whether a machine has links to all that it would need for this tile.
+    pub fn allow(&self, draft: &Draft, tile: usize, machine: usize) -> bool {
+        let mut needed = draft.graph.beside(tile).map(|other| draft.machine(other));
+        needed.all(|other| other == machine || self.0[machine].binary_search(&other).is_ok())
+    }
+}

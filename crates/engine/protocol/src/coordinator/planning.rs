@@ -1,0 +1,49 @@
+//! The balancer, which is lent to a blocking task for each plan, so that the coordinator never waits for it.
+
+use tidewarp_balance::{Balancer, Move, NoRoom, WorkerLoad};
+use tidewarp_checkpoint::Settings;
+use tidewarp_model::{TileGeometry, WorkerId};
+
+pub(super) enum Planning {
+    Idle(Box<Planner>),
+    /// No measurements are taken meanwhile.
+    Busy,
+    Done(Plan),
+}
+
+#[derive(Clone)]
+pub(crate) enum Planner {
+    /// Building a balancer takes as long as a plan does, so the first task does it.
+    Unbuilt {
+        map: TileGeometry,
+        workers_per_machine: Vec<u32>,
+        settings: Settings,
+    },
+    Built(Box<Balancer>),
+}
+
+pub(crate) struct PlanRequest {
+    pub planner: Box<Planner>,
+    pub owners: Vec<WorkerId>,
+    pub loads: Vec<WorkerLoad>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Plan {
+    pub planner: Box<Planner>,
+    pub moves: Result<Vec<Move>, NoRoom>,
+}
+
+impl PlanRequest {
+    pub fn perform(mut self) -> Plan {
+        let mut balancer = match *self.planner {
+            Planner::Unbuilt { map, workers_per_machine, settings } => {
+                Box::new(Balancer::new(&map, &workers_per_machine, &self.owners, &settings))
+            }
+            Planner::Built(balancer) => balancer,
+        };
+        self.loads.sort_unstable_by_key(|load| load.worker);
+        let moves = balancer.plan(&self.owners, &self.loads);
+        Plan { planner: Box::new(Planner::Built(balancer)), moves }
+    }
+}
