@@ -23,6 +23,8 @@ use crate::{Metric, Move, NoRoom, Planner, Tuning, WorkerLoad};
 const PERIOD_NS: f64 = 50e6;
 /// With fewer machines, a hot spot is never many hops from room, and a compact start needs no fresh deal.
 const FEWEST_MACHINES_TO_DEAL: usize = 8;
+/// A fresh deal is spread over this many periods at least.
+const DEALING_PERIODS: usize = 3;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
 #[derive(Clone)]
@@ -189,8 +191,13 @@ impl Stage {
             }
             Self::Dealing(torus) => {
                 let before = draft.owners.clone();
+                // Every worker gives up a part at once, so that all share the work of moving.
+                let most_each = torus.len().div_ceil(DEALING_PERIODS * draft.topology.workers()) + 1;
+                let mut quotas = vec![most_each; draft.topology.workers()];
                 for (tile, &owner) in torus.iter().enumerate() {
-                    if before[tile] != owner && draft.may_give(tile, owner as usize) {
+                    let quota = &mut quotas[draft.owner(tile)];
+                    if before[tile] != owner && *quota > 0 && draft.may_give(tile, owner as usize) {
+                        *quota -= 1;
                         draft.give(tile, owner as usize);
                     }
                 }

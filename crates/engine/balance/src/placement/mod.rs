@@ -44,7 +44,8 @@ pub(crate) fn deal(
 ) -> Vec<WorkerId> {
     let has_enough =
         graph.tiles() >= topology.workers().max(FEWEST_TILES_TO_SCATTER * topology.machines.len());
-    match bond.filter(|_| has_enough) {
+    let is_spread_out = 4 * graph.size[0] as usize * graph.size[1] as usize >= graph.tiles();
+    match bond.filter(|_| has_enough && is_spread_out) {
         Some(bond) => {
             let owners = Torus::new(graph, topology, bond, tuning).deal(graph, topology);
             even_out(graph, topology, owners, &vec![1.0; topology.workers()])

@@ -5,7 +5,7 @@ use tidewarp_checkpoint::Settings;
 use tidewarp_model::{TileGeometry, WorkerId};
 
 pub(super) enum Planning {
-    Idle(Box<Planner>),
+    Idle(Planner),
     /// No measurements are taken meanwhile.
     Busy,
     Done(Plan),
@@ -17,26 +17,26 @@ pub(crate) enum Planner {
     Unbuilt {
         map: TileGeometry,
         workers_per_machine: Vec<u32>,
-        settings: Settings,
+        settings: Box<Settings>,
     },
     Built(Box<Balancer>),
 }
 
 pub(crate) struct PlanRequest {
-    pub planner: Box<Planner>,
+    pub planner: Planner,
     pub owners: Vec<WorkerId>,
     pub loads: Vec<WorkerLoad>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Plan {
-    pub planner: Box<Planner>,
+    pub planner: Planner,
     pub moves: Result<Vec<Move>, NoRoom>,
 }
 
 impl PlanRequest {
     pub fn perform(mut self) -> Plan {
-        let mut balancer = match *self.planner {
+        let mut balancer = match self.planner {
             Planner::Unbuilt { map, workers_per_machine, settings } => {
                 Box::new(Balancer::new(&map, &workers_per_machine, &self.owners, &settings))
             }
@@ -44,6 +44,6 @@ impl PlanRequest {
         };
         self.loads.sort_unstable_by_key(|load| load.worker);
         let moves = balancer.plan(&self.owners, &self.loads);
-        Plan { planner: Box::new(Planner::Built(balancer)), moves }
+        Plan { planner: Planner::Built(balancer), moves }
     }
 }

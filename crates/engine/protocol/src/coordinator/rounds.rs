@@ -68,11 +68,11 @@ impl Rounds {
             machines: work.workers_per_machine.len(),
             workers,
             owners: work.owners.clone(),
-            planning: Planning::Idle(Box::new(Planner::Unbuilt {
+            planning: Planning::Idle(Planner::Unbuilt {
                 map,
                 workers_per_machine: work.workers_per_machine.clone(),
-                settings: settings.clone(),
-            })),
+                settings: Box::new(settings.clone()),
+            }),
             moves: Vec::new(),
             measured_at: now,
             churned_at: now,
