@@ -81,7 +81,7 @@ impl Default for Tuning {
         Self {
             cell: None,
             repeats: 10.0,
-            fixed_cost: 0.2,
+            fixed_cost: 0.25,
             borrowing: 2.0,
             count_memory: 0.3,
             timing_memory: 0.7,

@@ -146,10 +146,10 @@ fn attainable_cores(workers: &[HostSample], cores: f64) -> f64 {
     let rates =
         |ns: fn(&HostSample) -> u64| workers.iter().map(move |host| ns(host) as f64 / host.wall_ns as f64);
     let idle = rates(|host| host.machine_idle_ns).sum::<f64>() / workers.len() as f64;
-    let ours_or_idle = rates(|host| host.cpu_ns).sum::<f64>() + idle;
-    // Other programs take all that we leave, so some of their time would be ours if we asked. Without
-    // this, relieving such a machine would lower its capacity, and so on down to nothing.
-    let asleep = 1.0 - rates(|host| host.cpu_ns + host.run_queue_ns).fold(0.0, f64::max);
-    let attainable = ours_or_idle + (cores - ours_or_idle) * asleep.max(0.0);
+    let ours = rates(|host| host.cpu_ns).sum::<f64>();
+    // Other programs take all that we leave, so some of their time would be ours if we asked: about as much as we
+    // get while we are asking. Without this, relieving such a machine would lower its capacity, down to nothing.
+    let awake = rates(|host| host.cpu_ns + host.run_queue_ns).fold(0.0, f64::max).clamp(LEAST_SHARE, 1.0);
+    let attainable = ours + idle + (1.0 - awake) * (ours / awake).min(cores - ours - idle);
     attainable.clamp(LEAST_SHARE * cores, cores)
 }
