@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use tidewarp_model::{LpId, Time};
+use tidewarp_model::{LpId, Time, prefetch};
 
 /// The order of the fields is the order of handling.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +43,10 @@ impl<Content: Copy + Ord> Calendar<Content> {
         if Some(page) <= self.open_page {
             self.added.push(Reverse(event));
         } else {
-            self.later.entry(page).or_default().push(event);
+            let events = self.later.entry(page).or_default();
+            events.push(event);
+            // Thousands of pages fill at once, so the place for a page's next event is seldom in the cache.
+            prefetch(events.as_ptr().wrapping_add(events.len() + 1));
         }
     }
 
