@@ -65,9 +65,9 @@ impl Parts {
     fn ask<T>(&mut self, question: impl FnOnce(&mut Connection) -> anyhow::Result<T>) -> Result<T, String> {
         let agent = self.agent.as_ref().ok_or("it did not come with the scenario")?;
         let connection = self.connection.take().map_or_else(|| Connection::open(agent), Ok);
-        connection
-            .and_then(|connection| question(self.connection.insert(connection)))
-            .map_err(|error| format!("{error:#}"))
+        connection.and_then(|connection| question(self.connection.insert(connection))).map_err(|error| {
+            format!("{error:#}. If it is lost, `resume --recompute` starts from the first run")
+        })
     }
 }
 
@@ -98,7 +98,12 @@ impl Connection {
     fn parts(&mut self, run: &str, table: &str) -> anyhow::Result<&[Part]> {
         if !self.parts.contains_key(run) {
             let manifest = self.runtime.block_on(self.run(run)?.manifest())?;
-            ensure!(manifest.outcome == Outcome::Finished, "it is {}", manifest.outcome.state_and_reason().0);
+            let (state, reason) = manifest.outcome.state_and_reason();
+            ensure!(
+                manifest.outcome == Outcome::Finished,
+                "it is {state}: {}",
+                reason.unwrap_or("it has not finished".into())
+            );
             let names = manifest.spec.tables.into_iter().map(|table| table.name);
             self.parts.insert(run.into(), names.zip(manifest.parts).collect());
         }

@@ -103,6 +103,29 @@ fn damaged_plans_stop_a_study_until_it_is_told_to_recompute() {
 }
 
 #[test]
+fn a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute() {
+    let rig = Rig::new();
+    let study = format!("assign {TOWN} --gap 0 --iterations 12");
+    rig.ok(&format!("{study} --sequential --out whole"));
+    let mut running = rig.start(&format!("{study} --workers 2 --patience 2s --out out"));
+    wait_for_iterations(&rig, &mut running, 2);
+    running.interrupt();
+    // The run that was stopped may have finished on the agents after all, so its tables go too.
+    for machine in ["0", "1"] {
+        for piece in fs::read_dir(rig.path("out/machines").join(machine).join("saved")).unwrap() {
+            let piece = piece.unwrap().path();
+            if piece.extension().is_some_and(|extension| extension == "parquet") {
+                fs::remove_file(piece).unwrap();
+            }
+        }
+    }
+    rig.start("resume out").exits_with(3).says("--recompute");
+    assert_eq!(rig.json("out/study.json")["state"], "stopped");
+    rig.ok("resume out --recompute");
+    assert_eq!(digest(&rig, "out"), digest(&rig, "whole"));
+}
+
+#[test]
 fn it_says_whether_it_converged_and_never_calls_gridlock_an_equilibrium() {
     let rig = Rig::new();
     let assign = |options: &str, out: &str| {

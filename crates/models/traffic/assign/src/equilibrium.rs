@@ -8,7 +8,7 @@ use tidewarp_model::Scenario;
 
 use crate::roads::{Changes, seed_draws_only_departures};
 use crate::router::BIN_MS;
-use crate::schedule::{self, TRUE_STORAGE};
+use crate::schedule::{self, Damping, TRUE_STORAGE};
 use crate::switching::Rule;
 
 /// The gap is measured on between this many trips and twice as many, or on all if there are fewer.
@@ -165,12 +165,16 @@ impl Equilibrium {
         &self.plans
     }
 
-    /// `left` is how many iterations may follow this one.
-    pub fn iterate(&mut self, runner: &mut dyn Runner, left: usize) -> Result<&Iteration> {
-        let name = format!("{}{:03}", self.prefix, self.iterations.len() + 1);
+    /// What suits the next iteration. `left` is how many may follow it, and the last has the true storage.
+    pub fn damping(&self, left: usize) -> Damping {
         let storage_percent =
             if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(&self.iterations) };
-        let step = schedule::step(self.rule, &self.iterations);
+        Damping { step: schedule::step(self.rule, &self.iterations), storage_percent }
+    }
+
+    pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
+        let Damping { step, storage_percent } = damping;
+        let name = format!("{}{:03}", self.prefix, self.iterations.len() + 1);
         let only_delays =
             ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
         let scenario = with(&self.loading(&self.plans, storage_percent), only_delays);

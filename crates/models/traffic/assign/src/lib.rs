@@ -26,4 +26,5 @@ pub use plans::{Plan, Plans};
 pub use replanning::{Replanning, gap_sample_table};
 pub use roads::{BaseNetwork, Changes, LinkChange, Roads, seed_draws_only_departures};
 pub use router::{ArcId, BIN_MS, Graph, Landmarks, Router, Search, TravelTimes};
+pub use schedule::Damping;
 pub use switching::{Rule, WHOLE_STEP};

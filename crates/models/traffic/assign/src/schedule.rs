@@ -20,6 +20,24 @@ const LOCKED_ITERATIONS: usize = 4;
 const SETTLED_GAP: f64 = 0.05;
 const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
 
+/// What keeps an iteration from making things worse.
+#[derive(Clone, Copy)]
+pub struct Damping {
+    pub(crate) step: u32,
+    pub(crate) storage_percent: u32,
+}
+
+impl Damping {
+    /// Enough for both of two searches that are to move alike.
+    #[must_use]
+    pub fn stronger(self, other: Self) -> Self {
+        Self {
+            step: self.step.min(other.step),
+            storage_percent: self.storage_percent.max(other.storage_percent),
+        }
+    }
+}
+
 pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
     match (rule, earlier) {
         (Rule::Msa, _) => WHOLE_STEP / (earlier.len() as u32 + 2),

@@ -1,7 +1,7 @@
 //! `tidewarp compare`: what a project changes, against a study.
 //!
 //! A study that has met its goal still drifts, by more than many projects save. So the base is iterated further
-//! too, as often as the project and on the same draws, and only their difference is reported.
+//! too, side by side with the project, on the same draws and by the same steps. Only their difference is reported.
 
 use std::path::PathBuf;
 
@@ -122,35 +122,42 @@ impl Comparison {
     fn try_seed(&self, runner: &mut ChainRunner, seed: u32) -> Result<Seed> {
         let (scenario, rule): (Scenario, Rule) = (runner.chain.scenario().clone(), self.study.rule);
         let start = Equilibrium::reseed(runner, &scenario, rule, &self.study.history, seed)?;
-        // The project goes first, since it may turn out to be impossible.
-        let project = self.try_case(runner, &start, PROJECT, &self.project.changes, seed)?;
-        let base = self.try_case(runner, &start, BASE, &Changes::new(), seed)?;
+        let mut cases = [
+            (PROJECT, start.branch(runner, PROJECT, &self.project.changes)?),
+            (BASE, start.branch(runner, BASE, &Changes::new())?),
+        ];
         runner.discard([start.plans()])?;
+        for number in 1..=self.iterations {
+            let [one, other] = cases.each_ref().map(|(_, branch)| branch.damping(self.iterations - number));
+            for (name, branch) in &mut cases {
+                let iteration = describe(branch.iterate(runner, one.stronger(other))?);
+                note(format_args!(
+                    "seed {} of {}, iteration {number:3}, {name:7}  {iteration}",
+                    seed + 1,
+                    self.seeds
+                ));
+                if let [.., previous, _] = self.own_iterations(branch) {
+                    runner.discard_iteration(previous)?;
+                }
+            }
+        }
+        let [project, base] = cases;
+        let (project, base) = (self.conclude(runner, project, seed)?, self.conclude(runner, base, seed)?);
         Ok(Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, base, project })
     }
 
-    fn try_case(
+    /// Those after the study's.
+    fn own_iterations<'a>(&self, branch: &'a Equilibrium) -> &'a [Iteration] {
+        &branch.iterations[self.study.history.len()..]
+    }
+
+    fn conclude(
         &self,
         runner: &mut ChainRunner,
-        start: &Equilibrium,
-        name: &str,
-        changes: &Changes,
+        (name, branch): (&str, Equilibrium),
         seed: u32,
     ) -> Result<Case> {
-        let mut branch = start.branch(runner, name, changes)?;
-        let mut iterations: Vec<Iteration> = Vec::new();
-        for left in (0..self.iterations).rev() {
-            let iteration = branch.iterate(runner, left)?.clone();
-            iterations.last().map(|previous| runner.discard_iteration(previous)).transpose()?;
-            note(format_args!(
-                "seed {} of {}, {name:7} {:3}  {}",
-                seed + 1,
-                self.seeds,
-                iterations.len() + 1,
-                describe(&iteration)
-            ));
-            iterations.push(iteration);
-        }
+        let iterations = self.own_iterations(&branch).to_vec();
         let last = &iterations[iterations.len() - 1];
         if seed == 0 {
             runner.run_into(name, branch.full_loading(last), &last.plans)?;

@@ -97,7 +97,7 @@ impl Study {
         self.save(runner, history, State::Running, None)?;
         let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
         for left in (0..self.most_iterations).rev() {
-            let iteration = equilibrium.iterate(runner, left)?.clone();
+            let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
             history.last().map(|previous| runner.discard_iteration(previous)).transpose()?;
             note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration)));
             let has_converged = iteration.has_converged(self.goal);

@@ -12,7 +12,7 @@ use crate::rig::{Memory, town};
 fn the_first_loading_is_the_plain_run_and_its_total_is_that_of_the_trips() {
     let (mut memory, scenario) = (Memory::default(), town(&["end=08:20"]));
     let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
-    let first = study.iterate(&mut memory, 1).unwrap().clone();
+    let first = study.iterate(&mut memory, study.damping(1)).unwrap().clone();
     let (_, plain) = tidewarp_sequential::run(&SyntheticTraffic::from_scenario(&scenario).unwrap()).unwrap();
     let (_, loaded) =
         tidewarp_sequential::run(&memory.model::<Loading<City>>(&study.full_loading(&first))).unwrap();
@@ -36,7 +36,8 @@ fn every_vehicle_drives_its_plan_whether_it_carries_the_route_or_not() {
     let mut memory = Memory::default();
     // This rule moves half of the trips at once, and searches find more winding routes than the city gives.
     let mut study = Equilibrium::start(&mut memory, &town(&long_trips), Rule::Msa).unwrap();
-    let last = [2, 1, 0].map(|left| study.iterate(&mut memory, left).unwrap().clone())[2].clone();
+    let last =
+        [2, 1, 0].map(|left| study.iterate(&mut memory, study.damping(left)).unwrap().clone())[2].clone();
     let (loading, plans) =
         (memory.model::<Loading<City>>(&study.full_loading(&last)), memory.runs().named(&last.plans.id));
     let mut stored_words = 0;
@@ -70,7 +71,7 @@ fn both_rules_bring_the_gap_and_the_time_on_the_road_down() {
         let mut memory = Memory::default();
         let mut study = Equilibrium::start(&mut memory, &town(&[]), rule).unwrap();
         for left in (0..25).rev() {
-            study.iterate(&mut memory, left).unwrap();
+            study.iterate(&mut memory, study.damping(left)).unwrap();
         }
         let [first, .., last] = &study.iterations[..] else { unreachable!() };
         assert!(

@@ -13,7 +13,7 @@ use crate::rig::{Memory, town};
 fn jammed_town() -> (Router, Plans) {
     let mut memory = Memory::default();
     let mut study = Equilibrium::start(&mut memory, &town(&["end=08:40"]), Rule::Saving).unwrap();
-    let first = study.iterate(&mut memory, 1).unwrap().clone();
+    let first = study.iterate(&mut memory, study.damping(1)).unwrap().clone();
     let graph = Graph::new(&memory.model::<Loading<City>>(&study.full_loading(&first)).network.roads);
     let plans = Plans::read(&memory.runs().named(&first.plans.id), 0..graph.intersections());
     (Router { times: TravelTimes::read(&memory.runs().named(&first.loading.id), &graph), graph }, plans)
