@@ -54,5 +54,9 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |
 | [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |
+| [switching-rule](switching-rule.md) | Which drivers change their routes, and what if the network locks up? |
+| [router](router.md) | How are a million fastest routes found in half a second? |
+| [carried-routes](carried-routes.md) | How does a route get from one run to the next, and along with its vehicle? |
+| [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
 | [pages](pages.md) | How do two million intersections fit on one page? |

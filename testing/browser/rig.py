@@ -76,16 +76,16 @@ def number(text):
     return float(re.sub(r"[^\d.-]", "", text.replace("−", "-")))
 
 
-def colours(canvas):
+def colours(canvas, least_alpha=200):
     """How many opaque pixels a canvas has of each colour, once it has been redrawn."""
-    counts = canvas.evaluate("""async (canvas) => {
+    counts = canvas.evaluate("""async (canvas, leastAlpha) => {
         await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
         const counts = new Map();
         const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
         copy.drawImage(canvas, 0, 0);
         for (const pixel of new Uint32Array(copy.getImageData(0, 0, canvas.width, canvas.height).data.buffer)) {
-            if (pixel >>> 24 > 200) counts.set(pixel & 0xffffff, (counts.get(pixel & 0xffffff) ?? 0) + 1);
+            if (pixel >>> 24 > leastAlpha) counts.set(pixel & 0xffffff, (counts.get(pixel & 0xffffff) ?? 0) + 1);
         }
         return [...counts];
-    }""")
+    }""", least_alpha)
     return {(pixel & 255, pixel >> 8 & 255, pixel >> 16): count for pixel, count in counts}
