@@ -66,6 +66,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
         build: build::identify()?,
         cores: options.cores.unwrap_or(cores as u32),
+        machine_timeout: options.machine_timeout(),
+        is_voter: coordination.is_one_of_few_voters,
     };
     let greeting =
         Greeting { address: config.address.clone(), incarnation: config.incarnation, build: config.build };

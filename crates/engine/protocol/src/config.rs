@@ -1,5 +1,7 @@
 //! What an agent is told when it starts.
 
+use std::time::Duration;
+
 use tidewarp_checkpoint::Address;
 
 #[derive(Clone, Debug)]
@@ -12,4 +14,8 @@ pub struct AgentConfig {
     /// A hash of the program.
     pub build: u64,
     pub cores: u32,
+    /// The least silence for which it takes a machine in an epoch for lost, when it coordinates.
+    pub machine_timeout: Duration,
+    /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.
+    pub is_voter: bool,
 }

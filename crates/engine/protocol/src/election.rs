@@ -15,7 +15,7 @@ use tidewarp_checkpoint::{Address, Lineage};
 use crate::coordinator::Coordinator;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
-use crate::{AgentConfig, AgentOutput, Record, UnusableRecord, timing};
+use crate::{AgentConfig, AgentOutput, LeaderHeartbeat, Record, UnusableRecord, timing};
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -33,6 +33,10 @@ pub struct Election {
     next_request: Duration,
     /// Whether more hosts run some other build than this one.
     is_outnumbered: bool,
+    /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
+    patience: Option<Duration>,
+    /// Since when it has let pass a chance to take office.
+    deferring_since: Option<Duration>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "there is only one")]
@@ -88,6 +92,8 @@ impl Election {
             request: None,
             next_request: Duration::ZERO,
             is_outnumbered: false,
+            patience: None,
+            deferring_since: None,
         }
     }
 
@@ -136,7 +142,7 @@ impl Election {
     pub fn advance(&mut self, now: Duration, outbox: &mut Outbox) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let Leadership { coordinator, recorded, recorded_at, tenure, advanced_at } = leadership;
-        if now >= std::mem::replace(advanced_at, now) + timing::CHALLENGE {
+        if now >= std::mem::replace(advanced_at, now) + timing::challenge(Some(self.config.machine_timeout)) {
             *tenure = Tenure::InDoubt;
         }
         if *tenure == Tenure::Held {
@@ -153,13 +159,20 @@ impl Election {
             outbox
                 .push(AgentOutput::SwapRegister { expected: Some(recorded.encode()), new: record.encode() });
             self.request = Some(Request::Write(record));
-        } else if now >= *recorded_at + timing::HEARTBEAT {
+        } else if now >= *recorded_at + coordinator.reading_interval() {
             self.read(outbox);
         }
     }
 
     /// Says whether the sender is now taken to coordinate.
-    pub fn hear_leader(&mut self, now: Duration, from: &Address, term: u64, outbox: &mut Outbox) -> bool {
+    pub fn hear_leader(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        heartbeat: &LeaderHeartbeat,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let term = heartbeat.term;
         if *from == self.config.address {
             return self.coordinator().is_some() && term == self.term;
         }
@@ -172,8 +185,18 @@ impl Election {
             self.resign(outbox);
             (self.leader, self.term) = (Some(from.clone()), term);
             self.role = Role::Follower { heard_at: Some(now) };
+            (self.patience, self.deferring_since) = (heartbeat.patience, None);
         }
         is_credible
+    }
+
+    /// A poll has come down the tree from this coordinator, which is as good as a heartbeat.
+    pub fn hear_poll(&mut self, now: Duration, from: &Address) {
+        if matches!(self.role, Role::Follower { .. } | Role::Challenger { .. })
+            && self.leader.as_ref() == Some(from)
+        {
+            self.role = Role::Follower { heard_at: Some(now) };
+        }
     }
 
     pub fn take_read(&mut self, now: Duration, result: Result<Option<Bytes>, String>, outbox: &mut Outbox) {
@@ -188,7 +211,7 @@ impl Election {
         match (self.request.take(), result) {
             (Some(Request::Claim(record)), Ok(Swapped::Done)) => self.become_coordinator(now, record, outbox),
             (Some(Request::Challenge(record)), Ok(Swapped::Done)) if self.is_suspicious(now) => {
-                self.role = Role::Challenger { record, since: now };
+                self.await_answer(now, record)
             }
             (Some(Request::Write(record)), Ok(Swapped::Done)) => self.confirm(now, Some(record), outbox),
             (_, Ok(Swapped::Done)) => {}
@@ -204,7 +227,9 @@ impl Election {
 
     fn is_suspicious(&self, now: Duration) -> bool {
         match self.role {
-            Role::Follower { heard_at } => heard_at.is_none_or(|then| now >= then + timing::LEADER_SILENCE),
+            Role::Follower { heard_at } => {
+                heard_at.is_none_or(|then| now >= then + timing::leader_silence(self.patience))
+            }
             Role::Challenger { .. } | Role::Barred(_) => true,
             Role::Leader(_) => false,
         }
@@ -244,30 +269,38 @@ impl Election {
         }
         // A record that names this address is left over from an earlier process or an earlier term of this one.
         if record.coordinator == self.config.address {
-            return self.claim(Some(bytes), record, outbox);
+            return self.claim(now, Some(bytes), record, outbox);
         }
         // It is first given a moment to be heard, if this agent has only now learnt of it.
         let is_known = self.leader() == Some((&record.coordinator, record.term));
         (self.leader, self.term) = (Some(record.coordinator.clone()), record.term);
         if matches!(&self.role, Role::Challenger { record: watched, .. } if *watched != bytes) {
-            // The coordinator is alive, so one of the two is cut off.
+            // The coordinator is alive, so one of the two is cut off, and there is no hurry.
+            self.patience = None;
             self.reach.call_roll_if_due(now, &self.config, outbox);
         }
         let reach = Some(self.reach.machines(now));
         // Whoever reaches the most has the first chance to take over.
-        let wait = timing::CHALLENGE * if reach < record.challenge { 2 } else { 1 };
+        let wait = timing::challenge(self.patience) * if reach < record.challenge { 2 } else { 1 };
         match &self.role {
             Role::Challenger { record: watched, since } if *watched == bytes && now < *since + wait => {}
             Role::Challenger { record: watched, .. } if *watched == bytes => {
-                self.claim(Some(bytes), record, outbox)
+                self.claim(now, Some(bytes), record, outbox)
             }
-            _ if reach <= record.challenge => self.role = Role::Challenger { record: bytes, since: now },
+            _ if reach <= record.challenge => self.await_answer(now, bytes),
             _ if is_known && !self.is_outnumbered => {
                 let challenge = Record { challenge: reach, ..record }.encode();
                 outbox.push(AgentOutput::SwapRegister { expected: Some(bytes), new: challenge.clone() });
                 self.request = Some(Request::Challenge(challenge));
             }
             _ => {}
+        }
+    }
+
+    fn await_answer(&mut self, now: Duration, record: Bytes) {
+        self.role = Role::Challenger { record, since: now };
+        if self.patience.is_some() {
+            self.next_request = now + timing::challenge(self.patience);
         }
     }
 
@@ -292,11 +325,13 @@ impl Election {
 
     fn claim_afresh(&mut self, now: Duration, expected: Option<Bytes>, outbox: &mut Outbox) {
         let lineage = Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64);
-        self.claim(expected, Record::new(lineage), outbox);
+        self.claim(now, expected, Record::new(lineage), outbox);
     }
 
-    fn claim(&mut self, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
-        if self.is_outnumbered {
+    fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
+        let defers =
+            self.config.is_voter && now < *self.deferring_since.get_or_insert(now) + timing::DEFERENCE;
+        if self.is_outnumbered || defers {
             return;
         }
         let claim = Record {
@@ -314,6 +349,7 @@ impl Election {
         tracing::info!(term = record.term, "coordinating the cluster");
         let predecessor = self.leader.replace(record.coordinator.clone());
         (self.term, self.next_request) = (record.term, now);
+        (self.patience, self.deferring_since) = (None, None);
         let coordinator = Coordinator::new(now, &self.config, record.clone(), predecessor, outbox);
         self.role = Role::Leader(Leadership {
             coordinator,

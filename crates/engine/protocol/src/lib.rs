@@ -35,6 +35,7 @@ pub use record::{Census, Entry, NoAnswer, Record, Standing, UnusableRecord};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
+pub use timing::{MACHINE_SILENCE, MEMBER_SILENCE};
 pub use worker::{Assignment, Frame, Host, Notice, Order, Rest, Worker, WorkerCut, WorkerOutput};
 
 /// The bytes of anything that goes on a wire.

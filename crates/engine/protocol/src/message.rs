@@ -31,7 +31,7 @@ pub enum Message {
     Pong {
         probe: u64,
     },
-    /// Asks which of these machines the agent cannot reach.
+    /// Asks which of these machines the agent cannot reach. Sent again, it only strikes machines off the list.
     Probe {
         probe: u64,
         timeout: Duration,
@@ -82,6 +82,13 @@ pub struct AgentHeartbeat {
     pub disk_fault: Option<String>,
 }
 
+impl AgentHeartbeat {
+    /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
+    pub fn is_hurried(&self) -> bool {
+        !self.epochs.is_empty()
+    }
+}
+
 /// The runs whose files on an agent's disk have changed between two versions of its holdings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HoldingsUpdate {
@@ -105,6 +112,8 @@ pub struct LeaderHeartbeat {
     pub live_epochs: Vec<EpochId>,
     /// The receiver's incarnation, and the version of its holdings that the coordinator has.
     pub holdings: Option<(u64, u64)>,
+    /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
+    pub patience: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,13 +13,18 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const TICK: Duration = ms(50);
 /// How often an agent speaks to the coordinator, and the coordinator reads the record.
 pub const HEARTBEAT: Duration = ms(250);
+/// The same during an epoch, except that polls stand in for the extra heartbeats as long as they keep coming.
+pub const HURRIED_HEARTBEAT: Duration = ms(100);
 
 // Elections.
 
-/// An agent that has not heard from the coordinator for this long challenges it through the record.
+/// An agent that has not heard from the coordinator for this long challenges it through the record. During an epoch,
+/// this and the next are cut short by [`leader_silence`] and [`challenge`].
 pub const LEADER_SILENCE: Duration = ms(700);
 /// If the challenge goes unanswered for this long, the agent takes over.
 pub const CHALLENGE: Duration = ms(1000);
+/// An agent that would make a poor coordinator leaves a vacancy to the others for this long.
+pub const DEFERENCE: Duration = ms(400);
 /// A coordinator that abdicates answers no challenge for this long.
 pub const ABDICATION: Duration = ms(2500);
 /// A coordinator that cannot reach the register for this long resigns, so that its agents look for another.
@@ -30,15 +35,20 @@ pub const REGISTER_RETRY: Duration = ms(100);
 
 // Membership.
 
-/// A machine is taken for lost after this long without a heartbeat, or an answer to a probe.
+/// By default, a machine that is in an epoch is taken for lost after this long without a sign of life.
+pub const MEMBER_SILENCE: Duration = ms(400);
+/// The same for any other machine, and for an answer to a probe.
 pub const MACHINE_SILENCE: Duration = ms(1500);
-/// A slow network or a series of failures lengthens that, up to this.
+/// A slow network or a series of failures lengthens both, up to this.
 pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
-/// A silence that proved harmless lengthens the timeout for this long.
-pub const SILENCE_MEMORY: Duration = ms(30_000);
+/// A silence that proved harmless lengthens the timeout for between this long and twice as long.
+pub const SILENCE_MEMORY: Duration = ms(20_000);
+pub const LONGEST_HARMLESS_LATENESS: Duration = ms(2750);
 /// A gap between ticks this long means that the coordinator itself was not listening.
-pub const OWN_PAUSE: Duration = ms(500);
-/// How long to wait for hosts that have not been heard from, if a run is waiting to go on.
+pub const OWN_PAUSE: Duration = ms(100);
+/// How long a new coordinator waits for hosts that it has not heard from, if a run is waiting to go on.
+pub const TAKEOVER_GRACE: Duration = ms(200);
+/// The same for a repair, and for machines that are not listed.
 pub const BRIEF_GRACE: Duration = ms(1000);
 /// The same, if they may have something to add to a new record or to a new run.
 pub const LONG_GRACE: Duration = ms(6000);
@@ -76,6 +86,15 @@ pub const TIMEOUTS_IN_ENDLESS_STALL: u32 = 4;
 /// Loading may take this many worker timeouts.
 pub const TIMEOUTS_FOR_LOADING: u32 = 3;
 
+/// A challenge harms nobody, so it is made well before the coordinator's patience would have run out.
+pub fn leader_silence(patience: Option<Duration>) -> Duration {
+    patience.map_or(LEADER_SILENCE, |patience| (patience * 5 / 8).min(LEADER_SILENCE))
+}
+
+pub fn challenge(patience: Option<Duration>) -> Duration {
+    patience.map_or(CHALLENGE, |patience| (patience * 3 / 4).min(CHALLENGE))
+}
+
 const _: () = {
     const fn fits(parts: &[Duration], whole: Duration) -> bool {
         let (mut sum, mut index) = (0, 0);
@@ -94,7 +113,7 @@ const _: () = {
     assert!(fits(&[CHALLENGE, HEARTBEAT, HEARTBEAT], ABDICATION), "a successor can take over");
     assert!(fits(&[ABDICATION], RESIGNATION), "abdication is not mistaken for a lost register");
     assert!(
-        fits(&[TICK, HEARTBEAT], OWN_PAUSE) && fits(&[OWN_PAUSE], MACHINE_SILENCE),
+        fits(&[TICK], OWN_PAUSE) && fits(&[OWN_PAUSE, HURRIED_HEARTBEAT, TICK], MEMBER_SILENCE),
         "a pause accuses nobody"
     );
     assert!(fits(&[LEADER_SILENCE, HEARTBEAT], BRIEF_GRACE), "every agent finds a new coordinator in time");

@@ -29,6 +29,9 @@ pub fn check(message: &Message) -> Verdict {
         Message::Probe { timeout, .. } => {
             require(*timeout <= timing::LONGEST_MACHINE_SILENCE, "a probe is too long")
         }
+        Message::LeaderHeartbeat(heartbeat) => {
+            require(heartbeat.patience <= Some(timing::LONGEST_MACHINE_SILENCE), "a timeout is too long")
+        }
         Message::ToAgent { body: ToAgent::Report(report), .. }
         | Message::ToCoordinator { body: ToCoordinator::Report(report), .. } => check_report(report),
         Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {

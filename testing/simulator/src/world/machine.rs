@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Manifest, PieceStore};
-use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask};
+use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask, MEMBER_SILENCE};
 
 use super::workers::Pid;
 use super::{Event, World};
 use crate::disk::FakeDisk;
 use crate::{Mark, Recording};
+
+const VOTERS: usize = 5;
 
 pub type MachineId = usize;
 
@@ -97,6 +99,8 @@ impl World<'_> {
             incarnation: self.rng.word(),
             build,
             cores: self.plan.cluster.cores,
+            machine_timeout: MEMBER_SILENCE,
+            is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
         };
         machine.lives += 1;
         if machine.lives > 1 {

@@ -10,6 +10,8 @@ const FIRST_VOTERS: usize = 5;
 
 pub(crate) struct Coordination {
     pub register: Register,
+    /// Whether this host runs a member of etcd, and some other does not.
+    pub is_one_of_few_voters: bool,
     supervision: Option<Supervision>,
 }
 
@@ -19,7 +21,7 @@ impl Coordination {
         identity: &Identity,
         credentials: &Credentials,
     ) -> anyhow::Result<Self> {
-        let unsupervised = |register| Ok(Self { register, supervision: None });
+        let unsupervised = |register| Ok(Self { register, is_one_of_few_voters: false, supervision: None });
         if let Some(folder) = &options.local {
             return unsupervised(Register::file(folder)?);
         }
@@ -49,7 +51,9 @@ impl Coordination {
             credentials: credentials.clone(),
             etcd,
         })?;
-        Ok(Self { register: supervision.register(), supervision: Some(supervision) })
+        let is_one_of_few_voters =
+            identity.hosts.len() > FIRST_VOTERS && me.is_some_and(|me| me < FIRST_VOTERS);
+        Ok(Self { register: supervision.register(), is_one_of_few_voters, supervision: Some(supervision) })
     }
 
     pub(crate) fn etcd_pid(&self) -> Option<u32> {

@@ -2,9 +2,11 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidewarp_checkpoint::Address;
+use tidewarp_protocol::{MACHINE_SILENCE, MEMBER_SILENCE};
 
 use crate::transport::net;
 
@@ -52,6 +54,9 @@ pub struct AgentOptions {
     /// How many workers to take when a run does not say [default: the cores]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub cores: Option<u32>,
+    /// The least silence, in milliseconds, for which a machine at work is taken for lost [default: 400]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(300..=6000))]
+    pub machine_timeout: Option<u64>,
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     pub log_format: LogFormat,
     /// For a cluster within one machine: a locked file in this folder stands in for etcd, and the API is plain HTTP
@@ -86,6 +91,12 @@ impl Identity {
 }
 
 impl AgentOptions {
+    /// Within one machine a death is noticed at once, so a silence is far more likely to be a lack of cores.
+    pub(crate) fn machine_timeout(&self) -> Duration {
+        let default = if self.local.is_some() { MACHINE_SILENCE } else { MEMBER_SILENCE };
+        self.machine_timeout.map_or(default, Duration::from_millis)
+    }
+
     pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
         let hosts: Vec<Address> = self.hosts.iter().map(|host| with_port(host, self.port)).collect();
         if let Some(twice) =

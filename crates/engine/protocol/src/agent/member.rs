@@ -21,7 +21,7 @@ pub struct Member {
     /// The agent's own, not yet reported.
     pub cpu_ns: u64,
     state: State,
-    coordinator: Address,
+    pub coordinator: Address,
     /// Its place in the tree. Until it has one, it only hands over what is on its disk.
     place: Option<(Tree, usize)>,
     local_workers: Option<LocalWorkers>,

@@ -2,6 +2,7 @@
 
 mod builds;
 mod disk_health;
+mod heartbeat_timer;
 mod holdings;
 mod local_workers;
 mod member;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use builds::Builds;
 use bytes::Bytes;
 use disk_health::DiskHealth;
+use heartbeat_timer::HeartbeatTimer;
 use holdings::Holdings;
 use member::Member;
 use prober::Prober;
@@ -100,7 +102,7 @@ pub struct Agent {
     /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
     addressee: Option<(Address, u64)>,
     holdings_told: u64,
-    next_heartbeat: Duration,
+    heartbeat: HeartbeatTimer,
     next_tick: Duration,
 }
 
@@ -119,7 +121,7 @@ impl Agent {
             tidying: Vec::new(),
             addressee: None,
             holdings_told: 0,
-            next_heartbeat: now,
+            heartbeat: HeartbeatTimer::default(),
             next_tick: now,
         }
     }
@@ -130,7 +132,8 @@ impl Agent {
 
     /// When to call [`Agent::tick`]. Any input may bring it forward.
     pub fn next_tick(&self) -> Duration {
-        self.election.next_poll().map_or(self.next_tick, |next_poll| next_poll.min(self.next_tick))
+        let heartbeat = self.election.leader().map(|_| self.heartbeat.due());
+        self.election.next_poll().into_iter().chain(heartbeat).fold(self.next_tick, Duration::min)
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -261,13 +264,12 @@ impl Agent {
     fn send_heartbeat_if_due(&mut self, now: Duration) {
         let Some((leader, term)) = self.election.leader() else { return };
         if self.addressee.as_ref().is_none_or(|(known, known_term)| (known, *known_term) != (leader, term)) {
-            (self.addressee, self.holdings_told, self.next_heartbeat) =
-                (Some((leader.clone(), term)), 0, now);
+            (self.addressee, self.holdings_told) = (Some((leader.clone(), term)), 0);
+            self.heartbeat.bring_forward(now);
         }
-        if now < self.next_heartbeat && !self.members.values().any(Member::has_untold_trouble) {
+        if now < self.heartbeat.due() && !self.members.values().any(Member::has_untold_trouble) {
             return;
         }
-        self.next_heartbeat = now + timing::HEARTBEAT;
         let heartbeat = AgentHeartbeat {
             incarnation: self.config.incarnation,
             cores: self.config.cores,
@@ -275,6 +277,7 @@ impl Agent {
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
         };
+        self.heartbeat.note_sent(now, &heartbeat);
         let holdings = self.holdings.since(self.holdings_told);
         self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
     }
@@ -313,7 +316,7 @@ impl Agent {
     }
 
     fn hear_leader(&mut self, now: Duration, from: &Address, heartbeat: LeaderHeartbeat) {
-        if !self.election.hear_leader(now, from, heartbeat.term, &mut self.outbox) {
+        if !self.election.hear_leader(now, from, &heartbeat, &mut self.outbox) {
             return;
         }
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
@@ -327,8 +330,12 @@ impl Agent {
     }
 
     fn pass_to_member(&mut self, now: Duration, from: &Address, epoch: EpochId, body: ToAgent) {
-        let Some(run) = member_in(&mut self.members, epoch).map(|member| member.history.run) else { return };
-        let outbox = &mut self.outbox;
+        let Some(member) = member_in(&mut self.members, epoch) else { return };
+        let (run, outbox) = (member.history.run, &mut self.outbox);
+        if matches!(body, ToAgent::Broadcast(Broadcast::Poll(_))) {
+            self.heartbeat.note_poll(now);
+            self.election.hear_poll(now, &member.coordinator);
+        }
         if matches!(body, ToAgent::Broadcast(Broadcast::Begin { work: Some(_), .. })) {
             let others =
                 self.members.values_mut().filter(|other| other.epoch != epoch && other.has_workers());

@@ -31,9 +31,11 @@ impl Prober {
         machines: Vec<Address>,
         outbox: &mut Outbox,
     ) {
-        let silent = machines.into_iter().collect();
+        let silent: BTreeSet<_> = machines.into_iter().collect();
         self.probes
-            .insert(probe, Probe { asker: asker.clone(), silent, deadline: now + timeout, next_ping: now });
+            .entry(probe)
+            .and_modify(|begun| begun.silent.retain(|machine| silent.contains(machine)))
+            .or_insert(Probe { asker: asker.clone(), silent, deadline: now + timeout, next_ping: now });
         self.tick(now, outbox);
     }
 

@@ -233,6 +233,7 @@ impl Epoch {
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
         let poll = rounds.poll(now, gvt, cut, !is_due, self.members.tree.children(None).len());
+        self.members.polled_at = now;
         self.members.broadcast(&Broadcast::Poll(Arc::new(poll)), context);
         Ok(())
     }

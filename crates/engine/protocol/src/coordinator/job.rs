@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, EpochId};
 
 use super::context::JobContext;
+use super::members::Members;
 use super::repair_job::RepairJob;
 use super::run_job::RunJob;
 use super::stage::Stage;
@@ -30,6 +31,10 @@ impl Job {
 
     pub fn is_at_work(&self) -> bool {
         matches!(self, Self::Run(RunJob { stage: Stage::Active(_), .. }))
+    }
+
+    pub fn members(&self) -> Option<&Members> {
+        if let Stage::Active(epoch) = self.stage() { Some(&epoch.members) } else { None }
     }
 
     pub fn next_poll(&self) -> Option<Duration> {

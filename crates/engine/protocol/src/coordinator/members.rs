@@ -15,6 +15,8 @@ pub struct Members {
     pub tree: Tree,
     /// Which process each was when it enrolled, by rank.
     incarnations: Vec<u64>,
+    /// A poll goes out only once every member has answered the last.
+    pub polled_at: Duration,
     probes: u64,
     next_probe: Duration,
     /// The members that have not answered the latest probe.
@@ -31,6 +33,7 @@ impl Members {
             epoch,
             tree,
             incarnations,
+            polled_at: Duration::ZERO,
             probes: 0,
             next_probe,
             silent: BTreeSet::new(),

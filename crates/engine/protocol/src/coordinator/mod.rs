@@ -16,6 +16,7 @@ mod cut_schedule;
 mod epoch;
 mod gvt;
 mod job;
+mod lateness;
 mod members;
 mod pace;
 mod part_orders;
@@ -101,6 +102,11 @@ impl Coordinator {
         self.jobs.values().filter_map(Job::next_poll).min()
     }
 
+    /// How often it must read the record, to answer in time the challenges of agents that are in a hurry.
+    pub fn reading_interval(&self) -> Duration {
+        if self.jobs.is_empty() { timing::HEARTBEAT } else { timing::HURRIED_HEARTBEAT }
+    }
+
     pub fn resign(self, outbox: &mut Outbox) {
         let answered = self.answers.into_iter().map(|(_, request, _)| request);
         for request in self.requests.into_iter().map(|(_, request)| request).chain(answered) {
@@ -109,6 +115,9 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, now: Duration) {
+        for members in self.jobs.values().filter_map(Job::members) {
+            self.roster.vouch_for(&members.tree.members, members.polled_at);
+        }
         self.roster.tick(now);
         self.is_review_due = true;
     }
@@ -176,6 +185,7 @@ impl Coordinator {
             latest_epoch: self.record.epoch,
             live_epochs: self.jobs.values().filter_map(Job::epoch).collect(),
             holdings: self.roster.holdings_version(to),
+            patience: self.roster.patience_with(to),
         };
         outbox.send(to, Message::LeaderHeartbeat(heartbeat));
     }

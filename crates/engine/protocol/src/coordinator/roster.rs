@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId};
 
+use super::lateness::Lateness;
 use crate::timing::{self, MACHINE_SILENCE};
 use crate::{AgentConfig, AgentHeartbeat, HoldingsUpdate, RunHoldings};
 
@@ -24,17 +25,33 @@ pub struct Roster {
     changed_runs: BTreeSet<RunId>,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
-    /// The longest recent silence after which a machine spoke again, and when it did.
-    harmless_silence: (Duration, Duration),
+    machine_timeout: Duration,
+    /// Of the coordinator's own ticks.
+    own_lateness: Lateness,
+    /// Of the heartbeats of the median machine, which tells of the network, and of the worst.
+    usual_lateness: Duration,
+    worst_lateness: Duration,
 }
 
 struct Machine {
     heartbeat: AgentHeartbeat,
+    /// Its last sign of life: a heartbeat, or its part in a round of GVT.
     heard_at: Duration,
+    lateness: Lateness,
     is_alive: bool,
     holdings: BTreeMap<RunId, RunHoldings>,
     /// 0 until they have come.
     holdings_version: u64,
+}
+
+impl Machine {
+    fn lateness_if_heard(&self, now: Duration) -> Lateness {
+        let interval =
+            if self.heartbeat.is_hurried() { timing::HURRIED_HEARTBEAT } else { timing::HEARTBEAT };
+        let mut lateness = self.lateness;
+        lateness.note(now, now.saturating_sub(self.heard_at + interval));
+        lateness
+    }
 }
 
 impl Roster {
@@ -51,7 +68,10 @@ impl Roster {
             recheck_at: None,
             changed_runs: BTreeSet::new(),
             failures: 0,
-            harmless_silence: (Duration::ZERO, now),
+            machine_timeout: config.machine_timeout,
+            own_lateness: Lateness::default(),
+            usual_lateness: Duration::ZERO,
+            worst_lateness: Duration::ZERO,
         }
     }
 
@@ -69,12 +89,7 @@ impl Roster {
             self.last_arrival = now;
         }
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
-        // A much longer silence was a real fault, and says nothing of the network.
-        if let Some(silence) = same.as_ref().map(|old| now - old.heard_at)
-            && (self.harmless_silence.0..2 * MACHINE_SILENCE).contains(&silence)
-        {
-            self.harmless_silence = (silence, now);
-        }
+        let lateness = same.as_ref().map_or_else(Lateness::default, |old| old.lateness_if_heard(now));
         let is_as_before = |old: &Machine| {
             old.is_alive && old.heartbeat.disk_fault.is_none() == heartbeat.disk_fault.is_none()
         };
@@ -94,31 +109,65 @@ impl Roster {
         }
         self.machines.insert(
             from.clone(),
-            Machine { heartbeat, heard_at: now, is_alive: true, holdings, holdings_version },
+            Machine { heartbeat, heard_at: now, lateness, is_alive: true, holdings, holdings_version },
         );
         damaged
+    }
+
+    /// These machines had all answered a poll by this time.
+    pub fn vouch_for(&mut self, members: &[Address], at: Duration) {
+        for member in members {
+            if let Some(machine) = self.machines.get_mut(member).filter(|machine| machine.is_alive) {
+                machine.heard_at = machine.heard_at.max(at);
+            }
+        }
     }
 
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.has_changed |= self.recheck_at.take_if(|due| now >= *due).is_some();
-        if now > self.harmless_silence.1 + timing::SILENCE_MEMORY {
-            self.harmless_silence = (Duration::ZERO, now);
-        }
-        let silence = self.timeout();
-        for machine in self.machines.values_mut().filter(|machine| machine.is_alive) {
+        self.own_lateness.note(now, gap.saturating_sub(timing::TICK));
+        let living = || self.machines.values().filter(|machine| machine.is_alive);
+        let mut latenesses: Vec<_> = living().map(|machine| machine.lateness.worst()).collect();
+        latenesses.sort_unstable();
+        self.usual_lateness =
+            latenesses.get(latenesses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.worst_lateness = latenesses.last().copied().unwrap_or_default();
+
+        let timeouts: Vec<_> =
+            living().map(|it| self.hurried_timeout(it).unwrap_or(self.timeout())).collect();
+        for (machine, timeout) in self.machines.values_mut().filter(|machine| machine.is_alive).zip(timeouts)
+        {
             if gap > timing::OWN_PAUSE {
                 machine.heard_at = now.min(machine.heard_at + gap);
             }
-            machine.is_alive = now < machine.heard_at + silence;
+            machine.is_alive = now < machine.heard_at + timeout;
             self.has_changed |= !machine.is_alive;
         }
     }
 
-    /// How long a silence is borne: longer after a series of failures, or if the network has lately been slow.
+    /// How long a silence is borne between any two machines: longer if one has lately been slow.
     pub fn timeout(&self) -> Duration {
-        let usual = MACHINE_SILENCE.max(self.harmless_silence.0 * 3 / 2);
-        (usual + MACHINE_SILENCE * self.failures.saturating_sub(1) / 2).min(timing::LONGEST_MACHINE_SILENCE)
+        let learnt = (timing::HEARTBEAT + self.worst_lateness) * 3 / 2;
+        self.after_failures(learnt.max(MACHINE_SILENCE).max(self.machine_timeout))
+    }
+
+    /// How long the machine may be silent, if it is in an epoch.
+    pub fn patience_with(&self, machine: &Address) -> Option<Duration> {
+        self.hurried_timeout(self.machines.get(machine)?)
+    }
+
+    /// One machine's pauses lengthen only its own timeout. A packet that is lost twice is three times as late as one that
+    /// is lost once, so what most machines have met is tripled.
+    fn hurried_timeout(&self, machine: &Machine) -> Option<Duration> {
+        let pause = machine.lateness.worst().max(self.own_lateness.worst());
+        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(3 * self.usual_lateness);
+        let timeout = self.after_failures(learnt.max(self.machine_timeout)).min(self.timeout());
+        machine.heartbeat.is_hurried().then_some(timeout)
+    }
+
+    fn after_failures(&self, timeout: Duration) -> Duration {
+        (timeout + MACHINE_SILENCE * self.failures.saturating_sub(1) / 2).min(timing::LONGEST_MACHINE_SILENCE)
     }
 
     /// A machine that is alive was left out of an epoch. No heartbeat will show when the cause has gone.

@@ -125,7 +125,7 @@ impl RunJob {
         match &mut self.stage {
             Stage::Waiting { .. } => {
                 let grace =
-                    if self.intent == Intent::Continue { timing::BRIEF_GRACE } else { timing::LONG_GRACE };
+                    if self.intent == Intent::Continue { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
                 self.stage.recover_if_due(self.history, grace, context);
                 if let Some(epoch) = self.stage.epoch() {
                     self.model.build_early(epoch, context);

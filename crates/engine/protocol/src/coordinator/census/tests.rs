@@ -9,6 +9,8 @@ const NEW: Lineage = Lineage(2);
 
 fn config() -> AgentConfig {
     AgentConfig {
+        machine_timeout: crate::MEMBER_SILENCE,
+        is_voter: false,
         address: "a".into(),
         hosts: HOSTS.map(Into::into).into(),
         incarnation: 1,

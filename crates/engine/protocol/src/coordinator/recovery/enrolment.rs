@@ -29,17 +29,26 @@ struct Candidate {
 
 impl Enrolment {
     pub fn begin(epoch: EpochId, history: HistoryId, context: &mut JobContext) -> Self {
-        let (probe, timeout) = (probe_number(epoch, 0), context.roster.timeout());
-        let alive = context.roster.alive();
-        let machines: Vec<Address> = alive.iter().map(|&(address, _)| address.clone()).collect();
         let mut candidates = Vec::new();
-        for (address, heartbeat) in alive {
+        for (address, heartbeat) in context.roster.alive() {
             context.outbox.send(address, Message::Enrol { epoch, history });
-            context.outbox.send(address, Message::Probe { probe, timeout, machines: machines.clone() });
             let (address, cores, incarnation) = (address.clone(), heartbeat.cores, heartbeat.incarnation);
             candidates.push(Candidate { address, cores, incarnation, inventory: None, unreachable: None });
         }
-        Self { epoch, probe_timeout: timeout, began: context.now, candidates }
+        let enrolment =
+            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates };
+        enrolment.probe(context);
+        enrolment
+    }
+
+    /// Asks those that have not yet said so whether they can reach the rest.
+    fn probe(&self, context: &mut JobContext) {
+        let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
+        let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
+        for candidate in self.candidates.iter().filter(|candidate| candidate.unreachable.is_none()) {
+            let machines = machines.clone();
+            context.outbox.send(&candidate.address, Message::Probe { probe, timeout, machines });
+        }
     }
 
     pub fn take_inventory(&mut self, from: &Address, inventory: Inventory) {
@@ -62,6 +71,7 @@ impl Enrolment {
         if !context.is_review_due && !self.candidates.iter().all(Candidate::has_answered) {
             return None;
         }
+        let before = self.candidates.len();
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
@@ -69,6 +79,10 @@ impl Enrolment {
             roster.failure_of(address, *incarnation, self.epoch).is_none()
                 && (candidate.has_answered() || waited < allowance)
         });
+        if self.candidates.len() < before {
+            // The others must not wait out a timeout for a machine that has just been given up.
+            self.probe(context);
+        }
         if !self.candidates.iter().all(Candidate::has_answered) {
             return None;
         }
