@@ -63,6 +63,8 @@ pub const INVENTORY: Duration = ms(120_000);
 pub const FETCH: Duration = ms(20_000);
 /// Before the next epoch, for each one that has failed in a row after the first.
 pub const REST_AFTER_FAILURE: Duration = ms(100);
+/// Epochs that fail this soon after the first of them count as one towards giving up.
+pub const BURST: Duration = ms(1000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
 /// How long after leaving out a living machine the saved runs are checked again.

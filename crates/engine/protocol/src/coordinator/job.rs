@@ -64,6 +64,14 @@ impl Job {
         }
     }
 
+    pub fn link_broke(&mut self, peer: &Address) {
+        let reason = format!("the coordinator's link to {peer} broke");
+        match self.stage_mut() {
+            Stage::Recovering(recovery) => recovery.link_broke(peer, reason),
+            _ => self.accuse(peer, reason),
+        }
+    }
+
     fn stage(&self) -> &Stage {
         match self {
             Self::Run(job) => &job.stage,

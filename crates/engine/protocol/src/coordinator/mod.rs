@@ -145,9 +145,7 @@ impl Coordinator {
     }
 
     pub fn link_broke(&mut self, peer: &Address) {
-        for job in self.jobs.values_mut() {
-            job.accuse(peer, format!("the coordinator's link to {peer} broke"));
-        }
+        self.jobs.values_mut().for_each(|job| job.link_broke(peer));
     }
 
     pub fn take_plan(&mut self, epoch: EpochId, plan: planning::Plan) {

@@ -13,7 +13,7 @@ use super::stage::Stage;
 use crate::task::ModelInfo;
 use crate::{AgentOutput, Entry, Refusal, Standing, timing};
 
-/// The run stops after this many epochs in a row have saved nothing, if they have also used up its patience twice.
+/// The run stops after this many bursts of failures with no checkpoint between, if they have also used up its patience twice.
 const MOST_FAILURES: u32 = 10;
 
 /// What the job is to do that is not yet in a saved manifest.
@@ -59,6 +59,9 @@ pub struct RunJob {
 struct Setbacks {
     since: Duration,
     failures: u32,
+    /// One fault can end several epochs in quick succession, as each machine finds its own links broken.
+    bursts: u32,
+    burst_ends: Duration,
     /// Those that may have come about only because a worker was slow.
     slow_failures: u32,
     short_since: Option<Duration>,
@@ -66,7 +69,7 @@ struct Setbacks {
 
 impl Setbacks {
     fn none(now: Duration) -> Self {
-        Self { since: now, failures: 0, slow_failures: 0, short_since: None }
+        Self { since: now, failures: 0, bursts: 0, burst_ends: now, slow_failures: 0, short_since: None }
     }
 }
 
@@ -187,10 +190,13 @@ impl RunJob {
             EpochEnd::Failure(last) => {
                 context.events.push(JobEvent::Failed);
                 setbacks.failures += 1;
+                if now >= setbacks.burst_ends {
+                    (setbacks.bursts, setbacks.burst_ends) = (setbacks.bursts + 1, now + timing::BURST);
+                }
                 let may_be_slow =
                     matches!(&self.stage, Stage::Active(epoch) if epoch.may_have_timed_out(now));
                 setbacks.slow_failures += u32::from(may_be_slow);
-                if setbacks.failures >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
+                if setbacks.bursts >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
                     return Err(StopReason::RepeatedFailures { last, absent: context.roster.absent() });
                 }
                 Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))

@@ -36,6 +36,8 @@ enum Step {
         awaited: BTreeSet<CheckpointId>,
         deadline: Duration,
     },
+    /// A request may have been lost.
+    Failed(String),
 }
 
 impl Recovery {
@@ -68,6 +70,14 @@ impl Recovery {
         }
     }
 
+    pub fn link_broke(&mut self, peer: &Address, reason: String) {
+        if let Step::Fetching { findings, .. } = &self.step
+            && findings.machines.iter().any(|machine| machine.address == *peer)
+        {
+            self.step = Step::Failed(reason);
+        }
+    }
+
     /// Gives what it has found, once that is everything, and again at each call.
     pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<&Findings>, EpochEnd> {
         if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
@@ -85,7 +95,11 @@ impl Recovery {
             let awaited = sources.into_keys().collect();
             self.step = Step::Fetching { findings, awaited, deadline: context.now + timing::FETCH };
         }
-        let Step::Fetching { findings, awaited, deadline } = &self.step else { return Ok(None) };
+        let (findings, awaited, deadline) = match &self.step {
+            Step::Fetching { findings, awaited, deadline } => (findings, awaited, deadline),
+            Step::Failed(reason) => return Err(EpochEnd::Failure(reason.clone())),
+            Step::Claiming | Step::Enrolling(_) => return Ok(None),
+        };
         if let Some(failure) = findings.failure(context.roster) {
             return Err(EpochEnd::Failure(failure));
         }
