@@ -94,7 +94,7 @@ def describe_saving(summary):
         f"agents {counters['agent_cpu_ns'] / 1e9:.0f} core-s, "
         f"packing rows {counters['packing_rows_ns'] / 1e9 / summary['workers']:.2f} s a worker"
     ]
-    steps = ["ordered", "cut", "merged", "pieces_kept", "manifest_kept", "published"]
+    steps = ["ordered", "cut", "exchanged", "merged", "pieces_kept", "manifest_kept", "published"]
     for save in statistics["saves"]:
         times = [save[step + "_ns"] / 1e6 for step in steps]
         took = [f"{step} +{end - start:.0f}" for step, start, end in zip(steps[1:], times, times[1:]) if end]

@@ -35,6 +35,7 @@ pub struct SaveTimes {
     pub gvt: Time,
     pub ordered_ns: u64,
     pub cut_ns: u64,
+    pub exchanged_ns: u64,
     pub merged_ns: u64,
     pub pieces_kept_ns: u64,
     pub manifest_kept_ns: u64,

@@ -221,6 +221,8 @@ pub enum ToCoordinator {
     /// All the machine's workers have made the cut.
     Cut(MachineCut),
     StateMade(PieceId),
+    /// A maker has the rows for all its orders. This serves only the statistics.
+    RowsGathered,
     PartMade {
         order: u32,
         piece: PieceId,

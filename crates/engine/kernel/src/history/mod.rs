@@ -125,6 +125,30 @@ impl<M: Model> History<M> {
             .take_while(move |(done, _)| done.event.time >= time)
     }
 
+    /// Gives many LPs' events at or after a time, each LP's newest first. The entries have gone cold, so it takes one
+    /// from every chain in turn, and waits for their memory all together.
+    pub fn walk_back(
+        &self,
+        chains: impl Iterator<Item = Chain>,
+        time: Time,
+        mut take: impl FnMut(&Entry<M>, Changes<M>),
+    ) {
+        let mut heads: Vec<_> = chains.filter(|chain| chain.may_be_straggler(time)).collect();
+        heads.iter().flat_map(|&head| self.addresses(head)).for_each(prefetch);
+        let mut found = Vec::with_capacity(heads.len());
+        while !heads.is_empty() {
+            heads.retain_mut(|head| {
+                let Some((done, changes)) = self.since(*head, time).next() else { return false };
+                head.newest = done.previous;
+                self.addresses(*head).for_each(prefetch);
+                prefetch(changes.cells.as_ptr());
+                found.push((done, changes));
+                true
+            });
+            found.drain(..).for_each(|(done, changes)| take(done, changes));
+        }
+    }
+
     pub fn end_visit(&mut self, tile: TileId, latest: Time, ns_per_event: f32) {
         let (begin, end) = (self.visits.back().map_or(self.first, |visit| visit.end), self.log.end());
         if end > begin {

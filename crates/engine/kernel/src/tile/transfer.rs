@@ -65,13 +65,13 @@ impl<M: Model> Tile<M> {
         let waiting = self.pending.iter().chain(self.orphans.iter().copied());
         let events = waiting.filter(|event| event.sent < time).collect();
         let mut past = Past { lps: self.lps.clone(), events, sums: self.sums };
-        for (done, changes) in self.lps.chains().flat_map(|chain| history.since(chain, time)) {
+        history.walk_back(self.lps.chains(), time, |done, changes| {
             past.lps.restore(done.event.lp, done.state_before, changes);
             past.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
             if done.event.sent < time {
                 past.events.push(done.event);
             }
-        }
+        });
         annihilate(&mut past.events);
         past
     }

@@ -245,7 +245,7 @@ impl Member {
         let Some(local_workers) = &mut self.local_workers else { return };
         self.tally = Some(Tally::new(poll.round, children + local_workers.workers()));
         if poll.cut.is_some() {
-            self.parts = Some(Parts::new(self.history, self.epoch, poll.gvt));
+            self.parts = Some(Parts::new(self.history, self.epoch, self.coordinator.clone(), poll.gvt));
         }
         local_workers.poll(now, poll, outbox);
     }

@@ -6,18 +6,19 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{CutId, EpochId, HistoryId, PieceId, PieceKind, PieceStore};
+use tidewarp_checkpoint::{Address, CutId, EpochId, HistoryId, PieceId, PieceKind, PieceStore};
 use tidewarp_model::{Table, Time};
 use tidewarp_rows::{Block, Tail, assemble};
 
 use crate::outbox::Outbox;
 use crate::task::Task;
 use crate::tree::Tree;
-use crate::{MachineCut, PartOrder, Product, ToAgent, ToCoordinator, WorkerCut};
+use crate::{MachineCut, Message, PartOrder, Product, ToAgent, ToCoordinator, WorkerCut};
 
 pub struct Parts {
     history: HistoryId,
     epoch: EpochId,
+    coordinator: Address,
     cut: CutId,
     /// The machine's own rows: by worker, then by table.
     rows: Vec<Vec<Vec<Block>>>,
@@ -30,10 +31,11 @@ pub struct Parts {
 }
 
 impl Parts {
-    pub fn new(history: HistoryId, epoch: EpochId, time: Time) -> Self {
+    pub fn new(history: HistoryId, epoch: EpochId, coordinator: Address, time: Time) -> Self {
         Self {
             history,
             epoch,
+            coordinator,
             cut: CutId { epoch: epoch.number, time },
             rows: Vec::new(),
             sources: BTreeMap::new(),
@@ -101,9 +103,11 @@ impl Parts {
     }
 
     fn make_if_complete(&mut self, outbox: &mut Outbox) {
-        if self.machines != Some(self.senders) {
+        if self.machines != Some(self.senders) || self.orders.is_empty() {
             return;
         }
+        let body = ToCoordinator::RowsGathered;
+        outbox.send(&self.coordinator, Message::ToCoordinator { epoch: self.epoch, body });
         for (number, table, order) in self.orders.drain(..) {
             let sources = self.sources.remove(&number).unwrap_or_default();
             let task =

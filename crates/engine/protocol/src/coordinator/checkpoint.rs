@@ -1,6 +1,6 @@
 //! From a cut to the next manifest: audit the sums, have the rows made into parts, and list the pieces.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, Part, PieceId, StatePiece, StopReason};
@@ -19,21 +19,37 @@ pub struct Checkpoint {
     time: Time,
     /// By rank.
     cuts: BTreeMap<usize, MachineCut>,
+    /// The ranks in the order in which their cuts came.
+    by_promptness: Vec<usize>,
     states: BTreeMap<usize, PieceId>,
     /// Set once the cuts have passed the audit.
     plan: Option<(CutSums, Vec<PartOrder>)>,
+    /// The makers that have yet to get all their rows.
+    gathering: BTreeSet<usize>,
     /// By order.
     made: BTreeMap<u32, (PieceId, u64, RowDigest)>,
 }
 
 impl Checkpoint {
     pub fn new(id: CheckpointId, time: Time) -> Self {
-        Self { id, time, cuts: BTreeMap::new(), states: BTreeMap::new(), plan: None, made: BTreeMap::new() }
+        Self {
+            id,
+            time,
+            cuts: BTreeMap::new(),
+            by_promptness: Vec::new(),
+            gathering: BTreeSet::new(),
+            states: BTreeMap::new(),
+            plan: None,
+            made: BTreeMap::new(),
+        }
     }
 
     pub fn receive(&mut self, rank: usize, news: ToCoordinator) {
         match news {
-            ToCoordinator::Cut(cut) => _ = self.cuts.insert(rank, cut),
+            ToCoordinator::Cut(cut) => {
+                self.by_promptness.extend(self.cuts.insert(rank, cut).is_none().then_some(rank))
+            }
+            ToCoordinator::RowsGathered => _ = self.gathering.remove(&rank),
             ToCoordinator::StateMade(piece) => _ = self.states.insert(rank, piece),
             ToCoordinator::PartMade { order, piece, bytes, digest } => {
                 _ = self.made.insert(order, (piece, bytes, digest))
@@ -53,13 +69,18 @@ impl Checkpoint {
         if self.plan.is_none() && self.cuts.len() == machines {
             let sums = self.audit(last)?;
             let new_rows: Vec<_> = (0..last.spec.tables.len()).map(|table| self.index(table)).collect();
-            let orders = part_orders::plan(last, &new_rows, self.time > last.spec.end, tree)
-                .map_err(EpochEnd::Failure)?;
+            let orders =
+                part_orders::plan(last, &new_rows, self.time > last.spec.end, tree, &self.by_promptness)
+                    .map_err(EpochEnd::Failure)?;
             let assemble =
                 Broadcast::Assemble { tables: last.spec.tables[..].into(), orders: orders[..].into() };
             context.outbox.broadcast(tree.children(None), last.id.epoch, &assemble);
             context.telemetry.note_saving(context.now, self.id, SaveStep::Cut);
+            self.gathering = orders.iter().map(|order| order.maker as usize).collect();
             self.plan = Some((sums, orders));
+        }
+        if self.plan.is_some() && self.gathering.is_empty() {
+            context.telemetry.note_saving(context.now, self.id, SaveStep::Exchanged);
         }
         let is_made = |(_, orders): &mut (_, Vec<_>)| {
             self.made.keys().copied().eq(0..orders.len() as u32) && self.states.len() == machines

@@ -6,25 +6,35 @@ use tidewarp_rows::{BlockIndex, PartSizes, Slice};
 use crate::tree::Tree;
 use crate::{PartOrder, Product};
 
-/// A prime, which spreads consecutive turns over the copysets.
-const STRIDE: usize = 7919;
+/// One machine in this many makes no parts.
+const SPARED: usize = 4;
 
 /// The orders that save each table's new rows, in the order of the rows. Fails if no member holds a tail.
+///
+/// `by_promptness` has every rank, in the order in which they answered the cut. The last ones are slow or busy, so both the
+/// run and the checkpoint would wait for any part that they made.
 pub fn plan(
     last: &Manifest,
     new_rows: &[BlockIndex],
     is_final: bool,
     tree: &Tree,
+    by_promptness: &[usize],
 ) -> Result<Vec<PartOrder>, String> {
-    let (mut orders, turns_taken) = (Vec::new(), last.parts.iter().map(Vec::len).sum::<usize>());
+    let makers = &by_promptness[..by_promptness.len() - by_promptness.len() / SPARED];
+    let tails =
+        last.tails.iter().map(|tail| tail.as_ref().map(|tail| holder(tail, tree, by_promptness)).transpose());
+    let holders = tails.collect::<Result<Vec<_>, _>>()?;
+    // Turns go on from where the last checkpoint left off, so that the disks fill evenly. Those with a tail come last.
+    let mut turns = makers.to_vec();
+    turns.rotate_left(last.parts.iter().map(Vec::len).sum::<usize>() % makers.len());
+    turns.sort_by_key(|&rank| holders.contains(&Some(rank)));
+    let (mut orders, mut turns) = (Vec::new(), turns.into_iter().cycle());
     for (table, new_rows) in new_rows.iter().enumerate() {
-        let mut tail = last.tails[table].as_ref();
+        let (mut tail, mut holder) = (last.tails[table].as_ref().map(|tail| tail.piece.id), holders[table]);
         for (product, slice) in divide(last, table, new_rows, is_final) {
             // The tail is read where it lies, so it never waits for a transfer.
-            let (turn, tail) = (turns_taken + orders.len(), tail.take());
-            let maker = tail.map_or(Ok(turn * STRIDE % tree.members.len()), |tail| holder(tail, tree))?;
-            let tail = tail.map(|tail| tail.piece.id);
-            orders.push(PartOrder { table: table as u32, tail, slice, product, maker: maker as u32 });
+            let maker = holder.take().or_else(|| turns.next()).expect("the turns never end") as u32;
+            orders.push(PartOrder { table: table as u32, tail: tail.take(), slice, product, maker });
         }
     }
     Ok(orders)
@@ -46,7 +56,7 @@ fn divide(last: &Manifest, table: usize, new_rows: &BlockIndex, is_final: bool) 
     products.collect()
 }
 
-fn holder(tail: &Part, tree: &Tree) -> Result<usize, String> {
-    let rank = tail.piece.holders.iter().find_map(|holder| tree.rank(holder));
+fn holder(tail: &Part, tree: &Tree, by_promptness: &[usize]) -> Result<usize, String> {
+    let rank = by_promptness.iter().copied().find(|&rank| tail.piece.holders.contains(&tree.members[rank]));
     rank.ok_or_else(|| format!("no member holds {}", tail.piece.id))
 }

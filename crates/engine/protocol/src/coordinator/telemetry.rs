@@ -21,6 +21,7 @@ const MOST_SAVES: usize = 16;
 pub enum SaveStep {
     Ordered(Time),
     Cut,
+    Exchanged,
     Merged,
     PiecesKept,
     ManifestKept,
@@ -159,7 +160,7 @@ impl Telemetry {
         }
     }
 
-    /// An epoch's opening manifest has no cut, and is left out.
+    /// Only the first news of a step counts. An epoch's opening manifest has no cut, and is left out.
     pub fn note_saving(&mut self, now: Duration, id: CheckpointId, step: SaveStep) {
         let Some(notes) = self.notes_of(id.epoch).filter(|_| id.sequence > 0) else { return };
         let (elapsed, saves) = (nanoseconds(notes.elapsed(now)), &mut notes.overview.statistics.saves);
@@ -168,14 +169,18 @@ impl Telemetry {
             saves.push(SaveTimes { gvt, ..SaveTimes::default() });
         }
         let Some(times) = saves.last_mut() else { return };
-        *match step {
+        let time = match step {
             SaveStep::Ordered(_) => &mut times.ordered_ns,
             SaveStep::Cut => &mut times.cut_ns,
+            SaveStep::Exchanged => &mut times.exchanged_ns,
             SaveStep::Merged => &mut times.merged_ns,
             SaveStep::PiecesKept => &mut times.pieces_kept_ns,
             SaveStep::ManifestKept => &mut times.manifest_kept_ns,
             SaveStep::Published => &mut times.published_ns,
-        } = elapsed;
+        };
+        if *time == 0 {
+            *time = elapsed;
+        }
     }
 
     pub fn note_round(&mut self, took: Duration, gvt: Time, step: Time, counters: Counters) {
