@@ -117,7 +117,7 @@ impl Balancer {
 
     /// Says whether the period is over.
     fn measure(&mut self, loads: &[WorkerLoad]) -> bool {
-        let speeds = self.capacity.absorb(&self.topology, loads);
+        let speeds = self.capacity.absorb(&self.topology, loads, &self.settings.tuning);
         for load in loads {
             let worker = load.worker as usize;
             self.period.work_ns[worker] += self.demand.absorb(load, speeds[self.topology.machine_of[worker]]);

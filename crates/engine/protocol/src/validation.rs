@@ -107,7 +107,13 @@ fn check_report(report: &Report) -> Verdict {
             bits | work | tile.remote_messages | tile.bytes
         });
         let host = load.host;
-        of_tiles | events_undone | host.wall_ns | host.cpu_ns | host.system_ns | host.run_queue_ns
+        of_tiles
+            | events_undone
+            | host.wall_ns
+            | host.cpu_ns
+            | host.agent_ns
+            | host.machine_stolen_ns
+            | host.run_queue_ns
     };
     let frames = report.received.iter().map(|&(_, frames)| frames).chain([report.sent]);
     let mut amounts = frames.chain(report.measurements.iter().map(amounts_of));

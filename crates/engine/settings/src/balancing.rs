@@ -64,6 +64,10 @@ pub struct Tuning {
     pub count_memory: f64,
     /// Likewise for the cost of its events, and for a machine's speed, which are noisier and change more slowly.
     pub timing_memory: f64,
+    /// The cores that a crowded machine can get are the median of this many reports.
+    pub machine_reports: u8,
+    /// Likewise for a worker with a core of its own. It takes more, since it cannot tell saving from outside load.
+    pub worker_reports: u8,
     /// An overload smaller than this is left alone, however steady it seems.
     pub least_tolerance: f64,
     /// The tolerance grows by this multiple of the noise.
@@ -84,7 +88,9 @@ impl Default for Tuning {
             fixed_cost: 0.25,
             borrowing: 2.0,
             count_memory: 0.3,
-            timing_memory: 0.7,
+            timing_memory: 0.8,
+            machine_reports: 5,
+            worker_reports: 9,
             least_tolerance: 0.05,
             noise_tolerance: 4.0,
             most_tolerance: 0.25,
@@ -101,6 +107,7 @@ impl Tuning {
             [self.least_tolerance, self.noise_tolerance, self.most_tolerance, self.linking_overload];
         self.cell.iter().flatten().all(|side| (1..=1000).contains(side))
             && [self.repeats, self.borrowing].iter().all(|factor| (1.0..=1000.0).contains(factor))
+            && self.machine_reports.min(self.worker_reports) >= 3
             && fractions.iter().all(|fraction| (0.0..1.0).contains(fraction))
             && margins.iter().all(|margin| (0.0..=1000.0).contains(margin))
     }

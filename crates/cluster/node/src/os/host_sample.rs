@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::hint::black_box;
+use std::os::unix::process::parent_id;
 use std::time::Instant;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -11,6 +12,9 @@ use tidewarp_model::hash::mix;
 
 /// The unit of times in `/proc`, which Linux keeps at a hundredth of a second for all programs.
 const TICK_NS: u64 = 10_000_000;
+/// Columns of `/proc/stat`. A core is idle with or without a disk to wait for.
+const IDLE: &[usize] = &[3, 4];
+const STOLEN: &[usize] = &[7];
 
 /// Samples the thread that made it, and must stay on that thread.
 pub struct HostSampler {
@@ -30,12 +34,14 @@ impl HostSampler {
 
     /// The amounts since the previous sample. What the system does not tell counts as nothing.
     pub fn sample(&mut self) -> HostSample {
+        let (machine, agent) = (read("/proc/stat"), read(&format!("/proc/{}/stat", parent_id())));
         let now = HostSample {
             wall_ns: self.started.elapsed().as_nanos() as u64,
             cpu_ns: thread_cpu_ns(),
-            system_ns: system_ticks(&read("/proc/thread-self/stat")).unwrap_or(0) * TICK_NS,
+            agent_ns: process_ticks(&agent).unwrap_or(0) * TICK_NS,
             run_queue_ns: number(&read("/proc/thread-self/schedstat"), 1).unwrap_or(0),
-            machine_idle_ns: idle_ticks(&read("/proc/stat"), &self.cores) * TICK_NS,
+            machine_idle_ns: core_ticks(&machine, &self.cores, IDLE) * TICK_NS,
+            machine_stolen_ns: core_ticks(&machine, &self.cores, STOLEN) * TICK_NS,
             cores: self.cores.count(),
             speed: speed(),
         };
@@ -43,7 +49,8 @@ impl HostSampler {
         HostSample {
             wall_ns: now.wall_ns - before.wall_ns,
             cpu_ns: now.cpu_ns - before.cpu_ns,
-            system_ns: now.system_ns.saturating_sub(before.system_ns),
+            agent_ns: now.agent_ns.saturating_sub(before.agent_ns),
+            machine_stolen_ns: now.machine_stolen_ns.saturating_sub(before.machine_stolen_ns),
             run_queue_ns: now.run_queue_ns.saturating_sub(before.run_queue_ns),
             machine_idle_ns: now.machine_idle_ns.saturating_sub(before.machine_idle_ns),
             ..now
@@ -64,17 +71,19 @@ fn thread_cpu_ns() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-fn system_ticks(stat: &str) -> Option<u64> {
-    // The thread's name comes first, in brackets, and may hold anything.
-    number(stat.rsplit_once(')')?.1, 12)
+/// The time of all a process's threads, in its own code and in the system's.
+fn process_ticks(stat: &str) -> Option<u64> {
+    // Its name comes first, in brackets, and may hold anything.
+    let fields = stat.rsplit_once(')')?.1;
+    Some(number(fields, 11)? + number(fields, 12)?)
 }
 
-/// Idle time, with or without a disk to wait for, summed over some cores.
-fn idle_ticks(stat: &str, cores: &CpuSet) -> u64 {
+/// Some columns of `/proc/stat`, summed over some cores.
+fn core_ticks(stat: &str, cores: &CpuSet, columns: &[usize]) -> u64 {
     let of_core = |line: &str| {
         let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
         core.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
-        Some(number(times, 3)? + number(times, 4)?)
+        columns.iter().map(|&column| number(times, column)).sum::<Option<u64>>()
     };
     stat.lines().filter_map(of_core).sum()
 }
@@ -106,13 +115,11 @@ mod tests {
 
     #[test]
     fn reads_the_right_fields() {
-        assert_eq!(system_ticks("7 (a) b) R 1 7 7 0 -1 4 90 0 0 0 11 22 0 0 20"), Some(22));
+        assert_eq!(process_ticks("7 (a) b) R 1 7 7 0 -1 4 90 0 0 0 11 22 0 0 20"), Some(33));
         let mut cores = CpuSet::new();
         cores.set(1);
-        assert_eq!(
-            idle_ticks("cpu  1 1 1 900 90\ncpu0 1 1 1 800 80\ncpu1 1 1 1 100 10\nintr 5", &cores),
-            110
-        );
+        let stat = "cpu  1 1 1 900 90 0 0 7\ncpu0 1 1 1 800 80 0 0 4\ncpu1 1 1 1 100 10 0 0 3\nintr 5";
+        assert_eq!([IDLE, STOLEN].map(|columns| core_ticks(stat, &cores, columns)), [110, 3]);
     }
 
     #[test]

@@ -65,13 +65,14 @@ impl CapacityMeter {
     }
 
     /// Gives each machine's speed during these reports, over the median of all.
-    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad]) -> Vec<f64> {
+    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad], tuning: &Tuning) -> Vec<f64> {
         let mut samples = vec![Vec::new(); self.machines.len()];
         let mut speeds = vec![Ratio::default(); self.machines.len()];
         for load in loads {
             let machine = topology.machine_of[load.worker as usize];
             if load.host.wall_ns > 0 && load.host.cores > 0 {
-                self.shares[load.worker as usize].add(share(&load.host));
+                self.shares[load.worker as usize]
+                    .add(share(&load.host) * not_stolen(&load.host), tuning.worker_reports.into());
                 samples[machine].push(load.host);
             }
             match self.yardstick {
@@ -89,7 +90,9 @@ impl CapacityMeter {
         let note = |((machine, samples), speed): ((&mut Machine, Vec<HostSample>), Option<f64>)| {
             if let Some(cores) = samples.iter().map(|host| host.cores).max() {
                 machine.cores = cores.into();
-                machine.attainable.add(attainable_cores(&samples, machine.cores));
+                machine
+                    .attainable
+                    .add(attainable_cores(&samples, machine.cores), tuning.machine_reports.into());
             }
             let speed = speed.map_or(machine.speed(), |speed| speed / usual);
             machine.speed.add(speed * weight, weight);
@@ -145,11 +148,20 @@ fn share(host: &HostSample) -> f64 {
 fn attainable_cores(workers: &[HostSample], cores: f64) -> f64 {
     let rates =
         |ns: fn(&HostSample) -> u64| workers.iter().map(move |host| ns(host) as f64 / host.wall_ns as f64);
-    let idle = rates(|host| host.machine_idle_ns).sum::<f64>() / workers.len() as f64;
-    let ours = rates(|host| host.cpu_ns).sum::<f64>();
+    let mean = |ns| rates(ns).sum::<f64>() / workers.len() as f64;
+    let idle = mean(|host| host.machine_idle_ns);
+    // The agent saves in bursts, and on different machines each time. Moving tiles cannot help with that.
+    let ours = rates(|host| host.cpu_ns).sum::<f64>() + mean(|host| host.agent_ns);
     // Other programs take all that we leave, so some of their time would be ours if we asked: about as much as we
     // get while we are asking. Without this, relieving such a machine would lower its capacity, down to nothing.
     let awake = rates(|host| host.cpu_ns + host.run_queue_ns).fold(0.0, f64::max).clamp(LEAST_SHARE, 1.0);
     let attainable = ours + idle + (1.0 - awake) * (ours / awake).min(cores - ours - idle);
-    attainable.clamp(LEAST_SHARE * cores, cores)
+    attainable.min(cores * not_stolen(&workers[0])).max(LEAST_SHARE * cores)
+}
+
+/// The part of the time that a core runs when it has work. A thread's own clock may count stolen time as running.
+fn not_stolen(host: &HostSample) -> f64 {
+    let wanted_ns = f64::from(host.cores) * host.wall_ns as f64 - host.machine_idle_ns as f64;
+    // The system counts in coarse ticks, which say little about a machine that is nearly idle.
+    (1.0 - host.machine_stolen_ns as f64 / wanted_ns.max(host.wall_ns as f64)).max(LEAST_SHARE)
 }

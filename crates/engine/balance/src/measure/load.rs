@@ -19,12 +19,14 @@ pub struct HostSample {
     pub wall_ns: u64,
     /// Time on a core.
     pub cpu_ns: u64,
-    /// The part of `cpu_ns` spent in the operating system, which is mostly the cost of packets.
-    pub system_ns: u64,
     /// Time spent ready to run, waiting for a core.
     pub run_queue_ns: u64,
     /// Idle time, summed over the machine's cores.
     pub machine_idle_ns: u64,
+    /// Time for which a hypervisor withheld cores that had work to do, likewise summed.
+    pub machine_stolen_ns: u64,
+    /// The time that the worker's agent had on cores.
+    pub agent_ns: u64,
     /// The machine's cores.
     pub cores: u32,
     /// How fast a core runs a fixed loop, in any unit that all machines share.

@@ -2,9 +2,6 @@
 
 use std::collections::VecDeque;
 
-/// One burst of other work must not count, but a slowdown must be believed within a few reports.
-const SAMPLES: usize = 3;
-
 pub fn median(mut values: Vec<f64>) -> Option<f64> {
     let middle = values.len() / 2;
     (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
@@ -15,13 +12,13 @@ pub fn median(mut values: Vec<f64>) -> Option<f64> {
 pub struct Recent(VecDeque<f64>);
 
 impl Recent {
-    pub fn add(&mut self, sample: f64) {
+    pub fn add(&mut self, sample: f64, most_samples: usize) {
         self.0.push_front(sample);
-        self.0.truncate(SAMPLES);
+        self.0.truncate(most_samples);
     }
 
-    /// Of two samples this is the greater, so that one low one is not believed. `None` until there are two.
+    /// `None` until there are three samples, since one burst must not count.
     pub fn median(&self) -> Option<f64> {
-        median(self.0.iter().copied().collect()).filter(|_| self.0.len() > 1)
+        median(self.0.iter().copied().collect()).filter(|_| self.0.len() >= 3)
     }
 }
