@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
@@ -19,6 +19,7 @@ pub type ImportedTraffic = Traffic<Imported>;
 
 pub struct Imported {
     file: Compiled,
+    tiles: u32,
     seed: u64,
     factors: Factors,
     least_travel_ms: u32,
@@ -61,6 +62,7 @@ impl Network for Imported {
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
             incidents: incidents::read(root, &file)?,
             thinning: 1,
+            tiles: file.tiles(),
             file,
         })
     }
@@ -75,6 +77,11 @@ impl Network for Imported {
 
     fn is_centroid(&self, intersection: LpId) -> bool {
         self.file.is_centroid(intersection)
+    }
+
+    #[inline(always)]
+    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
+        Some((&self.file, self.tiles))
     }
 
     fn least_delay_ms(&self) -> Time {

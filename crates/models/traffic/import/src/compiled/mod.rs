@@ -1,16 +1,18 @@
 //! The compiled form of a network and its trips: one file that travels with the scenario.
 //!
-//! Every section is in the order of the intersections, so whatever belongs to a tile is one block of each,
-//! found through the intersections' records and read where it lies. Opening the file allocates nothing.
+//! Every section is in the order of the intersections, so whatever belongs to one is a block of each,
+//! found through its record and read where it lies. Opening the file allocates nothing.
 //!
 //! The file comes from outside. [`Compiled::open`] checks the checksum and that the graph is whole. The
 //! streams are decoded only when a tile needs them, and in such a way that any bytes mean something.
 
+mod partition;
 mod read;
+mod tiles;
 mod write;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_traffic::Signal;
+use tidewarp_traffic::{Link, Signal};
 
 pub use read::Compiled;
 pub use write::compile;
@@ -20,7 +22,7 @@ pub type Route = [u32; 2];
 
 const MAGIC: [u8; 7] = *b"TWROADS";
 /// Of the layout, as a digit. It follows the magic in every version.
-const VERSION: u8 = b'5';
+const VERSION: u8 = b'6';
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -30,6 +32,8 @@ enum Section {
     Links,
     /// The links' numbers, by upstream intersection.
     Exits,
+    /// The intersections' numbers, by tile.
+    TileMembers,
     /// By origin, batches of the trips that share a destination and a period. A batch is varints: how much
     /// later its period starts than the origin's previous one, the period's length, the number of trips,
     /// and for each trip where its route starts among the origin's.
@@ -62,6 +66,7 @@ struct IntersectionRecord {
     location: [f32; 2],
     /// 1 if routes may not pass through it.
     centroid: u32,
+    tile: u32,
     first_link: u32,
     first_exit: u32,
     first_trip: u32,
@@ -87,6 +92,11 @@ pub struct LinkRecord {
 }
 
 impl LinkRecord {
+    /// Of a vehicle on its way down, or of a freed place on its way up.
+    fn least_delay_ms(&self) -> u32 {
+        self.free_flow_ms.min(Link::wave_ms_for(self.length_m)).max(1)
+    }
+
     /// A light that is never green would hold vehicles for ever, so it counts as none.
     pub fn signal(&self) -> Option<Signal> {
         let [cycle_s, offset_s, green_s, _] = self.signal;

@@ -81,26 +81,27 @@ impl Compiled {
             && last_departure == self.section(Section::Departures).len()
             && (0..lps).all(in_order)
             && (0..lps).all(is_sound)
+            && self.has_whole_tiles()
     }
 
     #[inline]
-    fn section(&self, section: Section) -> &[u8] {
+    pub(super) fn section(&self, section: Section) -> &[u8] {
         &self.sections[section as usize]
     }
 
-    fn count<Record>(&self, section: Section) -> usize {
+    pub(super) fn count<Record>(&self, section: Section) -> usize {
         self.section(section).len() / size_of::<Record>()
     }
 
     #[inline]
-    fn record<Record: Pod>(&self, section: Section, index: u32) -> Record {
+    pub(super) fn record<Record: Pod>(&self, section: Section, index: u32) -> Record {
         pod_read_unaligned(
             &self.section(section)[index as usize * size_of::<Record>()..][..size_of::<Record>()],
         )
     }
 
     #[inline]
-    fn intersection(&self, lp: LpId) -> IntersectionRecord {
+    pub(super) fn intersection(&self, lp: LpId) -> IntersectionRecord {
         self.record(Section::Intersections, lp)
     }
 

@@ -8,6 +8,7 @@ use serde::Serialize;
 use tidewarp_traffic::MAX_DEGREE;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::partition::partition;
 use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, VERSION, put_varint, step_bits};
 use crate::demand::{Demand, Period, Trip};
 use crate::labels::{IntersectionLabel, StoredLabels, ZoneLabel};
@@ -26,6 +27,13 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     };
     let origins: Vec<(u32, Streams)> = graph.layout.order.par_iter().map(encode).collect();
 
+    let mut trips_by_link = vec![0; graph.records.len()];
+    let routes = trips.iter().filter_map(|trip| Some(&demand.routes[trip.route?]));
+    routes.flatten().for_each(|&link| trips_by_link[link] += 1);
+    let tiles = partition(graph.lps.len(), &graph.records, &trips_by_link)?;
+    let mut tile_members: Vec<u32> = (0..tiles.len() as u32).collect();
+    tile_members.sort_by_key(|&lp| tiles[lp as usize]);
+
     let mut streams = Streams::default();
     let mut intersections = Vec::new();
     let mut next = IntersectionRecord::default();
@@ -34,6 +42,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         intersections.push(IntersectionRecord {
             location,
             centroid: roads.nodes[node].centroid.into(),
+            tile: tiles[graph.lps[node] as usize],
             ..next
         });
         streams.departures.extend(own.departures);
@@ -75,6 +84,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         cast_slice(&intersections),
         cast_slice(&links),
         cast_slice(&exits),
+        cast_slice(&tile_members),
         &streams.departures,
         &streams.routes,
         &compress(&link_ids),

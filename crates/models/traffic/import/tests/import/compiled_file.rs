@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::gmns::town_with_demand;
 
 const CHECKSUM: std::ops::Range<usize> = 8..16;
-const HEADER_BYTES: usize = 72;
+const HEADER_BYTES: usize = 80;
 
 fn scenario_and_file() -> (Scenario, Vec<u8>) {
     let incident = "[[incident]]\nlinks = ['ring1']\nfrom = '07:00'\nto = '07:30'\ncapacity = 0.5";
@@ -44,6 +44,7 @@ fn a_forged_file_is_refused_or_runs_without_a_fault() {
 
             Labels::of(&scenario).iter().flatten().for_each(|labels| drop(labels.tables()));
             if let Ok(model) = ImportedTraffic::from_scenario(&scenario) {
+                model.spec().geometry(&model);
                 tidewarp_sequential::run(&model)
                     .unwrap_or_else(|fault| panic!("byte {position} = {byte}: {fault}"));
                 ran += 1;
