@@ -121,11 +121,10 @@ impl<M: Model> TimeWarp<M> {
     /// Sends on what a tile has just produced, and notes what has become of it.
     fn settle(&mut self, slot: usize) {
         let mut outgoing = std::mem::take(&mut self.scratch.outgoing);
-        let remote = outgoing.iter().map(|event| u64::from(self.deliver(event))).sum();
+        let remote: u64 = outgoing.iter().map(|event| u64::from(self.deliver(event))).sum();
         outgoing.clear();
         self.scratch.outgoing = outgoing;
         self.scratch.activity.remote_messages += remote;
-        self.tiles[slot].count_remote_messages(remote);
         self.next_times[slot] = self.tiles[slot].pending.earliest();
         self.measure(slot);
     }

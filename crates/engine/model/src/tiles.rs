@@ -17,8 +17,6 @@ pub struct TileLoad {
     pub executed_ns: u64,
     pub committed_events: u64,
     pub executed_events: u64,
-    /// Events sent to other workers.
-    pub remote_messages: u64,
     /// The present size of the committed state.
     pub bytes: u64,
 }

@@ -104,7 +104,7 @@ fn check_report(report: &Report) -> Verdict {
     let amounts_of = |Measurement { load, events_undone, .. }: &Measurement| {
         let of_tiles = load.tiles.iter().fold(0, |bits, tile| {
             let work = tile.committed_ns | tile.executed_ns | tile.committed_events | tile.executed_events;
-            bits | work | tile.remote_messages | tile.bytes
+            bits | work | tile.bytes
         });
         let host = load.host;
         of_tiles

@@ -66,7 +66,6 @@ struct Meter {
     executed_ns: u64,
     committed_events: u64,
     executed_events: u64,
-    remote_messages: u64,
     usual_ns_per_event: f64,
 }
 
@@ -171,10 +170,6 @@ impl<M: Model> Tile<M> {
         Footprint { total: self.settled_bytes + self.pending.bytes() + room_for_rows, history: 0, rows }
     }
 
-    pub fn count_remote_messages(&mut self, count: u64) {
-        self.meter.remote_messages += count;
-    }
-
     pub fn take_load(&mut self) -> TileLoad {
         let meter = self.meter;
         self.meter = Meter { usual_ns_per_event: meter.usual_ns_per_event, ..Meter::zeroed() };
@@ -184,7 +179,6 @@ impl<M: Model> Tile<M> {
             executed_ns: meter.executed_ns,
             committed_events: meter.committed_events,
             executed_events: meter.executed_events,
-            remote_messages: meter.remote_messages,
             bytes: (self.settled_bytes + self.pending.bytes()) as u64,
         }
     }

@@ -22,8 +22,10 @@ const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
 const GREATEST_INTERVAL: Duration = Duration::from_millis(30);
 /// Rounds come this many times as often while workers are waiting for them.
 const HURRY: u32 = 8;
+/// A tile's report takes about 20 bytes and a worker's 60, so the coordinator is sent at most about 10 MB a second.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(150);
 const MEASURE_INTERVAL_PER_TILE: Duration = Duration::from_micros(2);
+const MEASURE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(30);
 
 pub struct Rounds {
     round: u64,
@@ -116,7 +118,9 @@ impl Rounds {
         self.gvt.time = self.gvt.time.min(gvt);
         self.is_closed = cut.is_some() && gvt > self.end;
         (self.tally, self.polled_at, self.next_poll) = (Some(Tally::new(self.round, children)), now, None);
-        let interval = MEASURE_INTERVAL.max(MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32);
+        let interval = MEASURE_INTERVAL.max(
+            MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
+        );
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
         let may_move = may_move && self.still_rounds < 2;
         let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };

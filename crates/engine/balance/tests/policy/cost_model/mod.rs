@@ -234,7 +234,6 @@ impl CostModel {
                 committed_events: events as u64,
                 executed_events: (events * cpu_ns(owner) / needed_ns(owner)) as u64,
                 bytes: TILE_BYTES,
-                ..TileLoad::default()
             });
         }
         loads
