@@ -54,6 +54,7 @@ We built the third. It costs a user the published GVT for the rest of one run af
   to a new record whose machines know nothing of it. It would begin at GVT 0, after another client had been told more. So the
   client quotes the lineage under which it first tried, and a run submitted under another one also catches up in silence.
   We first meant to treat every submission so while a host was unheard. One dead host would then have cost every later run its GVT.
+  That is still the price for a client that quotes no lineage, since nothing else shows that its submission is the first.
 
 ## Repairs no longer stop the live run
 

@@ -62,6 +62,13 @@ pub enum Mark {
     Recomputing,
     OtherRunSaved,
     OtherRunFinished,
+    Queued,
+    /// A machine had workers of two runs.
+    RunsOverlap,
+    Deleted,
+    /// A machine that was away, or had an old disk, removed a run after its deletion was acknowledged.
+    DeletedLate,
+    DeadlyRunStopped,
     AgentUnsure,
     ReusedIdRefused,
     /// The seed went on until the register had long been left alone.
@@ -87,6 +94,7 @@ pub enum Stop {
     OtherBuild,
     NoRoom,
     RepeatedFailures,
+    CoordinatorsLost,
 }
 
 /// The words in a log line that show a path was taken.

@@ -90,7 +90,7 @@ pub enum Fault {
     NewMachine,
     Cancel,
     Resume,
-    /// Somebody else submits a run, which is taken if the cluster is idle.
+    /// Somebody else submits a run, which is queued or runs beside the watched one.
     OtherRun,
     /// An agent is restarted on a build that no other runs, and later on the usual one.
     OtherBuild,
@@ -102,6 +102,10 @@ pub enum Fault {
     Blackout(Disks),
     /// Somebody submits another scenario under the run's id.
     ReusedId,
+    /// Somebody deletes one of the other runs, and asks until that is acknowledged or refused.
+    Deletion,
+    /// Somebody submits a run whose model ends the agent that builds it, and asks until that is refused.
+    DeadlyRun,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -150,7 +154,24 @@ impl Plan {
             1..10 => rng.within(1..=2),
             _ => 0,
         };
+        plan.share(rng);
         plan
+    }
+
+    /// Other runs come, wait their turn or overlap, and are deleted.
+    fn share(&mut self, rng: &mut Rng) {
+        self.settings.runs_at_once = rng.pick(&[1, 1, 2, 3]);
+        self.settings.machines = rng.one_in(6).then(|| rng.within(1..=3) as u32);
+        let mut kinds = Vec::new();
+        if rng.one_in(4) {
+            self.earlier_runs = self.earlier_runs.max(rng.within(0..=2));
+            kinds.extend((0..rng.within(2..=5)).map(|_| rng.pick(&[Fault::OtherRun, Fault::Deletion])));
+        }
+        kinds.extend(rng.one_in(30).then_some(Fault::DeadlyRun));
+        for kind in kinds {
+            let place = rng.below(self.faults.len() + 1);
+            self.faults.insert(place, draw_fault(rng, &[kind]));
+        }
     }
 
     /// A seed's plain plan never changes.

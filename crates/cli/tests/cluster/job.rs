@@ -145,7 +145,7 @@ impl Hold {
     }
 }
 
-fn command(cluster: &Cluster, method: Method, path: &str, body: Vec<u8>) {
+pub fn command(cluster: &Cluster, method: Method, path: &str, body: Vec<u8>) {
     let mut machines = cluster.running().into_iter().cycle();
     let response = eventually("a command to be taken", || {
         let response = cluster.api.request(method.clone(), machines.next()?, path).body(body.clone()).send();

@@ -9,6 +9,7 @@ mod formats;
 mod intruders;
 mod job;
 mod object_store;
+mod queue;
 mod rig;
 #[path = "../samples/mod.rs"]
 mod samples;

@@ -13,7 +13,7 @@ pub const INCOMPLETE_HEADER: &str = "tidewarp-incomplete";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunStatus {
     pub run: String,
-    /// `running`, `finished` or `stopped`.
+    /// `queued`, `running`, `finished` or `stopped`.
     pub state: String,
     /// Why it stopped.
     pub reason: Option<String>,
@@ -31,6 +31,9 @@ pub struct RunDetails {
     pub end: Time,
     pub time_of_day: bool,
     pub events_committed: u64,
+    /// Of the saved rows and events, as `summary.json` has them.
+    pub digest: String,
+    pub event_digest: String,
     pub tables: Vec<TableStatus>,
 }
 

@@ -75,6 +75,15 @@ impl Run {
         self.post("/cancel", &Cancellation { reason: Some(reason.into()) }).await
     }
 
+    /// Frees the disk space of a run that is finished or stopped.
+    pub async fn delete(&self) -> Result<(), Error> {
+        self.command(Method::DELETE, "", "application/json", Bytes::new()).await
+    }
+
+    pub async fn status(&self) -> Result<RunStatus, Error> {
+        from_json(&self.agents.ask(&self.get(""), self.agents.patience()).await?)
+    }
+
     /// The published manifest.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
         self.read_manifest(&self.agents.ask(&self.get("/manifest"), self.agents.patience()).await?)

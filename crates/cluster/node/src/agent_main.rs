@@ -59,7 +59,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         Some(url) => Arc::new(Bucket::open(url).context("--store")?.of_agent(&identity.address)),
         None => Arc::new(RealDisk::inside(&options.data)),
     };
-    PieceStore(&*disk).remove_drafts().context("cannot list what this agent has saved")?;
+    PieceStore(&*disk).remove_leftovers().context("cannot list what this agent has saved")?;
     let config = AgentConfig {
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
@@ -68,6 +68,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
         machine_timeout: options.machine_timeout(),
         is_voter: coordination.is_one_of_few_voters,
+        memory_bytes: Some(tidewarp_process::machine_bytes()).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX),
+        budget_bytes: options.memory.as_u64(),
     };
     let greeting =
         Greeting { address: config.address.clone(), incarnation: config.incarnation, build: config.build };

@@ -12,13 +12,15 @@ mod piece;
 mod statistics;
 mod storage;
 mod store;
+mod tombstone;
 
 pub use disk::Disk;
 pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
-pub use manifest::{Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
+pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use piece::{CutId, PieceId, PieceKind};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
 pub use store::{Completeness, Contents, DiskSummary, PieceStore, StoreError, manifest_name};
 pub use tidewarp_settings::{Pacing, Settings};
+pub use tombstone::Tombstone;

@@ -67,7 +67,7 @@ impl Manifest {
             gvt: self.gvt,
             outcome: self.outcome.clone(),
             decided_in: self.decided_in,
-            copies: self.settings.copies,
+            demand: Demand::of(&self.spec, &self.settings),
         }
     }
 
@@ -144,7 +144,21 @@ pub struct ManifestSummary {
     pub gvt: Time,
     pub outcome: Outcome,
     pub decided_in: EpochId,
+    pub demand: Demand,
+}
+
+/// What a run asks of the cluster, as far as the queue must know it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Demand {
+    pub lps: u32,
+    pub runs_at_once: u32,
     pub copies: u32,
+}
+
+impl Demand {
+    pub fn of(spec: &ModelSpec, settings: &Settings) -> Self {
+        Self { lps: spec.lps, runs_at_once: settings.runs_at_once, copies: settings.copies }
+    }
 }
 
 /// A piece, and the machines that had it synced when the manifest was written.

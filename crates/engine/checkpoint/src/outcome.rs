@@ -56,6 +56,12 @@ pub enum StopReason {
     OtherBuild,
     #[error("the results that were computed again differ from those that were saved")]
     RecomputationDiffers,
+    #[error("{0} coordinators in a row were lost while they took up this run, so it may be what ends them")]
+    CoordinatorsLost(u32),
+    #[error(
+        "no room: {copies} copies are needed, and only {present} disks take writes{absent}. Delete some runs"
+    )]
+    DisksFull { present: u32, copies: u32, absent: Absent },
 }
 
 impl StopReason {

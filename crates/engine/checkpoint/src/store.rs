@@ -8,7 +8,7 @@ use tidewarp_format::{Format, MANIFEST, Unreadable};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::storage::DRAFT;
-use crate::{CheckpointId, EpochId, Manifest, ManifestSummary, PieceId, RunId, Storage};
+use crate::{CheckpointId, EpochId, Manifest, ManifestSummary, PieceId, RunId, Storage, Tombstone};
 
 pub(crate) const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
@@ -31,6 +31,8 @@ pub struct Contents {
     pub pieces: BTreeSet<PieceId>,
     /// Runs with a manifest whose version this build does not read. None of their files is listed above.
     pub unreadable: BTreeMap<RunId, Unreadable>,
+    /// Nor are any files that these deleted runs still have.
+    pub tombstones: BTreeMap<RunId, Tombstone>,
 }
 
 /// What an agent knows of its disk when it starts.
@@ -39,6 +41,7 @@ pub struct DiskSummary {
     /// The highest that the machine has taken part in.
     pub epoch: EpochId,
     pub manifests: Vec<ManifestSummary>,
+    pub tombstones: Vec<Tombstone>,
 }
 
 /// How much of a checkpoint is known to be synced on as many machines as it should be.
@@ -57,7 +60,10 @@ impl PieceStore<'_> {
         let mut names = self.0.list()?;
         let unreadable = names.iter().filter_map(|name| Some((run_of(name)?, self.unknown_version(name)?)));
         let mut contents = Contents { unreadable: unreadable.collect(), ..Contents::default() };
-        names.retain(|name| run_of(name).is_none_or(|run| !contents.unreadable.contains_key(&run)));
+        contents.tombstones = tombstones_among(&names);
+        let is_left_out =
+            |run| contents.unreadable.contains_key(&run) || contents.tombstones.contains_key(&run);
+        names.retain(|name| !run_of(name).is_some_and(is_left_out));
         for name in names {
             contents.epoch = contents.epoch.max(epoch_of(&name).unwrap_or_default());
             contents.manifests.extend(manifest_of(&name));
@@ -68,9 +74,13 @@ impl PieceStore<'_> {
 
     /// Reads every manifest, and leaves out those that cannot be read.
     pub fn summary(self) -> io::Result<DiskSummary> {
-        let Contents { epoch, manifests, .. } = self.contents()?;
+        let Contents { epoch, manifests, tombstones, .. } = self.contents()?;
         let intact = manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok());
-        Ok(DiskSummary { epoch, manifests: intact.map(|manifest| manifest.summary()).collect() })
+        Ok(DiskSummary {
+            epoch,
+            manifests: intact.map(|manifest| manifest.summary()).collect(),
+            tombstones: tombstones.into_values().collect(),
+        })
     }
 
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.
@@ -147,9 +157,27 @@ impl PieceStore<'_> {
         Ok(removed)
     }
 
-    /// Deletes half-written files. Nothing else may be writing.
-    pub fn remove_drafts(self) -> io::Result<()> {
-        self.remove_where(|name| name.ends_with(DRAFT))
+    /// Deletes runs at the user's word. Their files go even if the disk is too full for a tombstone until they have.
+    pub fn delete_runs(self, tombstones: &[Tombstone]) -> io::Result<()> {
+        let keep = |tombstone: &&Tombstone| self.0.put(&tombstone.to_string(), &[]);
+        let unwritten: Vec<_> = tombstones.iter().filter(|tombstone| keep(tombstone).is_err()).collect();
+        self.remove_runs(tombstones.iter().map(|tombstone| tombstone.run).collect())?;
+        unwritten.iter().try_for_each(keep)
+    }
+
+    /// A run with a manifest of an unknown version is left to the build that wrote it.
+    fn remove_runs(self, runs: BTreeSet<RunId>) -> io::Result<()> {
+        let unreadable = self.contents()?.unreadable;
+        let is_deleted = |run| runs.contains(&run) && !unreadable.contains_key(&run);
+        // A draft belongs to a write that is under way, whose failure would be taken for the disk's.
+        let is_spared = |name: &str| name.ends_with(DRAFT) || Tombstone::parse(name).is_some();
+        self.remove_where(|name| run_of(name).is_some_and(is_deleted) && !is_spared(name))
+    }
+
+    /// Deletes half-written files, and finishes deletions that were cut short. Nothing else may be writing.
+    pub fn remove_leftovers(self) -> io::Result<()> {
+        self.remove_where(|name| name.ends_with(DRAFT))?;
+        self.remove_runs(tombstones_among(&self.0.list()?).into_keys().collect())
     }
 
     /// Finds out whether this many bytes can be written.
@@ -188,6 +216,14 @@ pub(crate) fn unseal(bytes: &[u8]) -> Option<&[u8]> {
 /// In every version, the name of a run's file begins with the run's id.
 fn run_of(name: &str) -> Option<RunId> {
     name.get(..16)?.parse().ok()
+}
+
+fn tombstones_among(names: &[String]) -> BTreeMap<RunId, Tombstone> {
+    names
+        .iter()
+        .filter_map(|name| Tombstone::parse(name))
+        .map(|tombstone| (tombstone.run, tombstone))
+        .collect()
 }
 
 fn manifest_of(name: &str) -> Option<(RunId, CheckpointId)> {

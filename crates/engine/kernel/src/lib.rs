@@ -33,6 +33,8 @@ pub type Clock<'a> = &'a mut dyn FnMut() -> Duration;
 pub trait Simulation: Send + Sync {
     fn spec(&self) -> ModelSpec;
     fn map(&self) -> TileGeometry;
+    /// What an LP takes before it has any cells, queues or events.
+    fn least_bytes_of_an_lp(&self) -> u64;
     /// A kernel with no tiles yet. `owners` gives the worker of every tile.
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel>;
 }
@@ -44,6 +46,10 @@ impl<M: Model> Simulation for M {
 
     fn map(&self) -> TileGeometry {
         Model::spec(self).geometry(self)
+    }
+
+    fn least_bytes_of_an_lp(&self) -> u64 {
+        (size_of::<M::State>() + size_of::<Vec<M::Item>>()) as u64
     }
 
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel> {

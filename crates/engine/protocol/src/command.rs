@@ -13,7 +13,8 @@ pub enum Command {
         scenario: Scenario,
         settings: Settings,
         /// The record's lineage before the client first sent this. If it has changed, an earlier try may have started
-        /// the run, and clients may have been told how far it had got. `None` vouches that there was no earlier try.
+        /// the run, and clients may have been told how far it had got. Without it, the run is taken
+        /// for new only if every host has been heard.
         first_tried_under: Option<Lineage>,
     },
     /// Carries on a run that is stopped, or changes the settings of one that is running.
@@ -30,6 +31,10 @@ pub enum Command {
         run: RunId,
         reason: String,
     },
+    /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
+    Delete {
+        run: RunId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -40,11 +45,13 @@ pub enum Refusal {
     /// Ask again later.
     #[error("{0}")]
     NotYet(String),
-    #[error("the cluster is busy with run {0}")]
-    Busy(RunId),
+    #[error("run {0} is running or queued; cancel it first")]
+    Unfinished(RunId),
+    #[error("run {0} has been deleted, and its id cannot be used again")]
+    Deleted(RunId),
     #[error("run {0} exists already, with another scenario")]
     OtherScenario(RunId),
-    #[error("the cluster's record has no room for another run")]
+    #[error("the cluster's record has no room for another run; delete some")]
     RecordFull,
     #[error("the cluster knows of no run {0}")]
     UnknownRun(RunId),

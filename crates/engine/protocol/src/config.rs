@@ -18,4 +18,8 @@ pub struct AgentConfig {
     pub machine_timeout: Duration,
     /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.
     pub is_voter: bool,
+    /// All that the machine has for the agent and its workers.
+    pub memory_bytes: u64,
+    /// What the agent itself may use.
+    pub budget_bytes: u64,
 }

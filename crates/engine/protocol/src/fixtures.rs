@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_model::{ModelSpec, Time};
 
-use crate::{Entry, Standing};
+use crate::{Entry, Standing, Turn};
 
 pub const END: Time = 100;
 pub const FINAL: Time = END + 1;
@@ -58,5 +58,15 @@ pub fn manifest(epoch_number: u32, gvt: Time) -> Manifest {
 pub fn entry(manifest: &Manifest, standing: Standing) -> Entry {
     let &Manifest { id, gvt, decided_in, .. } = manifest;
     let (history, outcome) = (manifest.history(), manifest.outcome.clone());
-    Entry { history, outcome, decided_in, standing, manifest: id, gvt, settled: id }
+    Entry {
+        history,
+        outcome,
+        decided_in,
+        standing,
+        manifest: id,
+        gvt,
+        settled: id,
+        demand: manifest.summary().demand,
+        turn: Turn::Queued,
+    }
 }

@@ -12,6 +12,7 @@ mod election;
 #[cfg(test)]
 mod fixtures;
 mod message;
+mod model_info;
 mod outbox;
 mod reach;
 mod record;
@@ -31,7 +32,7 @@ pub use message::{
     Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
 pub use outbox::AgentOutput;
-pub use record::{Census, Entry, NoAnswer, Record, Standing, UnusableRecord};
+pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};

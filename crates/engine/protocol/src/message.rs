@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, EpochId, HistoryId, Manifest, ManifestSummary, PieceId, RunId,
-    Settings,
+    Settings, Tombstone,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
@@ -74,6 +74,7 @@ impl Message {
 pub struct AgentHeartbeat {
     pub incarnation: u64,
     pub cores: u32,
+    pub memory_bytes: u64,
     pub highest_epoch: EpochId,
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
     /// so it cannot be lost.
@@ -102,6 +103,7 @@ pub struct RunHoldings {
     pub manifests: Vec<ManifestSummary>,
     /// How many of its files readers have found damaged, so that each find is news.
     pub damage_found: u32,
+    pub tombstone: Option<Tombstone>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +116,8 @@ pub struct LeaderHeartbeat {
     pub holdings: Option<(u64, u64)>,
     /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
     pub patience: Option<Duration>,
+    /// Some of the deleted runs for which those holdings show no tombstone.
+    pub to_delete: Vec<Tombstone>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

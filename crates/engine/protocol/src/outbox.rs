@@ -16,10 +16,10 @@ pub enum AgentOutput {
     },
     /// Start a fresh worker process, and hand it this.
     StartWorker(Box<Assignment>),
-    /// For every running worker.
-    Order(Order),
-    /// Kill every worker.
-    StopWorkers,
+    /// For every worker of the epoch.
+    Order(EpochId, Order),
+    /// Kill every worker of the epoch.
+    StopWorkers(EpochId),
     /// Run it on another thread, in any order with others, and bring back the result.
     BlockingTask(BlockingTask),
     /// Each request to the register needs exactly one answer, and no other is made until that comes.

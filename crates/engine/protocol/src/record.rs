@@ -1,10 +1,12 @@
 //! The one record that a cluster keeps in etcd: who coordinates, the epoch, and what each run has published.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, EpochId, HistoryId, Lineage, Machines, Manifest, Outcome, RunId,
-    StopReason, format_0,
+    Address, CheckpointId, Completeness, Demand, EpochId, HistoryId, Lineage, Machines, Manifest, Outcome,
+    RunId, StopReason, Tombstone, format_0,
 };
 use tidewarp_format::{RECORD, Unreadable};
 use tidewarp_model::Time;
@@ -24,8 +26,19 @@ pub struct Record {
     /// The latest that has been claimed. It bears the record's lineage.
     pub epoch: EpochId,
     pub census: Census,
-    /// Oldest first. No run ever drops out.
+    /// Oldest first, which is also the order of the queue. A run drops out only when the user deletes it.
     pub runs: Vec<Entry>,
+    /// These stay for ever, since a disk that holds the run may come back at any time.
+    pub deleted: BTreeMap<RunId, Tombstone>,
+    pub attempts: Vec<Attempt>,
+}
+
+/// A coordinator has taken up a run, which has saved nothing since. If the run ends that process, this is the only trace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub run: RunId,
+    pub coordinator: Address,
+    pub incarnation: u64,
 }
 
 /// How far a new record has got with entering the runs that lie on the disks.
@@ -53,6 +66,15 @@ pub struct Entry {
     pub gvt: Time,
     /// Manifests up to this one are accounted for. A stop raises it without writing one.
     pub settled: CheckpointId,
+    pub demand: Demand,
+    /// It matters only while the outcome is [`Outcome::Running`].
+    pub turn: Turn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Turn {
+    Queued,
+    Started,
 }
 
 /// How a run's checkpoints stand to what its clients have been told.
@@ -80,9 +102,11 @@ pub enum NoAnswer {
     HostsUnheard(Machines),
     #[error("this agent's disk is ahead of the cluster's record")]
     DiskAhead,
-    /// The only one of these that is final. After the others, ask again, here or elsewhere.
+    /// Only this and the next are final. After the others, ask again, here or elsewhere.
     #[error("the cluster knows of no such run")]
     UnknownRun,
+    #[error("the run has been deleted")]
+    Deleted,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -128,8 +152,9 @@ impl Record {
     }
 
     /// Why a run has no entry.
-    pub(crate) fn explain_absence(&self) -> NoAnswer {
+    pub(crate) fn explain_absence(&self, run: RunId) -> NoAnswer {
         match &self.census {
+            _ if self.deleted.contains_key(&run) => NoAnswer::Deleted,
             Census::Complete => NoAnswer::UnknownRun,
             Census::Incomplete { unheard } if !unheard.is_empty() => {
                 NoAnswer::HostsUnheard(unheard.iter().cloned().collect())
@@ -143,9 +168,9 @@ impl Record {
         epoch.lineage == self.lineage() && epoch > self.epoch
     }
 
-    /// The newest run that should be running.
-    pub(crate) fn running(&self) -> Option<&Entry> {
-        self.runs.iter().rfind(|entry| entry.outcome == Outcome::Running)
+    /// The runs that are running or queued, oldest first.
+    pub(crate) fn unfinished(&self) -> impl Iterator<Item = &Entry> {
+        self.runs.iter().filter(|entry| entry.outcome == Outcome::Running)
     }
 
     /// Every change goes through here, so that one number tells whether the register has them all.
@@ -161,11 +186,20 @@ impl Record {
             None => self.runs.push(entry),
         }
     }
+
+    pub(crate) fn delete(&mut self, tombstone: Tombstone) {
+        self.change().deleted.insert(tombstone.run, tombstone);
+        self.runs.retain(|entry| entry.run() != tombstone.run);
+    }
 }
 
 impl Entry {
     pub fn run(&self) -> RunId {
         self.history.run
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.outcome == Outcome::Running && self.turn == Turn::Queued
     }
 
     /// `None` while the run catches up.
@@ -203,6 +237,8 @@ impl Entry {
             manifest: id,
             gvt,
             settled: manifest.id,
+            demand: manifest.summary().demand,
+            turn: old.map_or(Turn::Queued, |old| old.turn),
         }
     }
 
@@ -211,7 +247,7 @@ impl Entry {
         if self.outcome == Outcome::Finished && !reason.is_loss() {
             return self.clone();
         }
-        Self { outcome: Outcome::Stopped { reason }, decided_in: epoch, ..self.clone() }
+        Self { outcome: Outcome::Stopped { reason }, decided_in: epoch, turn: Turn::Queued, ..self.clone() }
     }
 }
 

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CutId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    PieceKind, PieceStore, RunId, Storage,
+    PieceKind, PieceStore, RunId, StopReason, Storage, Tombstone,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{ModelSpec, Scenario, TileGeometry, TileId};
+use tidewarp_model::{Scenario, TileId};
 
 use crate::agent::Merge;
 use crate::coordinator::planning::{Plan, PlanRequest};
+use crate::model_info::ModelInfo;
 use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -33,8 +34,8 @@ pub struct TaskResult {
 
 pub(crate) enum Task {
     TakeInventory(HistoryId),
-    BuildModel(Scenario),
     Plan(PlanRequest),
+    BuildModel { scenario: Scenario, budget_bytes: u64 },
     ReadManifest { run: RunId, id: CheckpointId },
     ReadScenario(PieceId),
     ReadPiece { piece: PieceId, to: Address },
@@ -45,12 +46,7 @@ pub(crate) enum Task {
     KeepManifest(Arc<Manifest>),
     Tidy { manifest: Arc<Manifest>, completeness: Completeness },
     TrySpace { bytes: usize },
-}
-
-#[derive(Clone)]
-pub(crate) struct ModelInfo {
-    pub spec: ModelSpec,
-    pub map: TileGeometry,
+    Delete(Vec<Tombstone>),
 }
 
 #[derive(Clone)]
@@ -62,8 +58,8 @@ pub(crate) enum TaskOutput {
         /// Why some of the run's files could not be read.
         unreadable: BTreeSet<String>,
     },
-    ModelInfo(Result<ModelInfo, String>),
     Plan(Plan),
+    ModelInfo(Result<ModelInfo, StopReason>),
     ForCoordinator(ToCoordinator),
     ForAgent(Address, ToAgent),
     /// A new piece for the copyset to keep, and the news of it for the coordinator.
@@ -82,7 +78,20 @@ pub(crate) enum TaskOutput {
         bytes: usize,
     },
     SpaceFound,
+    /// The tombstones that are now on the disk, which are none if it failed.
+    Deleted(Vec<Tombstone>),
     Trouble(String),
+}
+
+impl TaskOutput {
+    /// The run of which the task has put a file on the disk.
+    pub fn run_written(&self) -> Option<RunId> {
+        match self {
+            Self::ForCoordinator(ToCoordinator::Kept(piece)) => Some(piece.history.run),
+            Self::ManifestKept(manifest) => Some(manifest.history.run),
+            _ => None,
+        }
+    }
 }
 
 impl Task {
@@ -109,11 +118,10 @@ fn perform(
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
     Ok(match task {
         Task::TakeInventory(history) => take_inventory(store, epoch, history),
-        Task::BuildModel(scenario) => TaskOutput::ModelInfo(match catalog(&scenario) {
-            Ok(simulation) => Ok(ModelInfo { spec: simulation.spec(), map: simulation.map() }),
-            Err(error) => Err(error.to_string()),
-        }),
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
+        Task::BuildModel { scenario, budget_bytes } => {
+            TaskOutput::ModelInfo(ModelInfo::build(&scenario, catalog, budget_bytes))
+        }
         Task::ReadManifest { run, id } => {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(Arc::new(store.manifest(run, id)?)))
         }
@@ -158,6 +166,9 @@ fn perform(
             run: manifest.run(),
             removed: store.tidy(&manifest, completeness).unwrap_or_default(),
         },
+        Task::Delete(tombstones) => {
+            TaskOutput::Deleted(store.delete_runs(&tombstones).map_or(Vec::new(), |()| tombstones))
+        }
         Task::TrySpace { bytes } => {
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
         }

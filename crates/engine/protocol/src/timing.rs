@@ -71,6 +71,8 @@ pub const REST_WHILE_SHORT: Duration = ms(1000);
 pub const RECHECK: Duration = ms(10_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
 pub const DISK_RETRY: Duration = ms(5000);
+/// How long a deletion waits for enough disks to have it, before the client is told to ask again.
+pub const DELETION: Duration = ms(4000);
 
 // A running epoch.
 

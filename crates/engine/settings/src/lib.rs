@@ -13,6 +13,10 @@ use tidewarp_model::Time;
 pub struct Settings {
     /// Worker processes in all. `None` gives each machine one for each core.
     pub workers: Option<u32>,
+    /// The workers go on this many machines, the least busy ones. `None` is all of them.
+    pub machines: Option<u32>,
+    /// The run waits in the queue while this many others of about its size are running.
+    pub runs_at_once: u32,
     pub balancer: Metric,
     pub planner: Planner,
     pub placement: Placement,
@@ -42,6 +46,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             workers: None,
+            machines: None,
+            runs_at_once: 2,
             balancer: Metric::Committed,
             planner: Planner::default(),
             placement: Placement::Auto,
@@ -72,6 +78,8 @@ impl Settings {
         ];
         let rules = [
             (self.workers.is_none_or(|count| (1..=100_000).contains(&count)), "workers must be 1 to 100000"),
+            (self.machines != Some(0), "machines must be at least 1"),
+            ((1..=100).contains(&self.runs_at_once), "runs at once must be 1 to 100"),
             (self.memory >= 16 << 20, "memory must be at least 16MiB"),
             (self.copies >= 2, "copies must be at least 2"),
             (self.step != Some(0), "step must be at least 1"),

@@ -176,9 +176,14 @@ impl<'a> Chain<'a> {
         self.enter(Entry { name, ..entry.clone() }, Some(Place::Folder))
     }
 
-    /// Frees the copy of a run's tables that the folder has. No later run may read it.
+    /// Frees a run's tables, both in the folder and on the agents. No later run may read it.
     pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
+        if matches!(self.record.runs[position].place, Place::Agents | Place::AgentsAndFolder(_))
+            && let Err(error) = self.cluster()?.delete(id.parse()?)
+        {
+            note(format_args!("warning: run {id} is no longer needed, but could not be deleted: {error}"));
+        }
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
         remove_folder(&self.folder.path().join(copy_path(&entry.name)))

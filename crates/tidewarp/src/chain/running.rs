@@ -140,7 +140,7 @@ impl Chain<'_> {
         Ok(folder.into())
     }
 
-    fn cluster(&self) -> anyhow::Result<&Cluster> {
+    pub(super) fn cluster(&self) -> anyhow::Result<&Cluster> {
         if let Some(cluster) = self.cluster.get() {
             return Ok(cluster);
         }

@@ -3,10 +3,12 @@
 mod cancel;
 mod completions;
 mod credentials;
+mod delete;
 mod follow;
 pub mod report;
 mod resume;
 pub mod run;
+mod runs;
 mod salvage;
 mod status;
 mod verify;
@@ -42,6 +44,10 @@ enum Command<C: Commands> {
     Follow(follow::Options),
     /// Stops a run. What is saved stays, and `resume` can carry on from there
     Cancel(cancel::Options),
+    /// Lists a cluster's queued, running, finished and stopped runs
+    Runs(runs::Options),
+    /// Frees a finished or stopped run's disk space on every machine of a cluster. This cannot be undone
+    Delete(delete::Options),
     /// Reads saved results straight from surviving disks, with no cluster, and lists what is missing
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
@@ -68,6 +74,8 @@ impl<C: Commands> CommandLine<C> {
             Command::Status(options) => status::status(&options, &models),
             Command::Follow(options) => follow::follow(&options, &models),
             Command::Cancel(options) => cancel::cancel(&options),
+            Command::Runs(options) => runs::runs(&options),
+            Command::Delete(options) => delete::delete(&options),
             Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => verify::verify(options, &models),
             Command::Own(command) => command.carry_out(&models),

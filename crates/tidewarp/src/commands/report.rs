@@ -9,6 +9,9 @@ use crate::exit::Exit;
 use crate::progress::note;
 use crate::{Chain, Commands, Models};
 
+/// Planning a report takes memory in proportion to the model, so for one that the cluster may refuse it waits for the end.
+const MOST_LPS_PLANNED_EARLY: u32 = 50_000_000;
+
 #[derive(clap::Args)]
 pub struct Options {
     /// A results folder, of a run that has finished, has stopped or still goes on
@@ -66,6 +69,9 @@ impl AfterRun {
         models: &Models,
         simulate: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        if run.spec.lps > MOST_LPS_PLANNED_EARLY {
+            return self.wait_for(run, models, simulate);
+        }
         let follower = (!self.no_report).then(|| {
             let (run, hooks) = (run.clone(), models.hooks(&run.scenario));
             Follower::start(move || hooks.report(&run, &report::Options::default()))
@@ -98,9 +104,12 @@ impl AfterRun {
 
     /// The results are safe by now, so nothing here can fail the run.
     fn conclude(&self, run: &Run, own: impl FnOnce() -> anyhow::Result<Option<Box<dyn ModelReport>>>) {
-        let Ok(Some(Summary { warnings, .. })) = run.folder.summary() else { return };
+        let Ok(Some(Summary { warnings, reason, events_committed, .. })) = run.folder.summary() else {
+            return;
+        };
+        let never_began = reason.is_some() && events_committed == 0;
         let began = Instant::now();
-        if !self.no_report {
+        if !self.no_report && !never_began {
             match own().and_then(|own| report::write(run, &report::Options::default(), own, &warnings)) {
                 Ok(written) => {
                     let (page, seconds) = (written[0].display(), began.elapsed().as_secs_f64());

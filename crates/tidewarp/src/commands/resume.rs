@@ -100,7 +100,7 @@ impl Options {
                 *machines = self.engine.machines(&job.settings, *machines)?;
             }
             Engine::Cluster { urls, credentials, job } => {
-                job.settings = self.engine.settings(&job.settings)?;
+                job.settings = self.engine.cluster_settings(&job.settings)?;
                 *credentials = access.credentials(Some(credentials))?;
                 if !access.cluster.is_empty() {
                     urls.clone_from(&access.cluster);

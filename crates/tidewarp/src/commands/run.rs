@@ -126,6 +126,7 @@ impl Launcher {
             job.settings = engine.local_settings(spec)?;
             Ok(Engine::Local { machines: engine.machines(&job.settings, 0)?, job })
         } else {
+            job.settings = engine.cluster_settings(&job.settings)?;
             let credentials = access.credentials(None)?;
             // Refuses bad URLs or credentials before the folder is taken.
             access.cluster_agents(&access.cluster, &credentials)?;

@@ -36,7 +36,11 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
     let manifest = run.manifest().await.map_err(from_client)?;
     let (spec, gvt) = (&manifest.spec, manifest.published_gvt());
     let (state, reason) = manifest.outcome.state_and_reason();
-    let overview = if manifest.outcome == Outcome::Running { run.overview().await.ok() } else { None };
+    let is_queued =
+        manifest.outcome == Outcome::Running && run.status().await.map_err(from_client)?.state == "queued";
+    let state = if is_queued { "queued" } else { state };
+    let overview =
+        if manifest.outcome == Outcome::Running && !is_queued { run.overview().await.ok() } else { None };
     let moment = |time| format!("{} ({:.0}%)", spec.format_time(time), 100.0 * share_done(spec, time));
     let saved = gvt
         .map_or("not known yet: etcd lost its contents, and the run is catching up".into(), |gvt| {

@@ -80,6 +80,10 @@ impl Cluster {
         })
     }
 
+    pub fn delete(&self, id: RunId) -> Result<(), tidewarp_client::Error> {
+        self.runtime.block_on(Run { agents: self.agents.clone(), id }.delete())
+    }
+
     fn work_on<T>(&self, id: RunId, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
         self.runtime.block_on(async {
             let Some(local) = &self.local else { return work.await };

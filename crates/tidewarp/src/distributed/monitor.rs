@@ -38,6 +38,9 @@ impl<'a> Monitor<'a> {
         let mut progress =
             if is_brief { Progress::bar_only } else { Progress::new }(&self.watch.manifest().spec);
         let mut shown = Vec::new();
+        if self.run.status().await.is_ok_and(|status| status.state == "queued") {
+            note(format_args!("The run is queued behind others, and is safe on the cluster's disks."));
+        }
         loop {
             if let Ok(overview) = self.run.overview().await {
                 for incident in overview

@@ -24,9 +24,13 @@ pub struct EngineOptions {
     /// Worker processes in all [default: one for each core, or fewer for a small local run]
     #[arg(long, value_name = "N")]
     workers: Option<u32>,
-    /// Agents to start on this machine, each with a data folder of its own [default: as many as --copies]
-    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=1000), conflicts_with = "cluster")]
+    /// Agents to start on this machine, each with a data folder of its own [default: as many as --copies]. On a cluster,
+    /// how many of its machines run the workers [default: all]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=1000))]
     machines: Option<u32>,
+    /// Waits in a cluster's queue while this many other runs of about its size are running [default: 2]
+    #[arg(long, value_name = "N")]
+    runs_at_once: Option<u32>,
     /// What the balancer evens out [default: committed]
     #[arg(long, value_parser = one_of::<Metric>())]
     balancer: Option<Metric>,
@@ -75,6 +79,8 @@ impl EngineOptions {
     pub fn settings(&self, base: &Settings) -> anyhow::Result<Settings> {
         let settings = Settings {
             workers: self.workers.or(base.workers),
+            machines: base.machines,
+            runs_at_once: self.runs_at_once.unwrap_or(base.runs_at_once),
             balancer: self.balancer.unwrap_or(base.balancer),
             planner: self.planner.unwrap_or(base.planner),
             placement: self.placement.unwrap_or(base.placement),
@@ -102,6 +108,11 @@ impl EngineOptions {
             (tidewarp_process::machine_bytes() / 2).min(MOST_BYTES_SHARED) / u64::from(workers.max(1));
         let usual = Settings::default();
         self.settings(&Settings { workers: Some(workers), memory: usual.memory.max(share), ..usual })
+    }
+
+    /// On a cluster, `--machines` is a setting too.
+    pub fn cluster_settings(&self, base: &Settings) -> anyhow::Result<Settings> {
+        self.settings(&Settings { machines: self.machines.or(base.machines), ..base.clone() })
     }
 
     /// How many agents a local run has.

@@ -6,7 +6,7 @@ mod target;
 
 pub use access::Access;
 pub use engine::EngineOptions;
-pub use target::{Place, Target};
+pub use target::{AgentsOptions, Place, Target, run_in_url};
 
 use std::time::Duration;
 

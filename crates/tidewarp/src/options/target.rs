@@ -1,4 +1,4 @@
-//! Which run `status`, `follow` and `cancel` mean.
+//! Which agents a command is to ask, and which run `status`, `follow` and `cancel` mean.
 
 use tidewarp_checkpoint::RunId;
 use tidewarp_client::{Agents, Run};
@@ -17,11 +17,57 @@ pub struct Target {
     /// The run, if it is not the cluster's latest
     #[arg(long, value_name = "ID")]
     run: Option<RunId>,
+    #[command(flatten)]
+    agents: AgentsOptions,
+}
+
+#[derive(clap::Args)]
+pub struct AgentsOptions {
     /// For the http:// URL of a local run: the token in its cluster.json
     #[arg(long, env = "TIDEWARP_TOKEN", hide_env_values = true)]
     token: Option<String>,
     #[command(flatten)]
     access: Access,
+}
+
+impl AgentsOptions {
+    /// The agents named by a folder or by URLs, with any named by `--cluster`.
+    pub fn reach(&self, target: Option<&str>) -> anyhow::Result<Agents> {
+        if let Some(path) = target.filter(|target| !target.contains("://")) {
+            let folder = Folder::at(path);
+            let agents = self.of_folder(&folder, &Request::load(&folder)?.engine)?;
+            return agents.ok_or_else(|| Exit::BadInput.because(format!("{path} has no agents to ask")));
+        }
+        let urls = self.urls(target);
+        if urls.is_empty() {
+            Err(Exit::BadInput.because("give --cluster URL"))
+        } else if urls.iter().any(|url| url.starts_with("http://")) {
+            let refusal = || {
+                Exit::BadInput.because("an http:// URL is a local run's, and needs --token or TIDEWARP_TOKEN")
+            };
+            self.access.local_agents(&urls, self.token.as_ref().ok_or_else(refusal)?)
+        } else {
+            self.access.cluster_agents(&urls, &self.access.credentials(None)?)
+        }
+    }
+
+    fn urls(&self, target: Option<&str>) -> Vec<String> {
+        let named = target.iter().flat_map(|target| target.split(',')).map(String::from);
+        named.chain(self.access.cluster.clone()).collect()
+    }
+
+    fn of_folder(&self, folder: &Folder, engine: &Engine) -> anyhow::Result<Option<Agents>> {
+        match engine {
+            Engine::Cluster { urls, credentials, .. } => {
+                let urls = [&self.access.cluster[..], urls].concat();
+                self.access.cluster_agents(&urls, &self.access.credentials(Some(credentials))?).map(Some)
+            }
+            Engine::Local { .. } if folder.is_in_use()? => ClusterFile::read(folder)?
+                .map(|file| self.access.local_agents(&file.run_urls(), &file.token))
+                .transpose(),
+            _ => Ok(None),
+        }
+    }
 }
 
 pub enum Place {
@@ -44,41 +90,33 @@ impl Target {
     }
 
     fn find_through(&self, folder: Folder) -> anyhow::Result<Place> {
-        let (agents, job) = match Request::load(&folder)?.engine {
-            Engine::Cluster { urls, credentials, job } if !is_finished(&folder)? => {
-                let urls = [self.access.cluster.clone(), urls].concat();
-                (self.access.cluster_agents(&urls, &self.access.credentials(Some(&credentials))?)?, job)
-            }
-            Engine::Local { job, .. } if folder.is_in_use()? => match ClusterFile::read(&folder)? {
-                Some(file) => (self.access.local_agents(&file.run_urls(), &file.token)?, job),
-                None => return Ok(Place::Folder(folder)),
-            },
-            _ => return Ok(Place::Folder(folder)),
-        };
-        Ok(Place::Agents(Run { agents, id: job.run }))
+        let engine = Request::load(&folder)?.engine;
+        if matches!(engine, Engine::Cluster { .. }) && is_finished(&folder)? {
+            return Ok(Place::Folder(folder));
+        }
+        Ok(match self.agents.of_folder(&folder, &engine)?.zip(engine.job()) {
+            Some((agents, job)) => Place::Agents(Run { agents, id: job.run }),
+            None => Place::Folder(folder),
+        })
     }
 
     async fn find_by_url(&self) -> anyhow::Result<Run> {
-        let named = self.target.iter().flat_map(|target| target.split(',')).map(String::from);
-        let urls: Vec<String> = named.chain(self.access.cluster.clone()).collect();
-        let agents = if urls.iter().any(|url| url.starts_with("http://")) {
-            let refusal = || {
-                Exit::BadInput.because("an http:// URL is a local run's, and needs --token or TIDEWARP_TOKEN")
-            };
-            self.access.local_agents(&urls, self.token.as_ref().ok_or_else(refusal)?)?
-        } else {
-            self.access.cluster_agents(&urls, &self.access.credentials(None)?)?
-        };
-        let in_url = urls.iter().find_map(|url| Some(url.split_once("/runs/")?.1.trim_end_matches('/')));
+        let (agents, urls) =
+            (self.agents.reach(self.target.as_deref())?, self.agents.urls(self.target.as_deref()));
+        let in_url = urls.iter().find_map(|url| run_in_url(url).transpose());
         let id = match (self.run, in_url) {
             (Some(id), _) => id,
-            (None, Some(id)) => {
-                id.parse().map_err(|_| Exit::BadInput.because(format!("`{id}` is not a run's id")))?
-            }
+            (None, Some(id)) => id?,
             (None, None) => latest_run(&agents).await?,
         };
         Ok(Run { agents, id })
     }
+}
+
+pub fn run_in_url(url: &str) -> anyhow::Result<Option<RunId>> {
+    let Some((_, id)) = url.split_once("/runs/") else { return Ok(None) };
+    let id = id.trim_end_matches('/');
+    id.parse().map(Some).map_err(|_| Exit::BadInput.because(format!("`{id}` is not a run's id")))
 }
 
 fn is_finished(folder: &Folder) -> anyhow::Result<bool> {

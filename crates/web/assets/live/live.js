@@ -73,7 +73,7 @@ class Dashboard {
   }
 
   show(status, overview, tiles) {
-    const state = { running: "Running", finished: "Finished", stopped: "Stopped" }[status.state];
+    const state = { queued: "Queued", running: "Running", finished: "Finished", stopped: "Stopped" }[status.state];
     byId("state").textContent = state;
     byId("subtitle").textContent = `run ${status.run}`;
     const time = (value) => format.virtualTime(status, value);
@@ -239,12 +239,24 @@ function showSilence(error, dashboard) {
   warn(cause, dashboard ? " What is shown is the last that was heard." : "", ...ways);
 }
 
-/** Follows the run that the address names, or else the cluster's latest. */
+/** The runs that are running or queued, if there are any besides the one that is shown. */
+function showQueue(runs, shown) {
+  const unfinished = runs.filter(({ state }) => state === "running" || state === "queued");
+  const link = ({ run, state }) =>
+    Object.assign(element("a", `${run} (${state})`), { href: `#run=${run}`, onclick: () => fragment.set("run", run) });
+  byId("queue").hidden = unfinished.every(({ run }) => run === shown);
+  byId("queue").replaceChildren("On this cluster: ", ...unfinished.flatMap((run, index) => [index ? ", " : "", link(run)]));
+}
+
+/** Follows the run that the address names, or else the oldest that is running, or else the cluster's latest. */
 async function watch() {
   for (let dashboard; ; await new Promise((resolve) => setTimeout(resolve, POLL_MS))) {
     if (document.hidden) continue;
     try {
-      const run = fragment.get("run") ?? (await ask("/runs")).at(-1)?.run;
+      // A named run may be known while the list is not.
+      const runs = await (fragment.has("run") ? ask("/runs").catch(() => []) : ask("/runs"));
+      const run = fragment.get("run") ?? (runs.find(({ state }) => state === "running") ?? runs.at(-1))?.run;
+      showQueue(runs, run);
       if (!run) throw new Refusal(404, "no run has been submitted yet");
       const path = `/runs/${encodeURIComponent(run)}`;
       const status = await ask(path);

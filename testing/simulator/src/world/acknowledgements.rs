@@ -12,6 +12,7 @@ impl World<'_> {
         let run = match *command {
             Command::Submit { history, .. } => history.run,
             Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
+            Command::Delete { .. } => unreachable!("a deletion is checked apart"),
         };
         let shows_command = |machine: &&Machine| {
             let was_kept = |manifest: &&Manifest| {
@@ -36,7 +37,8 @@ impl World<'_> {
 
     /// `owed` were acknowledged before the question was asked.
     pub(super) fn check_list(&self, list: &RunList, record: &Record, owed: &[RunId]) {
-        for &run in owed.iter().filter(|&&run| !list.entries.iter().any(|entry| entry.run() == run)) {
+        let owed = owed.iter().filter(|run| !self.deletions.asked.contains(run));
+        for &run in owed.filter(|&&run| !list.entries.iter().any(|entry| entry.run() == run)) {
             let is_unheard = |machine: &Machine| list.unheard.contains(&machine.address);
             assert!(
                 self.witnesses(run, record).all(is_unheard),
@@ -46,21 +48,26 @@ impl World<'_> {
     }
 
     pub(super) fn check_denial(&self, why: &NoAnswer, run: RunId, record: &Record) {
+        assert_ne!(*why, NoAnswer::Deleted, "an agent says that run {run} was deleted");
         let is_denied = *why == NoAnswer::UnknownRun && self.witnesses(run, record).next().is_some();
         assert!(!is_denied, "an agent denied run {run}, which it had confirmed or published");
     }
 
-    /// The machines with a manifest of the run that this record had to ask, whether or not it can reach them. It cannot
-    /// know of one that is not a listed host, or that has been given another disk since, until that has had time to speak.
     fn witnesses(&self, run: RunId, record: &Record) -> impl Iterator<Item = &Machine> {
-        let born = self.checker.lineages[&record.lineage()];
-        let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
-            (id < self.plan.cluster.machines && machine.disk_changed_at <= born) || self.is_sound(machine)
-        });
-        owed.map(|(_, machine)| machine).filter(move |machine| {
+        self.owed_a_hearing(record).filter(move |machine| {
             self.checker
                 .manifests_of(run)
                 .any(|manifest| machine.disk.holds(&manifest_name(run, manifest.id)))
         })
+    }
+
+    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not a
+    /// listed host, or that has been given another disk since, until that has had time to speak.
+    pub(super) fn owed_a_hearing(&self, record: &Record) -> impl Iterator<Item = &Machine> {
+        let born = self.checker.lineages[&record.lineage()];
+        let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
+            (id < self.plan.cluster.machines && machine.disk_changed_at <= born) || self.is_sound(machine)
+        });
+        owed.map(|(_, machine)| machine)
     }
 }

@@ -41,6 +41,9 @@ impl World<'_> {
         let Some(agent) = self.agent(life) else { return };
         let task = agent.tasks.swap_remove(choice % agent.tasks.len());
         let result = self.run_task(life.machine, task);
+        if self.deadly_run.take_strike() {
+            return self.die_of_deadly_run(life.machine);
+        }
         let delay = self.rng.up_to(self.plan.cluster.task_time / 2);
         self.tell(delay, life, AgentInput::TaskDone(result));
     }
@@ -66,8 +69,8 @@ impl World<'_> {
                     self.send_message(life, machine_at(&to), message);
                 }
                 AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
-                AgentOutput::Order(order) => self.order_workers(life.machine, order),
-                AgentOutput::StopWorkers => self.stop_workers(life.machine, true),
+                AgentOutput::Order(epoch, order) => self.order_workers(life.machine, epoch, order),
+                AgentOutput::StopWorkers(epoch) => self.stop_workers(life.machine, Some(epoch), true),
                 AgentOutput::BlockingTask(task) => self.queue_task(life, task),
                 AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
                 AgentOutput::SwapRegister { expected, new } => {
@@ -75,8 +78,8 @@ impl World<'_> {
                 }
                 AgentOutput::Answer { request, result } => self.hear_answer(life.machine, request, result),
                 AgentOutput::Stopping { run: RUN, reason } => self.judge_stop(life.machine, &reason),
-                AgentOutput::Stopping { .. } => {}
                 AgentOutput::PartKept(_) => {}
+                AgentOutput::Stopping { run, reason } => self.note_other_stop(run, &reason),
                 AgentOutput::Published(manifest) => {
                     if manifest.id.sequence > 0 || manifest.outcome != Outcome::Running {
                         self.checker.logged.clear();

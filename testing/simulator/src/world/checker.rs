@@ -17,7 +17,7 @@ use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
 use tidewarp_rows::RowDigest;
 
-use super::machine::{Machine, MachineId};
+use super::machine::{Machine, MachineId, machine_at};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -51,6 +51,8 @@ pub struct Checker {
     epochs: Vec<EpochId>,
     /// For each epoch, the latest round, and the earliest time that any worker has reported in it.
     reported: BTreeMap<EpochId, (u64, Time)>,
+    /// The processes that have held office since the run last saved a new checkpoint.
+    pub coordinators: BTreeSet<(MachineId, u64)>,
     /// In the latest epoch.
     pub workers: u32,
 }
@@ -120,9 +122,11 @@ impl World<'_> {
         let (old, new) = (self.register.entry().cloned(), record.entry(RUN));
         let known = self.register.record.iter().flat_map(|old| &old.runs);
         assert!(
-            known.map(Entry::run).all(|run| record.entry(run).is_some()),
+            known.map(Entry::run).all(|run| record.entry(run).is_some() || record.deleted.contains_key(&run)),
             "a run has dropped out of the record"
         );
+        self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation));
+        self.check_queue(record);
         for other in record.runs.iter().filter(|entry| entry.run() != RUN) {
             self.check_named_gvt(other);
         }
@@ -147,6 +151,20 @@ impl World<'_> {
             self.check_saved(entry, saved);
         }
         self.checker.published = Some(manifest);
+    }
+
+    fn check_queue(&mut self, record: &Record) {
+        assert!(
+            record.deleted.keys().all(|run| self.deletions.asked.contains(run)),
+            "a run was deleted unasked"
+        );
+        let started =
+            record.runs.iter().filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued());
+        assert!(
+            started.count() <= self.plan.settings.runs_at_once as usize,
+            "too many runs are going at once"
+        );
+        self.mark_times(Mark::Queued, record.runs.iter().any(Entry::is_queued).into());
     }
 
     /// Says whether it has risen.
@@ -204,6 +222,9 @@ impl World<'_> {
         let went_back = self.checker.saved.as_ref().is_some_and(|last| last.gvt > saved.gvt);
         self.mark_times(Mark::WentBack, (went_back && entry.standing == Standing::CatchingUp).into());
         self.mark_times(Mark::Recomputing, (entry.standing == Standing::Recomputing).into());
+        if saved.id.sequence > 0 {
+            self.checker.coordinators.clear();
+        }
         self.mark(Mark::Published);
         self.checker.saved = Some(saved);
         if let Some(machine) = self.rng.pick_any(self.survivors()) {

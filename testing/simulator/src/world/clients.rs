@@ -29,6 +29,8 @@ pub struct Question {
     least_gvt: Option<Time>,
     /// How many runs had been acknowledged by then.
     owed: usize,
+    /// And how many deletions.
+    deleted: usize,
     record: Option<Box<Record>>,
 }
 
@@ -45,7 +47,17 @@ impl World<'_> {
         let Some(agent) = self.rng.pick_any(self.living_agents()) else { return };
         let (least_gvt, owed) = (self.checker.named_gvts.get(&RUN).copied(), self.checker.acknowledged.len());
         let delay = self.register_latency();
-        self.after(delay, Event::Read(Question { client, agent, least_gvt, owed, record: None }));
+        self.after(
+            delay,
+            Event::Read(Question {
+                client,
+                agent,
+                least_gvt,
+                owed,
+                deleted: self.deletions.acknowledged.len(),
+                record: None,
+            }),
+        );
     }
 
     pub(super) fn read_for(&mut self, question: Question) {
@@ -55,11 +67,12 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn answer(&mut self, Question { client, agent, least_gvt, owed, record }: Question) {
+    pub(super) fn answer(&mut self, Question { client, agent, least_gvt, owed, deleted, record }: Question) {
         let Some((agent, record)) = self.agent(agent).zip(record) else { return };
         let (answer, list) = (agent.state.published(&record, RUN), agent.state.all_published(&record));
         let owed = &self.checker.acknowledged[..owed];
         list.iter().for_each(|list| self.check_list(list, &record, owed));
+        list.iter().for_each(|list| self.check_deleted_stay_away(list, &record, deleted));
         let is_owed = least_gvt.is_some() || owed.contains(&RUN);
         match answer {
             Err(why) => {

@@ -63,7 +63,7 @@ impl World<'_> {
         }
         let fault = self.plan.faults[number].fault;
         let lengths = self.rng.pick(match fault {
-            Fault::LongAbsence => &[(60_000, 70_000)],
+            Fault::LongAbsence | Fault::DeadlyRun => &[(60_000, 70_000)],
             Fault::Blackout(_) => &[(2000, 8000), (8000, 20_000), (8000, 70_000)],
             _ => &[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)],
         });
@@ -104,7 +104,7 @@ impl World<'_> {
     fn inflict(&mut self, fault: Fault, victim: MachineId, until: Duration) -> Vec<MachineId> {
         let (everyone, epoch) = (self.survivors(), self.checker.epochs());
         let machine = &mut self.machines[victim];
-        let worker = self.rng.pick_any(machine.workers.iter().copied());
+        let worker = self.rng.pick_any(machine.workers.values().copied());
         match fault {
             Fault::SlowNetwork => extend(self.network.slow_until.entry(victim).or_default(), until),
             Fault::SlowDisk => extend(&mut machine.slow_disk_until, until),
@@ -146,7 +146,7 @@ impl World<'_> {
             }
             Fault::PausedAgent | Fault::PausedMachine => {
                 machine.agent.iter_mut().for_each(|agent| extend(&mut agent.paused_until, until));
-                for &pid in machine.workers.iter().filter(|_| fault == Fault::PausedMachine) {
+                for &pid in machine.workers.values().filter(|_| fault == Fault::PausedMachine) {
                     extend(&mut self.workers[pid].paused_until, until);
                 }
             }
@@ -186,6 +186,14 @@ impl World<'_> {
             Fault::Blackout(disks) => return self.black_out(disks, until),
             Fault::ReusedId => {
                 self.reuse_id();
+                return Vec::new();
+            }
+            Fault::DeadlyRun | Fault::Deletion => {
+                if fault == Fault::Deletion {
+                    self.delete_some_run()
+                } else {
+                    self.submit_deadly_run(until)
+                }
                 return Vec::new();
             }
             Fault::OldDisk => self.age_disk(victim, until),

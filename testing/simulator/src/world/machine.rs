@@ -1,5 +1,6 @@
 //! A machine: a disk, and an agent process that comes and goes.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,8 +30,8 @@ pub struct Machine {
     pub address: Address,
     pub disk: FakeDisk,
     pub agent: Option<AgentProcess>,
-    /// By slot, which is also the worker's port, so that workers of successive epochs share ports.
-    pub workers: Vec<Pid>,
+    /// By port. Each takes the lowest that is free, so that workers of successive epochs share ports.
+    pub workers: BTreeMap<u16, Pid>,
     pub work_time: Duration,
     pub is_destroyed: bool,
     pub down_until: Duration,
@@ -47,6 +48,8 @@ pub struct Machine {
     pub told_saved: Vec<Arc<Manifest>>,
     /// The files that its agents have deleted, each of which was found to have been replaced.
     pub tidied: BTreeSet<String>,
+    /// Of its latest agent.
+    pub incarnation: u64,
     lives: u32,
 }
 
@@ -91,7 +94,8 @@ impl World<'_> {
             return;
         }
         let store = PieceStore(&machine.disk);
-        let contents = store.remove_drafts().and_then(|()| store.summary()).expect("the disk can be listed");
+        let contents =
+            store.remove_leftovers().and_then(|()| store.summary()).expect("the disk can be listed");
         let build = machine.installed_build(id, self.now);
         let config = AgentConfig {
             address: machine.address.clone(),
@@ -101,8 +105,10 @@ impl World<'_> {
             cores: self.plan.cluster.cores,
             machine_timeout: MEMBER_SILENCE,
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
+            memory_bytes: 8 << 30,
+            budget_bytes: 512 << 20,
         };
-        machine.lives += 1;
+        (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);
         if machine.lives > 1 {
             machine.disturbed_until = machine.disturbed_until.max(self.now);
         }
@@ -129,7 +135,7 @@ impl World<'_> {
 
     /// Kills the agent and its workers, some tasks half done. Without power, nobody is told.
     pub(super) fn bring_down(&mut self, id: MachineId, until: Duration, has_power: bool) {
-        self.stop_workers(id, has_power);
+        self.stop_workers(id, None, has_power);
         let machine = &mut self.machines[id];
         machine.down_until = machine.down_until.max(until);
         self.calendar.add(until, Event::Boot(id));
@@ -137,6 +143,7 @@ impl World<'_> {
             let changes = self.rng.below(4);
             self.machines[id].disk.crash_after(Some(changes));
             self.run_task(id, task);
+            self.deadly_run.take_strike();
             self.machines[id].disk.crash_after(None);
             self.mark_times(Mark::TaskCutShort, (changes > 0).into());
         }

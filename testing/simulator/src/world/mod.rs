@@ -5,6 +5,8 @@ mod agents;
 mod builds;
 mod checker;
 mod clients;
+mod deadly_run;
+mod deletions;
 mod faults;
 mod folder;
 mod machine;
@@ -23,6 +25,8 @@ use std::time::Duration;
 
 use checker::Checker;
 use clients::{Client, Question};
+use deadly_run::DeadlyRun;
+use deletions::Deletions;
 use faults::FaultInjector;
 use machine::{Life, Machine, MachineId};
 use network::{Channel, Link, Network};
@@ -99,6 +103,8 @@ struct World<'a> {
     register: Register,
     clients: [Client; 2],
     operator: Operator,
+    deletions: Deletions,
+    deadly_run: DeadlyRun,
     injector: FaultInjector,
     checker: Checker,
     story: Story,
@@ -110,7 +116,12 @@ struct World<'a> {
 impl<'a> World<'a> {
     fn new(plan: Plan, script: &'a mut dyn Script, narrates: bool) -> Self {
         let (scenario, simulation) = (plan.subject.scenario.clone(), plan.subject.simulation.clone());
+        let deadly_run = DeadlyRun::default();
+        let trap = deadly_run.trap();
         let catalog: Catalog = Arc::new(move |asked| {
+            if trap(asked) {
+                return Ok(simulation.clone());
+            }
             assert_eq!(*asked, scenario, "the scenario has changed");
             Ok(simulation.clone())
         });
@@ -127,6 +138,8 @@ impl<'a> World<'a> {
             register: Register::default(),
             clients: [(); 2].map(|()| Client::new(&plan.subject.truth.spec)),
             operator: Operator::new(&plan),
+            deletions: Deletions::default(),
+            deadly_run,
             injector: FaultInjector::default(),
             checker: Checker::default(),
             story: Story::default(),

@@ -157,7 +157,7 @@ impl World<'_> {
 
     /// Whoever has the channel's port now, which may be a worker of a later epoch.
     pub(super) fn listener(&self, channel: Channel) -> Option<Pid> {
-        let pid = *self.machines[channel.machine].workers.get(usize::from(channel.port))?;
+        let pid = *self.machines[channel.machine].workers.get(&channel.port)?;
         self.workers[pid].state.is_some().then_some(pid)
     }
 

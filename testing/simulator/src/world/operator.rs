@@ -6,8 +6,10 @@ use std::time::Duration;
 use tidewarp_checkpoint::{
     CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
-use tidewarp_protocol::{AgentInput, Command, Refusal};
+use tidewarp_protocol::{AgentInput, Command, Entry, Refusal};
 
+use super::deadly_run::DEADLY_REQUEST;
+use super::deletions::DELETION_REQUEST;
 use super::machine::{Life, Machine, MachineId, machine_at};
 use super::stops::{CANCELLED, SETTLING};
 use super::{Event, RUN, World};
@@ -89,7 +91,11 @@ impl World<'_> {
     /// It is tried only once.
     pub(super) fn submit_other_run(&mut self) {
         let request = self.rng.word() | OTHER_RUN_REQUEST;
-        let command = submission(&self.plan, RunId(request));
+        let mut command = submission(&self.plan, RunId(request));
+        if let Command::Submit { first_tried_under, .. } = &mut command {
+            let Some(record) = &self.register.record else { return };
+            *first_tried_under = Some(record.lineage());
+        }
         if let Some(life) = self.find_coordinator() {
             self.tell(Duration::ZERO, life, AgentInput::Command { request, command });
         }
@@ -112,7 +118,7 @@ impl World<'_> {
     }
 
     /// As some agent sees it.
-    fn find_coordinator(&mut self) -> Option<Life> {
+    pub(super) fn find_coordinator(&mut self) -> Option<Life> {
         let asked = self.rng.pick_any(self.living_agents())?;
         let coordinator = machine_at(self.agent(asked)?.state.coordinator()?);
         self.machines[coordinator].life()
@@ -152,6 +158,7 @@ impl World<'_> {
             Command::Resume { recompute: false, .. } => "resume",
             Command::Resume { recompute: true, .. } => "recompute",
             Command::Cancel { .. } => "cancel",
+            Command::Delete { .. } => "delete",
         };
         self.narrate(format_args!("request {request} to m{}: {what}", life.machine));
         self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });
@@ -166,6 +173,8 @@ impl World<'_> {
             (OTHER_RUN_REQUEST.., Ok(())) => {
                 self.check_acknowledgement(&submission(&self.plan, RunId(request)))
             }
+            (DEADLY_REQUEST, _) => self.hear_of_deadly_run(&result),
+            (DELETION_REQUEST..REUSED_ID_REQUEST, _) => self.hear_of_deletion(request, &result),
             (..OTHER_RUN_REQUEST, Err(Refusal::Stopped(reason))) => self.check_reason(coordinator, reason),
             _ => {}
         }
@@ -175,8 +184,13 @@ impl World<'_> {
         match result {
             Err(Refusal::NotCoordinator) => self.operator.next_send = self.now,
             Err(Refusal::NotYet(_)) => self.hear_not_yet(),
-            Err(Refusal::Busy(other)) => assert_ne!(other, RUN, "the run was refused for its own sake"),
-            Err(refusal @ (Refusal::BadInput(_) | Refusal::OtherScenario(_) | Refusal::RecordFull)) => {
+            Err(
+                refusal @ (Refusal::BadInput(_)
+                | Refusal::OtherScenario(_)
+                | Refusal::RecordFull
+                | Refusal::Unfinished(_)
+                | Refusal::Deleted(_)),
+            ) => {
                 panic!("a good command was refused: {refusal}")
             }
             result => {
@@ -211,17 +225,27 @@ impl World<'_> {
         }
     }
 
+    /// Whether the run is queued behind others that leave it no room.
+    fn waits_its_turn(&self) -> bool {
+        let runs = self.register.record.iter().flat_map(|record| &record.runs);
+        let started = runs.filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued()).count();
+        self.register.entry().is_some_and(Entry::is_queued)
+            && started >= self.plan.settings.runs_at_once as usize
+    }
+
     fn is_running(&self) -> bool {
         self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running)
     }
 
-    fn is_settled(&self) -> bool {
+    pub(super) fn is_settled(&self) -> bool {
         self.is_calm() && self.now >= self.injector.calm_at + SETTLING
     }
 
     pub(super) fn review(&mut self) {
         self.after(REVIEW_INTERVAL, Event::Review);
         self.send_command();
+        self.review_deletions();
+        self.review_deadly_run();
         let published = self.checker.published.clone();
         let saved_time = self.checker.saved.as_ref().map_or(0, |manifest| manifest.gvt);
         if saved_time != self.operator.progress.0 {
@@ -258,7 +282,7 @@ impl World<'_> {
             waited < LONGEST_WAIT * (1 + u32::from(self.checker.resting_since.is_some())),
             "the cluster is stuck"
         );
-        if !self.is_running() || (self.now > since + SETTLING && !self.can_go_on()) {
+        if !self.is_running() || self.waits_its_turn() || (self.now > since + SETTLING && !self.can_go_on()) {
             self.operator.excused_at = self.now;
         }
         let stall = self.now - since.max(self.operator.excused_at);

@@ -27,10 +27,13 @@ impl World<'_> {
         assert!(is_news || self.script.has_tampered(), "m{machine} logs the same fault again: {line}");
     }
 
-    /// Ends the seed, or first waits for the register to be left alone.
+    /// Ends the seed once every other run has ended and every deletion is complete, or first waits for the register to be left alone.
     pub(super) fn end_at_rest(&mut self, ending: Ending) {
         let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
-        if !self.plan.seed.is_multiple_of(ONE_IN) || runs.any(|entry| entry.outcome == Outcome::Running) {
+        if runs.any(|entry| entry.outcome == Outcome::Running) || !self.are_deletions_complete() {
+            return;
+        }
+        if !self.plan.seed.is_multiple_of(ONE_IN) {
             return self.end(ending);
         }
         let since = *self.checker.resting_since.get_or_insert(self.now);

@@ -1,21 +1,28 @@
-//! What the system may delete: only what a checkpoint that it has just saved replaces.
+//! What the system may delete: only what a checkpoint that it has just saved replaces, and what a user has asked it to.
 
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Manifest, PieceId, manifest_name};
+use tidewarp_checkpoint::{Manifest, PieceId, RunId, Tombstone, manifest_name};
 use tidewarp_protocol::Entry;
 
 use super::machine::MachineId;
 use super::{RUN, World};
+use crate::Mark;
 
 impl World<'_> {
     /// Only what the machine's own agent was told is saved counts as a replacement. A checkpoint that was complete long
     /// ago, elsewhere, may have had its last copy here.
-    pub(super) fn check_removals(&self, machine: MachineId, removed: &[String]) {
+    pub(super) fn check_removals(&mut self, machine: MachineId, removed: &[String]) {
+        let is_of = |name: &String, run: &RunId| {
+            name.starts_with(&run.to_string()) && Tombstone::parse(name).is_none()
+        };
+        let is_late =
+            removed.iter().any(|name| self.deletions.acknowledged.iter().any(|run| is_of(name, run)));
+        self.mark_times(Mark::DeletedLate, is_late.into());
         let (checker, told) = (&self.checker, &self.machines[machine].told_saved);
         let complete = || told.iter().filter(|new| new.run() != RUN || checker.complete.contains(&new.id));
         let lists = |manifest: &Manifest, piece| manifest.pieces().any(|listed| listed.id == piece);
-        for name in removed {
+        for name in removed.iter().filter(|name| !self.deletions.asked.iter().any(|run| is_of(name, run))) {
             let is_allowed = if let Some(piece) = PieceId::parse(name) {
                 let replaces = |new: &Arc<Manifest>| {
                     new.history() == piece.history
@@ -36,7 +43,7 @@ impl World<'_> {
                     || self.register.record.iter().flat_map(|record| &record.runs).any(is_named);
                 (complete().any(covers) || told.iter().any(restates)) && !is_in_use
             } else {
-                true
+                Tombstone::parse(name).is_none()
             };
             assert!(is_allowed, "m{machine} deleted {name}, which nothing replaces");
         }

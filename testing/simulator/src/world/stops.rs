@@ -36,7 +36,17 @@ impl World<'_> {
                 subject.truth.fault.as_ref().is_some_and(|fault| *text == fault.to_string()),
             ),
             StopReason::NoRoom(_) => (Stop::NoRoom, self.is_short_of_memory()),
-            StopReason::TooFewMachines { .. } => (Stop::TooFewMachines, lacks_machines || may_be_wrong),
+            StopReason::CoordinatorsLost(count) => {
+                let is_lost = |&&(machine, incarnation): &&(MachineId, u64)| {
+                    let machine = &self.machines[machine];
+                    machine.incarnation != incarnation || !self.is_sound(machine) || is_alone
+                };
+                let lost = self.checker.coordinators.iter().filter(is_lost).count();
+                (Stop::CoordinatorsLost, *count >= 4 && lost >= *count as usize)
+            }
+            StopReason::TooFewMachines { .. } | StopReason::DisksFull { .. } => {
+                (Stop::TooFewMachines, lacks_machines || may_be_wrong)
+            }
             StopReason::MissingPieces { .. } | StopReason::MissingManifest { .. } => {
                 (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
             }

@@ -108,11 +108,12 @@ impl IndexMut<Pid> for Workers {
 impl World<'_> {
     pub(super) fn start_worker(&mut self, agent: Life, assignment: Assignment) {
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
-        let (epoch, id, port) = (assignment.epoch, assignment.worker, machine.workers.len() as u16);
+        let (epoch, id) = (assignment.epoch, assignment.worker);
+        let port = (0..u16::MAX).find(|port| !machine.workers.contains_key(port)).expect("a port is free");
         let worker =
             Worker::new(self.network.carry(assignment), &self.catalog, port).expect("a worker loads");
         let now = self.now + self.rng.millis(1..30);
-        machine.workers.push(pid);
+        machine.workers.insert(port, pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),
             machine: agent.machine,
@@ -138,8 +139,15 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn stop_workers(&mut self, machine: MachineId, has_power: bool) {
-        for pid in std::mem::take(&mut self.machines[machine].workers) {
+    /// Those of one epoch, or all.
+    fn workers_on(&self, machine: MachineId, epoch: Option<EpochId>) -> Vec<Pid> {
+        let all = self.machines[machine].workers.values().copied();
+        all.filter(|&pid| epoch.is_none_or(|epoch| self.workers[pid].epoch == epoch)).collect()
+    }
+
+    pub(super) fn stop_workers(&mut self, machine: MachineId, epoch: Option<EpochId>, has_power: bool) {
+        for pid in self.workers_on(machine, epoch) {
+            self.machines[machine].workers.retain(|_, other| *other != pid);
             self.workers.notices.empty(pid);
             self.end_worker(pid, has_power);
         }
@@ -158,9 +166,13 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn order_workers(&mut self, machine: MachineId, mut order: Order) {
-        for slot in 0..self.machines[machine].workers.len() {
-            let pid = self.machines[machine].workers[slot];
+    pub(super) fn order_workers(&mut self, machine: MachineId, epoch: EpochId, mut order: Order) {
+        let pids = self.workers_on(machine, Some(epoch));
+        self.mark_times(
+            Mark::RunsOverlap,
+            (!pids.is_empty() && pids.len() < self.machines[machine].workers.len()).into(),
+        );
+        for (slot, pid) in pids.into_iter().enumerate() {
             if let (Order::Poll(poll), 0) = (&mut order, slot) {
                 self.check_gvt(self.workers[pid].epoch, poll);
                 *poll = self.with_scripted_moves(self.workers[pid].epoch, poll);

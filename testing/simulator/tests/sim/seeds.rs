@@ -35,7 +35,10 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         ReusedIdRefused,
         Rested,
     ];
-    for mark in [&endings[..], &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat() {
+    let sharing = [Queued, RunsOverlap, Deleted, DeletedLate, DeadlyRunStopped];
+    for mark in
+        [&endings[..], &sharing, &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat()
+    {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }
 }

@@ -79,8 +79,7 @@ impl Driver {
     fn take(&mut self, event: Event) {
         let now = self.began.elapsed();
         let input = match event {
-            Event::FromWorker { generation, .. } if generation != self.io.workers.generation => return,
-            Event::Input(input) | Event::FromWorker { input, .. } => input,
+            Event::Input(input) => input,
             Event::Command(command, answer) => {
                 self.requests += 1;
                 self.unanswered.retain(|_, answer| !answer.is_closed());
@@ -103,8 +102,8 @@ impl Driver {
                     }
                 }
                 AgentOutput::StartWorker(assignment) => io.workers.start(assignment),
-                AgentOutput::Order(order) => io.workers.order(&order),
-                AgentOutput::StopWorkers => io.workers.stop(),
+                AgentOutput::Order(epoch, order) => io.workers.order(epoch, &order),
+                AgentOutput::StopWorkers(epoch) => io.workers.stop(epoch),
                 AgentOutput::BlockingTask(task) => {
                     let (disk, catalog) = (io.disk.clone(), io.catalog.clone());
                     let done = io.tasks.spawn_blocking(move || task.run(&*disk, &catalog));

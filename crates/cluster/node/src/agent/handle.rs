@@ -17,7 +17,6 @@ type Question = Box<dyn FnOnce(&Agent) + Send>;
 
 pub(crate) enum Event {
     Input(AgentInput),
-    FromWorker { generation: u64, input: AgentInput },
     Command(Command, oneshot::Sender<Result<(), Refusal>>),
     Inspect(Question),
 }
@@ -88,5 +87,22 @@ pub(crate) struct Pids(Arc<Mutex<BTreeSet<u32>>>);
 impl Pids {
     pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<u32>> {
         self.0.lock().expect("nothing panics while holding the lock")
+    }
+
+    pub(crate) fn list(&self, pid: u32) -> ListedPid {
+        self.lock().insert(pid);
+        ListedPid { list: self.clone(), pid }
+    }
+}
+
+/// Takes its id off the list when it is dropped.
+pub(crate) struct ListedPid {
+    list: Pids,
+    pid: u32,
+}
+
+impl Drop for ListedPid {
+    fn drop(&mut self) {
+        self.list.lock().remove(&self.pid);
     }
 }

@@ -57,6 +57,9 @@ pub struct AgentOptions {
     /// The least silence, in milliseconds, for which a machine at work is taken for lost [default: 400]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(300..=6000))]
     pub machine_timeout: Option<u64>,
+    /// What the agent itself may use, apart from its workers
+    #[arg(long, default_value = "512MiB", value_name = "SIZE")]
+    pub memory: bytesize::ByteSize,
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     pub log_format: LogFormat,
     /// For a cluster within one machine: a locked file in this folder stands in for etcd, and the API is plain HTTP

@@ -1,4 +1,4 @@
-//! Submitting, cancelling and resuming. Whichever agent is asked has the coordinator do it.
+//! Submitting, cancelling, resuming and deleting. Whichever agent is asked has the coordinator do it.
 
 use std::time::Duration;
 
@@ -56,6 +56,14 @@ pub(super) async fn cancel(
     api.command(Command::Cancel { run, reason }, &request).await
 }
 
+pub(super) async fn delete(
+    State(api): Shared,
+    Run(run): Run,
+    request: BufferedRequest,
+) -> Result<Response, Failure> {
+    api.command(Command::Delete { run }, &request).await
+}
+
 pub(super) async fn resume(
     State(api): Shared,
     Run(run): Run,
@@ -101,7 +109,10 @@ impl Api {
         };
         let status = match refusal {
             Refusal::NotCoordinator | Refusal::NotYet(_) => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::Busy(_) | Refusal::OtherScenario(_) | Refusal::RecordFull => StatusCode::CONFLICT,
+            Refusal::Unfinished(_)
+            | Refusal::Deleted(_)
+            | Refusal::OtherScenario(_)
+            | Refusal::RecordFull => StatusCode::CONFLICT,
             Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
             Refusal::Stopped(_) => StatusCode::GONE,

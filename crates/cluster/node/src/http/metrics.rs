@@ -45,7 +45,9 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         agent.traffic.links_broken.clone(),
     );
 
-    if let Some(overview) = agent.inspect(|agent| agent.overview()).await {
+    // Each name may be registered only once, so the figures are those of the run that began its epoch last.
+    let overviews = agent.inspect(|agent| agent.overviews()).await;
+    if let Some(overview) = overviews.into_iter().max_by_key(|overview| overview.epoch) {
         let published = agent.published.borrow().clone().filter(|manifest| manifest.run() == overview.run);
         let of_run = registry
             .sub_registry_with_prefix("run")

@@ -81,7 +81,7 @@ fn router(api: Arc<Api>) -> Router {
     let guarded = Router::new()
         .route("/lineage", get(results::lineage))
         .route("/runs", get(results::list))
-        .route("/runs/{run}", get(results::status).put(commands::submit))
+        .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))
         .route("/runs/{run}/resume", post(commands::resume))
         .route("/runs/{run}/manifest", get(results::manifest))

@@ -72,6 +72,7 @@ impl Api {
         let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
         answer.map_err(|reason| match reason {
             NoAnswer::UnknownRun => Failure::not_found(format!("the cluster knows of no run {run}")),
+            NoAnswer::Deleted => Failure::not_found(format!("run {run} has been deleted")),
             _ => Failure::unsure(reason),
         })
     }

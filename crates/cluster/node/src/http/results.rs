@@ -22,7 +22,7 @@ fn describe(entry: &Entry) -> RunStatus {
     let (state, reason) = entry.outcome.state_and_reason();
     RunStatus {
         run: entry.run().to_string(),
-        state: state.into(),
+        state: if entry.is_queued() { "queued" } else { state }.into(),
         reason,
         published_gvt: entry.published_gvt(),
         catching_up: entry.published_gvt().is_none(),
@@ -59,6 +59,8 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response
         end: spec.end,
         time_of_day: spec.time_of_day,
         events_committed: manifest.events_committed,
+        digest: format!("{:016x}", tidewarp_rows::run_digest(manifest.digests())),
+        event_digest: format!("{:016x}", manifest.event_digest),
         tables: tables.collect(),
     };
     Ok(Json(details).into_response())

@@ -43,10 +43,7 @@ pub(super) async fn overview(
     Run(run): Run,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    api.ask_coordinator(run, &request, Json, move |agent| {
-        agent.overview().filter(|overview| overview.run == run)
-    })
-    .await
+    api.ask_coordinator(run, &request, Json, move |agent| agent.overview(run)).await
 }
 
 pub(super) async fn tiles(
@@ -54,10 +51,7 @@ pub(super) async fn tiles(
     Run(run): Run,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    let look = move |agent: &Agent| {
-        agent.overview().filter(|overview| overview.run == run).and_then(|_| agent.tile_map())
-    };
-    api.ask_coordinator(run, &request, Json, look).await
+    api.ask_coordinator(run, &request, Json, move |agent| agent.tile_map(run)).await
 }
 
 #[derive(Deserialize)]

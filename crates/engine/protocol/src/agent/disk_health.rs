@@ -40,6 +40,11 @@ impl DiskHealth {
         self.fault = None;
     }
 
+    /// Space may just have been freed.
+    pub fn test_soon(&mut self, now: Duration) {
+        self.fault.iter_mut().for_each(|fault| fault.test_at = now);
+    }
+
     pub fn test_due(&mut self, now: Duration) -> Option<Task> {
         let fault = self.fault.as_mut().filter(|fault| now >= fault.test_at)?;
         fault.test_at = now + DISK_RETRY;

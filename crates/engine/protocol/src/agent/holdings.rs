@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{CheckpointId, ManifestSummary, PieceId, RunId};
+use tidewarp_checkpoint::{CheckpointId, ManifestSummary, PieceId, RunId, Tombstone};
 
 use crate::{Entry, HoldingsUpdate, Inventory, Record, RunHoldings, Standing};
 
@@ -23,10 +23,21 @@ struct Run {
 }
 
 impl Holdings {
-    pub fn new(manifests: Vec<ManifestSummary>) -> Self {
+    pub fn new(manifests: Vec<ManifestSummary>, tombstones: Vec<Tombstone>) -> Self {
         let mut holdings = Self { runs: BTreeMap::new(), version: 1 };
         manifests.into_iter().for_each(|manifest| holdings.add_manifest(manifest));
+        tombstones.into_iter().for_each(|tombstone| holdings.add_tombstone(tombstone));
         holdings
+    }
+
+    pub fn add_tombstone(&mut self, tombstone: Tombstone) {
+        let run = self.change(tombstone.run);
+        let told = RunHoldings { tombstone: Some(tombstone), manifests: Vec::new(), ..run.told };
+        *run = Run { told, changed_at: run.changed_at, ..Run::default() };
+    }
+
+    pub fn tombstone(&self, run: RunId) -> Option<Tombstone> {
+        self.runs.get(&run)?.told.tombstone
     }
 
     pub fn since(&self, version: u64) -> HoldingsUpdate {
@@ -86,7 +97,8 @@ impl Holdings {
         let is_foreign = |manifest: &ManifestSummary| {
             manifest.id.epoch.lineage != record.lineage() || record.has_forgotten(manifest.id.epoch)
         };
-        let entered: BTreeSet<RunId> = record.runs.iter().map(Entry::run).collect();
+        let entered: BTreeSet<RunId> =
+            record.runs.iter().map(Entry::run).chain(record.deleted.keys().copied()).collect();
         self.runs
             .keys()
             .copied()

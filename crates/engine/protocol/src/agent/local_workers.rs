@@ -115,7 +115,7 @@ impl LocalWorkers {
             self.cuts = Some(BTreeMap::new());
         }
         self.await_answers(now + self.work.settings.worker_timeout);
-        outbox.push(AgentOutput::Order(Order::Poll(poll)));
+        outbox.push(AgentOutput::Order(self.epoch, Order::Poll(poll)));
     }
 
     pub fn overdue(&self, now: Duration) -> Option<WorkerId> {

@@ -69,7 +69,7 @@ impl Member {
     pub fn leave(&mut self, outbox: &mut Outbox) {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
         if self.local_workers.take().is_some() {
-            outbox.push(AgentOutput::StopWorkers);
+            outbox.push(AgentOutput::StopWorkers(self.epoch));
         }
     }
 
@@ -158,6 +158,7 @@ impl Member {
         match output {
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
+            | TaskOutput::Deleted(_)
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}
@@ -205,7 +206,7 @@ impl Member {
                     work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
             }
             Broadcast::Go { ports } if self.has_workers() => {
-                outbox.push(AgentOutput::Order(Order::Go { ports }))
+                outbox.push(AgentOutput::Order(self.epoch, Order::Go { ports }))
             }
             Broadcast::Go { .. } => {}
             Broadcast::Poll(poll) => self.poll(now, poll, tree.children(Some(rank)).len(), outbox),

@@ -1,6 +1,7 @@
 //! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
 
 mod builds;
+mod deleter;
 mod disk_health;
 mod heartbeat_timer;
 mod holdings;
@@ -16,12 +17,13 @@ use std::time::Duration;
 
 use builds::Builds;
 use bytes::Bytes;
+use deleter::Deleter;
 use disk_health::DiskHealth;
 use heartbeat_timer::HeartbeatTimer;
 use holdings::Holdings;
 use member::Member;
 use prober::Prober;
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, PieceKind, RunId};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, PieceKind, RunId, Tombstone};
 use tidewarp_model::WorkerId;
 
 use crate::election::Election;
@@ -93,9 +95,10 @@ pub struct Agent {
     prober: Prober,
     /// The highest epoch that it has ever taken part in.
     epoch: EpochId,
-    /// Its part in the latest epoch of each run. At most one of them has workers.
+    /// Its part in the latest epoch of each run.
     members: BTreeMap<RunId, Member>,
     holdings: Holdings,
+    deleter: Deleter,
     disk: DiskHealth,
     /// A run for each tidying that is under way.
     tidying: Vec<RunId>,
@@ -116,7 +119,8 @@ impl Agent {
             prober: Prober::default(),
             epoch: disk.epoch,
             members: BTreeMap::new(),
-            holdings: Holdings::new(disk.manifests),
+            holdings: Holdings::new(disk.manifests, disk.tombstones),
+            deleter: Deleter::default(),
             disk: DiskHealth::default(),
             tidying: Vec::new(),
             addressee: None,
@@ -191,7 +195,11 @@ impl Agent {
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
             AgentInput::DamageFound { piece } => self.holdings.note_damage(piece),
-            AgentInput::CpuUsed { ns } => self.members.values_mut().for_each(|member| member.cpu_ns += ns),
+            AgentInput::CpuUsed { ns } => {
+                let busy: Vec<_> = self.members.values_mut().filter(|member| member.has_workers()).collect();
+                let share = ns / busy.len().max(1) as u64;
+                busy.into_iter().for_each(|member| member.cpu_ns += share);
+            }
         }
         self.settle(now);
     }
@@ -209,9 +217,10 @@ impl Agent {
     /// What a client may be told of a run. `record` must come from a read begun after the client asked.
     pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
         match record.entry(run) {
+            _ if self.tombstone(run).is_some() => Err(NoAnswer::Deleted),
             Some(entry) => self.vouch_for(entry),
             None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
-            None => Err(record.explain_absence()),
+            None => Err(record.explain_absence(run)),
         }
     }
 
@@ -224,21 +233,32 @@ impl Agent {
             Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
             _ => return Err(NoAnswer::CensusUnderWay),
         };
-        let entries = record.runs.iter().map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
+        let kept = record.runs.iter().filter(|entry| self.tombstone(entry.run()).is_none());
+        let entries = kept.map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
         Ok(RunList { entries, unheard })
     }
 
-    /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest run.
-    pub fn overview(&self) -> Option<Overview> {
-        self.election.coordinator()?.telemetry().overview()
+    /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest runs.
+    pub fn overview(&self, run: RunId) -> Option<Overview> {
+        self.election.coordinator()?.telemetry(run)?.overview()
     }
 
-    pub fn tile_map(&self) -> Option<TileMap> {
-        self.election.coordinator()?.telemetry().tile_map()
+    pub fn overviews(&self) -> Vec<Overview> {
+        self.election.coordinator().map_or(Vec::new(), |coordinator| coordinator.overviews())
+    }
+
+    pub fn tile_map(&self, run: RunId) -> Option<TileMap> {
+        self.election.coordinator()?.telemetry(run)?.tile_map()
     }
 
     pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {
-        self.election.coordinator().map_or(&[], |coordinator| coordinator.telemetry().timeline(run, from_row))
+        let telemetry = self.election.coordinator().and_then(|coordinator| coordinator.telemetry(run));
+        telemetry.map_or(&[], |telemetry| telemetry.timeline(from_row))
+    }
+
+    /// Whether or not it is on the disk yet.
+    fn tombstone(&self, run: RunId) -> Option<Tombstone> {
+        self.holdings.tombstone(run).or(self.deleter.tombstone(run))
     }
 
     fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
@@ -254,6 +274,9 @@ impl Agent {
         let address = self.config.address.clone();
         loop {
             self.send_heartbeat_if_due(now);
+            if let Some(task) = self.deleter.next_task() {
+                self.outbox.push(task.for_epoch(self.epoch));
+            }
             self.election.advance(now, &mut self.outbox);
             let Some(message) = self.outbox.loopback.pop_front() else { return };
             self.receive(now, &address, message);
@@ -273,6 +296,7 @@ impl Agent {
         let heartbeat = AgentHeartbeat {
             incarnation: self.config.incarnation,
             cores: self.config.cores,
+            memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
@@ -296,7 +320,9 @@ impl Agent {
             Message::Probe { probe, timeout, machines } => {
                 self.prober.start(now, probe, timeout, from, machines, outbox)
             }
-            Message::Enrol { epoch, history } if epoch > self.epoch => {
+            Message::Enrol { epoch, history }
+                if epoch > self.epoch && self.holdings.tombstone(history.run).is_none() =>
+            {
                 self.epoch = epoch;
                 if let Some(mut old) =
                     self.members.insert(history.run, Member::new(epoch, history, from.clone()))
@@ -322,6 +348,14 @@ impl Agent {
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
             self.holdings_told = version;
         }
+        for tombstone in heartbeat.to_delete {
+            if self.tombstone(tombstone.run).is_none() {
+                self.deleter.add(tombstone);
+            }
+            if let Some(mut member) = self.members.remove(&tombstone.run) {
+                member.leave(&mut self.outbox);
+            }
+        }
         for member in self.members.values_mut() {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
                 member.leave(&mut self.outbox);
@@ -335,11 +369,6 @@ impl Agent {
         if matches!(body, ToAgent::Broadcast(Broadcast::Poll(_))) {
             self.heartbeat.note_poll(now);
             self.election.hear_poll(now, &member.coordinator);
-        }
-        if matches!(body, ToAgent::Broadcast(Broadcast::Begin { work: Some(_), .. })) {
-            let others =
-                self.members.values_mut().filter(|other| other.epoch != epoch && other.has_workers());
-            others.for_each(|other| other.leave(outbox));
         }
         let is_dismissal = matches!(body, ToAgent::Broadcast(Broadcast::Dismiss));
         let saved = self.members.get_mut(&run).and_then(|member| member.receive(now, from, body, outbox));
@@ -362,6 +391,10 @@ impl Agent {
 
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
     fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output }: TaskResult) {
+        // A write that was under way when its run was deleted may have outlasted the deletion.
+        if let Some(tombstone) = output.run_written().and_then(|run| self.tombstone(run)) {
+            return self.deleter.add(tombstone);
+        }
         match &mut output {
             TaskOutput::Inventory { run, inventory, unreadable } => {
                 self.holdings.log_unreadable(*run, std::mem::take(unreadable));
@@ -389,6 +422,14 @@ impl Agent {
             }
             TaskOutput::DiskFault { reason, bytes } => self.disk.note_fault(now, reason.clone(), *bytes),
             TaskOutput::SpaceFound => self.disk.note_recovery(),
+            TaskOutput::Deleted(tombstones) => {
+                self.deleter.note_done();
+                for tombstone in tombstones {
+                    self.holdings.add_tombstone(*tombstone);
+                    self.heartbeat.bring_forward(now);
+                    self.disk.test_soon(now);
+                }
+            }
             _ => {}
         }
         match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {

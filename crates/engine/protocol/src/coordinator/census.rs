@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{EpochId, Lineage, ManifestSummary, Outcome, RunId};
 
 use super::roster::Roster;
-use crate::{Census, Entry, Record, Standing};
+use crate::{Census, Entry, Record, Standing, Turn};
 
 /// Takes in what the machines have lately said of these runs, and names those whose entries have changed.
 pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<RunId>) -> Vec<RunId> {
@@ -18,6 +18,7 @@ pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<
         let found: Vec<_> = roster.manifests(run).filter(|found| found.id.epoch.lineage != lineage).collect();
         let submitted_in = found.first()?.submitted_in;
         let entry = match record.entry(run) {
+            None if record.deleted.contains_key(&run) => return None,
             None => first_entry(&found)?,
             Some(old) => revised_entry(old, &found, lineage)?,
         };
@@ -60,7 +61,7 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
     let copies = found().filter(|found| found.id == furthest.id).count();
     let is_finished = furthest.outcome == Outcome::Finished;
     // Otherwise the power may have failed as it was being written, and a repair must first copy it.
-    let is_confirmed = is_finished && copies >= furthest.copies as usize;
+    let is_confirmed = is_finished && copies >= furthest.demand.copies as usize;
     Some(Entry {
         history,
         outcome: if is_finished { Outcome::Finished } else { unproven(&latest.outcome) },
@@ -69,6 +70,8 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
         manifest: furthest.id,
         gvt: furthest.gvt,
         settled: furthest.id,
+        demand: latest.demand,
+        turn: Turn::Queued,
     })
 }
 

@@ -31,7 +31,13 @@ impl Coordinator {
                 ));
             }
             Command::Submit { history, scenario, settings, first_tried_under } => {
-                let is_first_life = first_tried_under.is_none_or(|then| then == self.record.lineage());
+                let is_first_life = match first_tried_under {
+                    Some(lineage) => lineage == self.record.lineage(),
+                    // It may be a repeat too, of a run that only an unheard host has.
+                    None => {
+                        !matches!(&self.record.census, Census::Incomplete { unheard } if !unheard.is_empty())
+                    }
+                };
                 let standing = if is_first_life { Standing::Current } else { Standing::CatchingUp };
                 (history.run, self.submit(now, history, Intent::Submit { scenario, settings, standing }))
             }
@@ -45,6 +51,10 @@ impl Coordinator {
                 )
             }
             Command::Cancel { run, reason } => (run, self.cancel(now, run, reason, outbox)),
+            Command::Delete { run } => match self.delete(now, request, run, outbox) {
+                Ok(()) => return,
+                Err(refusal) => (run, Err(refusal)),
+            },
         };
         match accepted {
             Ok(Accepted::AwaitsJob) => self.requests.push((run, request)),
@@ -52,8 +62,9 @@ impl Coordinator {
         }
     }
 
-    fn known(&self, run: RunId) -> Result<&Entry, Refusal> {
-        self.record.entry(run).ok_or_else(|| match self.record.explain_absence() {
+    pub(super) fn known(&self, run: RunId) -> Result<&Entry, Refusal> {
+        self.record.entry(run).ok_or_else(|| match self.record.explain_absence(run) {
+            NoAnswer::Deleted => Refusal::Deleted(run),
             NoAnswer::UnknownRun => Refusal::UnknownRun(run),
             unsure => Refusal::NotYet(unsure.to_string()),
         })
@@ -71,6 +82,7 @@ impl Coordinator {
     fn submit(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         let run = history.run;
         match (self.record.entry(run), self.jobs.get(&run)) {
+            _ if self.record.deleted.contains_key(&run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
             // It was found on the disks, and perhaps on only one.
             (Some(entry), _) if entry.standing == Standing::CatchingUp && !self.is_own(entry.manifest) => {
@@ -90,14 +102,9 @@ impl Coordinator {
         if let Some(Err(reason)) = intent.settings().map(Settings::check) {
             return Err(Refusal::BadInput(reason.into()));
         }
-        let job = self.jobs.values().find_map(|job| if let Job::Run(job) = job { Some(job) } else { None });
-        let busy_with = job.map(RunJob::run).or(self.record.running().map(Entry::run));
-        if let Some(other) = busy_with.filter(|&other| other != history.run) {
-            return Err(Refusal::Busy(other));
-        }
-        match job {
-            Some(job) if job.has_done(&intent) => return Ok(Accepted::Done),
-            Some(job) if job.intends(&intent) => {}
+        match self.jobs.get(&history.run) {
+            Some(Job::Run(job)) if job.has_done(&intent) => return Ok(Accepted::Done),
+            Some(Job::Run(job)) if job.intends(&intent) => {}
             _ => {
                 self.answer(
                     history.run,
@@ -122,7 +129,7 @@ impl Coordinator {
             if self.record.entry(run).is_none() && matches!(job.stage, Stage::Active(_)) {
                 return Err(Refusal::NotYet("the run is just beginning".into()));
             }
-            self.jobs.remove(&run);
+            self.end_job(run);
             self.answer(run, Err(Refusal::Stopped(reason.clone())));
             self.repairs.add(now, run);
         }

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId, StopReason};
+use tidewarp_checkpoint::{Address, Demand, EpochId, StopReason};
 
+use super::queue::Queue;
 use super::roster::Roster;
 use super::telemetry::Telemetry;
 use crate::outbox::Outbox;
@@ -16,11 +17,14 @@ pub struct JobContext<'a> {
     pub is_review_due: bool,
     /// Epochs are claimed one at a time, so that agents hear of them in order.
     pub may_claim: bool,
+    /// The memory that the coordinator's agent may use.
+    pub budget_bytes: u64,
     /// What the coordinator wants the register to hold.
     pub record: &'a Record,
     /// What the register is known to hold.
     pub recorded: &'a Record,
     pub roster: &'a Roster,
+    pub queue: &'a Queue,
     pub telemetry: &'a mut Telemetry,
     pub outbox: &'a mut Outbox,
     pub events: Vec<JobEvent>,
@@ -31,6 +35,10 @@ pub enum JobEvent {
     /// The machines have been asked for their inventories, which will show any damage done before now.
     Enrolling,
     LeftOutMachine,
+    /// The coordinator is about to build the run's model and start it.
+    Attempt,
+    /// The run has workers on these machines.
+    Started(Demand, Vec<Address>),
     Enter(Entry),
     /// The epoch's opening manifest is saved and recorded, and with it whatever a client had asked for.
     Opened,

@@ -43,7 +43,7 @@ enum Phase {
         rounds: Rounds,
     },
     Running(Rounds),
-    /// There are no workers. The epoch ends when its opening manifest is saved.
+    /// There are no workers, for the run is over, stopped or queued. The epoch ends when its opening manifest is saved.
     RepairOnly,
     /// A checkpoint has been saved for this machine's sake, and the next epoch is to take it in.
     Admitting(Address),
@@ -198,7 +198,7 @@ impl Epoch {
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
         self.schedule.note_published(context.now);
         self.members.broadcast(&Broadcast::Saved(manifest.id, self.copies.completeness()), context);
-        if manifest.outcome != Outcome::Running {
+        if manifest.outcome != Outcome::Running || matches!(self.phase, Phase::RepairOnly) {
             self.members.broadcast(&Broadcast::Dismiss, context);
         } else if let Some(newcomer) = self.members.newcomer.take_if(|_| manifest.id.sequence > 0) {
             self.phase = Phase::Admitting(newcomer);

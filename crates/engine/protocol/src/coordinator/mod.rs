@@ -1,18 +1,20 @@
 //! The coordinator: the role of one elected agent. It touches no event and no row.
 //!
 //! It keeps three things apart. The [`roster`] knows which machines are alive and what they hold. A [`run_job`] carries
-//! a run to its end, and a [`repair_job`] restores the copies of a run that is not running, without disturbing one that
+//! a run to its end once the [`queue`] lets it start, and a [`repair_job`] restores the copies of a run that is not running, without disturbing one that
 //! is. A job works in epochs. Each begins with a [`recovery`], which finds the machines and the checkpoint to start
 //! from, and then the [`epoch`] itself polls for GVT and saves checkpoints. Whatever goes wrong, the answer is a new
 //! epoch.
 //!
 //! Jobs only read the record and the roster. They report what they decide as [`JobEvent`]s, which are applied here.
 
+mod attempts;
 mod census;
 mod checkpoint;
 mod commands;
 mod context;
 mod cut_schedule;
+mod deletion;
 mod epoch;
 mod gvt;
 mod job;
@@ -22,6 +24,7 @@ mod pace;
 mod part_orders;
 pub(crate) mod planning;
 mod publication;
+mod queue;
 mod recovery;
 mod repair_job;
 mod repair_queue;
@@ -32,33 +35,41 @@ mod stage;
 mod telemetry;
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use context::{JobContext, JobEvent};
+use deletion::Deletion;
 use job::Job;
+use queue::Queue;
 use repair_queue::RepairQueue;
 use roster::Roster;
 use run_job::{Intent, RunJob};
 use telemetry::Telemetry;
-use tidewarp_checkpoint::{Address, EpochId, Lineage, RunId};
+use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason};
 
+use crate::model_info::ModelInfo;
 use crate::outbox::Outbox;
-use crate::task::ModelInfo;
 use crate::{
     AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Entry, HoldingsUpdate, LeaderHeartbeat,
-    Message, Record, Refusal, ToAgent, timing,
+    Message, Overview, Record, Refusal, ToAgent, Turn, timing,
 };
+
+/// The timelines of this many runs are kept after their end, for their clients to fetch.
+const ENDED_RUNS_NOTED: usize = 8;
 
 pub(crate) struct Coordinator {
     /// What it wants the register to hold.
     record: Record,
+    budget_bytes: u64,
     roster: Roster,
-    telemetry: Telemetry,
-    /// At most one is a run's. The others are repairs.
+    queue: Queue,
+    telemetry: BTreeMap<RunId, Telemetry>,
     jobs: BTreeMap<RunId, Job>,
     repairs: RepairQueue,
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
+    deletions: Vec<Deletion>,
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
@@ -77,11 +88,14 @@ impl Coordinator {
     ) -> Self {
         let coordinator = Self {
             record,
+            budget_bytes: config.budget_bytes,
             roster: Roster::new(now, config, predecessor),
-            telemetry: Telemetry::default(),
+            queue: Queue::default(),
+            telemetry: BTreeMap::new(),
             jobs: BTreeMap::new(),
             repairs: RepairQueue::default(),
             requests: Vec::new(),
+            deletions: Vec::new(),
             answers: Vec::new(),
             abdicating_until: None,
             is_review_due: true,
@@ -94,8 +108,12 @@ impl Coordinator {
         &self.record
     }
 
-    pub fn telemetry(&self) -> &Telemetry {
-        &self.telemetry
+    pub fn telemetry(&self, run: RunId) -> Option<&Telemetry> {
+        self.telemetry.get(&run)
+    }
+
+    pub fn overviews(&self) -> Vec<Overview> {
+        self.telemetry.values().filter_map(Telemetry::overview).collect()
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
@@ -109,6 +127,7 @@ impl Coordinator {
 
     pub fn resign(self, outbox: &mut Outbox) {
         let answered = self.answers.into_iter().map(|(_, request, _)| request);
+        let answered = answered.chain(self.deletions.into_iter().map(|deletion| deletion.request));
         for request in self.requests.into_iter().map(|(_, request)| request).chain(answered) {
             outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) });
         }
@@ -154,7 +173,7 @@ impl Coordinator {
         }
     }
 
-    pub fn take_model_info(&mut self, epoch: EpochId, info: Result<ModelInfo, String>) {
+    pub fn take_model_info(&mut self, epoch: EpochId, info: Result<ModelInfo, StopReason>) {
         if let Some(Job::Run(job)) = self.job_in(epoch) {
             job.take_model_info(info);
         }
@@ -170,8 +189,9 @@ impl Coordinator {
         let mut next = self.jobs.keys().next().copied();
         while let Some(run) = next {
             self.advance_job(now, run, is_review_due, recorded, outbox);
-            next = self.jobs.keys().copied().find(|&other| other > run);
+            next = self.jobs.range((Excluded(run), Unbounded)).next().map(|(&run, _)| run);
         }
+        self.answer_deletions(now);
         for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
             outbox.push(AgentOutput::Answer { request, result });
         }
@@ -184,6 +204,7 @@ impl Coordinator {
             live_epochs: self.jobs.values().filter_map(Job::epoch).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.patience_with(to),
+            to_delete: self.to_delete(to),
         };
         outbox.send(to, Message::LeaderHeartbeat(heartbeat));
     }
@@ -201,13 +222,15 @@ impl Coordinator {
             );
             let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);
             census::begin_again(&mut self.record, lineage);
-            std::mem::take(&mut self.jobs)
-                .into_keys()
-                .for_each(|run| self.answer(run, Err(Refusal::NotCoordinator)));
+            while let Some(&run) = self.jobs.keys().next() {
+                self.end_job(run);
+                self.answer(run, Err(Refusal::NotCoordinator));
+            }
             self.roster.forget_census();
         }
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
+        holdings.runs.iter().filter_map(|(_, held)| held.tombstone).for_each(|it| self.enter_tombstone(it));
         for run in self.roster.hear(now, from, heartbeat, holdings) {
             self.repairs.add(now, run);
             if let Some(job) = self.jobs.get_mut(&run) {
@@ -224,26 +247,68 @@ impl Coordinator {
         let changed = self.roster.take_changed_runs();
         for run in census::take(now, &mut self.record, &self.roster, changed) {
             // The job was begun on what the record said before.
-            self.jobs.remove(&run);
+            self.end_job(run);
             self.answer(run, Err(Refusal::NotCoordinator));
             self.repairs.add(now, run);
         }
         if self.roster.take_change() {
             self.record.runs.iter().for_each(|entry| self.repairs.add(now, entry.run()));
         }
-        if !self.jobs.values().any(|job| matches!(job, Job::Run(_)))
-            && let Some(entry) = self.record.running()
-        {
-            self.start_run(now, RunJob::new(now, entry.history, Intent::Continue));
-        }
+        self.serve_queue(now);
         if !self.jobs.values().any(|job| matches!(job, Job::Repair(_))) {
             let repair = self.repairs.next(now, &self.record, |run| self.jobs.contains_key(&run));
             self.jobs.extend(repair.map(|job| (job.run(), Job::Repair(job))));
         }
     }
 
+    fn serve_queue(&mut self, now: Duration) {
+        let idle = self
+            .record
+            .unfinished()
+            .filter(|entry| !matches!(self.jobs.get(&entry.run()), Some(Job::Run(_))));
+        let (started, queued): (Vec<_>, Vec<_>) =
+            idle.cloned().partition(|entry| entry.turn == Turn::Started);
+        for entry in started.into_iter().chain(queued) {
+            let run = entry.run();
+            if entry.turn == Turn::Started {
+                self.start_run(now, RunJob::after_failure(now, entry.history));
+            } else if self.queue.may_start(run, entry.demand, &self.record) {
+                self.start_run(now, RunJob::new(now, entry.history, Intent::Continue));
+                self.record.enter(Entry { turn: Turn::Started, ..entry.clone() });
+            } else {
+                continue;
+            }
+            self.queue.start(run, entry.demand, Vec::new());
+        }
+        // A job that may not start its run saves it afresh instead, which restores its copies.
+        let is_saving =
+            |(&run, job): (&RunId, &Job)| matches!(job, Job::Run(_)) && self.queue.turn(run) == Turn::Queued;
+        if !self.jobs.iter().any(is_saving)
+            && let Some(history) = self.repairs.next_queued(now, &self.record)
+        {
+            self.start_run(now, RunJob::new(now, history, Intent::Continue));
+        }
+    }
+
+    fn end_job(&mut self, run: RunId) -> Option<Job> {
+        let job = self.jobs.remove(&run);
+        if let Some(Job::Run(_)) = job {
+            self.queue.end(run);
+            attempts::forget(&mut self.record, run);
+            self.is_review_due = true;
+            let ended = self
+                .telemetry
+                .iter_mut()
+                .filter(|&(&other, _)| other != run && !self.jobs.contains_key(&other));
+            let mut noted: Vec<_> = ended.map(|(_, it)| it).filter(|it| it.noted_since().is_some()).collect();
+            noted.sort_by_key(|telemetry| telemetry.noted_since());
+            noted.into_iter().rev().skip(ENDED_RUNS_NOTED - 1).for_each(Telemetry::drop_notes);
+        }
+        job
+    }
+
     fn start_run(&mut self, now: Duration, job: RunJob) {
-        self.telemetry.take_up(now);
+        self.telemetry.entry(job.run()).or_default().take_up(now);
         // Whatever becomes of the job, the run is then looked over, unless the job has just done so itself.
         self.repairs.add(now, job.run());
         self.jobs.insert(job.run(), Job::Run(job));
@@ -257,16 +322,18 @@ impl Coordinator {
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
-        let Self { record, roster, telemetry, jobs, .. } = self;
+        let Self { record, roster, queue, telemetry, jobs, .. } = self;
         let Some(job) = jobs.get_mut(&run) else { return };
         let mut context = JobContext {
             now,
             is_review_due,
+            budget_bytes: self.budget_bytes,
             may_claim: self.abdicating_until.is_none() && record.epoch == recorded.epoch,
             record,
             recorded,
             roster,
-            telemetry,
+            queue,
+            telemetry: telemetry.entry(run).or_default(),
             outbox,
             events: Vec::new(),
         };
@@ -281,12 +348,19 @@ impl Coordinator {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::Enrolling => self.repairs.note_begun(run),
             JobEvent::LeftOutMachine => self.roster.note_exclusion(now),
+            JobEvent::Attempt => attempts::note(&mut self.record, run),
+            JobEvent::Started(demand, machines) => self.queue.start(run, demand, machines),
             JobEvent::Enter(entry) => {
                 // Confirming a finished run says nothing of its pieces, so it is looked over again.
                 if self.record.entry(run).is_some_and(Entry::is_unconfirmed) {
                     self.repairs.add(now, run);
                 }
-                self.record.enter(entry);
+                if entry.settled.sequence > 0 {
+                    attempts::forget(&mut self.record, run);
+                }
+                let turn =
+                    if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
+                self.record.enter(Entry { turn, ..entry });
             }
             JobEvent::Opened => {
                 self.repairs.note_success(run);
@@ -294,15 +368,15 @@ impl Coordinator {
             }
             JobEvent::Advanced => {
                 self.roster.failures = 0;
-                self.telemetry.forget_endings(run);
+                self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::Failed => self.roster.failures += 1,
             JobEvent::Done => {
-                self.jobs.remove(&run);
-                self.telemetry.forget_endings(run);
+                self.end_job(run);
+                self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::RepairFailed(setback) => {
-                self.jobs.remove(&run);
+                self.end_job(run);
                 let reason = setback.to_string();
                 let refusal = Refusal::NotYet(format!(
                     "the run is stopped, but that is not yet on the disks: {reason}"
@@ -311,7 +385,7 @@ impl Coordinator {
                 self.repairs.note_failure(now, run, &setback);
             }
             JobEvent::GaveUp(refusal) => {
-                if let Some(Job::Run(_)) = self.jobs.remove(&run) {
+                if let Some(Job::Run(_)) = self.end_job(run) {
                     self.roster.failures = 0;
                     // The repair puts the stop on the disks, where it outlives etcd.
                     self.repairs.add(now, run);

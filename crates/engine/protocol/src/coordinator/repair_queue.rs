@@ -38,6 +38,12 @@ impl RepairQueue {
         Some(RepairJob::new(now, entry.history, self.lost_since(entry.run())))
     }
 
+    /// A queued run that is due.
+    pub fn next_queued(&self, now: Duration, record: &Record) -> Option<HistoryId> {
+        let is_due = |run| self.due.get(&run).is_some_and(|&due| now >= due);
+        Some(record.runs.iter().find(|entry| entry.is_queued() && is_due(entry.run()))?.history)
+    }
+
     /// For a client that is waiting. Its tries, however frequent, do not start one epoch after another.
     pub fn urgent(&self, now: Duration, history: HistoryId) -> RepairJob {
         let rest =
@@ -51,6 +57,11 @@ impl RepairQueue {
 
     pub fn note_begun(&mut self, run: RunId) {
         self.due.remove(&run);
+    }
+
+    pub fn forget(&mut self, run: RunId) {
+        self.due.remove(&run);
+        self.setbacks.remove(&run);
     }
 
     pub fn note_success(&mut self, run: RunId) {

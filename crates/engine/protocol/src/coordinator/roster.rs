@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId};
+use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId, Tombstone};
 
 use super::lateness::Lateness;
 use crate::timing::{self, MACHINE_SILENCE};
@@ -42,6 +42,8 @@ struct Machine {
     holdings: BTreeMap<RunId, RunHoldings>,
     /// 0 until they have come.
     holdings_version: u64,
+    /// How many of its holdings are tombstones.
+    tombstones: usize,
 }
 
 impl Machine {
@@ -95,8 +97,8 @@ impl Roster {
         };
         self.has_changed |= !same.as_ref().is_some_and(is_as_before);
 
-        let (mut holdings, mut holdings_version) =
-            same.map(|old| (old.holdings, old.holdings_version)).unwrap_or_default();
+        let (mut holdings, mut holdings_version, mut tombstones) =
+            same.map(|old| (old.holdings, old.holdings_version, old.tombstones)).unwrap_or_default();
         let mut damaged = Vec::new();
         if update.since <= holdings_version {
             holdings_version = update.version;
@@ -104,12 +106,22 @@ impl Roster {
                 let found_before = holdings.get(&run).map_or(0, |old| old.damage_found);
                 damaged.extend((new.damage_found != found_before).then_some(run));
                 self.changed_runs.insert(run);
-                holdings.insert(run, new);
+                tombstones += usize::from(new.tombstone.is_some());
+                tombstones -=
+                    usize::from(holdings.insert(run, new).is_some_and(|old| old.tombstone.is_some()));
             }
         }
         self.machines.insert(
             from.clone(),
-            Machine { heartbeat, heard_at: now, lateness, is_alive: true, holdings, holdings_version },
+            Machine {
+                heartbeat,
+                heard_at: now,
+                lateness,
+                is_alive: true,
+                holdings,
+                holdings_version,
+                tombstones,
+            },
         );
         damaged
     }
@@ -249,6 +261,28 @@ impl Roster {
             .values()
             .filter_map(move |machine| machine.holdings.get(&run))
             .flat_map(|held| &held.manifests)
+    }
+
+    /// Once for each machine that has it.
+    pub fn tombstones(&self, run: RunId) -> impl Iterator<Item = Tombstone> {
+        self.machines.values().filter_map(move |machine| machine.holdings.get(&run)?.tombstone)
+    }
+
+    /// Those of the record's that the machine lacks. The record soon has all of the machine's, so counting them will do.
+    pub fn missing_tombstones(
+        &self,
+        machine: &Address,
+        deleted: &BTreeMap<RunId, Tombstone>,
+    ) -> impl Iterator<Item = Tombstone> {
+        let lacking = self.machines.get(machine).filter(|machine| machine.tombstones < deleted.len());
+        lacking.into_iter().flat_map(|machine| {
+            let has = |run| machine.holdings.get(&run).is_some_and(|held| held.tombstone.is_some());
+            deleted.values().copied().filter(move |tombstone| !has(tombstone.run))
+        })
+    }
+
+    pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {
+        self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.incarnation == incarnation)
     }
 
     pub fn has_holdings_of(&self, machine: &Address) -> bool {

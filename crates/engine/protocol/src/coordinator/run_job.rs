@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{CheckpointId, Demand, HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
+use super::attempts;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::planning::Plan;
 use super::recovery::{Base, Goal, Launch, Model, plan_epoch};
 use super::stage::Stage;
-use crate::task::ModelInfo;
-use crate::{AgentOutput, Entry, Refusal, Standing, timing};
+use crate::model_info::ModelInfo;
+use crate::{AgentOutput, Entry, Refusal, Standing, Turn, timing};
 
 /// The run stops after this many bursts of failures with no checkpoint between, if they have also used up its patience twice.
 const MOST_FAILURES: u32 = 10;
@@ -84,9 +85,14 @@ impl RunJob {
                 _ => Model::new(None),
             },
             setbacks: Setbacks::none(now),
-            follows_failure: intent == Intent::Continue,
+            follows_failure: false,
             intent,
         }
+    }
+
+    /// For a run that another coordinator had started.
+    pub fn after_failure(now: Duration, history: HistoryId) -> Self {
+        Self { follows_failure: true, ..Self::new(now, history, Intent::Continue) }
     }
 
     pub fn run(&self) -> RunId {
@@ -110,7 +116,7 @@ impl RunJob {
         }
     }
 
-    pub fn take_model_info(&mut self, info: Result<ModelInfo, String>) {
+    pub fn take_model_info(&mut self, info: Result<ModelInfo, StopReason>) {
         self.model.take_info(info);
     }
 
@@ -126,15 +132,22 @@ impl RunJob {
 
     fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
         match &mut self.stage {
+            Stage::Waiting { .. }
+                if attempts::must_wait(context.record, self.history.run, context.roster) => {}
             Stage::Waiting { .. } => {
                 let grace =
                     if self.intent == Intent::Continue { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
                 self.stage.recover_if_due(self.history, grace, context);
-                if let Some(epoch) = self.stage.epoch() {
-                    self.model.build_early(epoch, context);
+                if self.stage.epoch().is_some() {
+                    attempts::check(context.record, self.run(), context.roster).map_err(EpochEnd::Fatal)?;
+                    context.events.push(JobEvent::Attempt);
                 }
             }
             Stage::Recovering(recovery) => {
+                // By then the attempt is in the record too.
+                if context.recorded.epoch >= recovery.epoch {
+                    self.model.build_early(recovery.epoch, context);
+                }
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
                 self.settings = self.settings.take().or_else(|| findings.settings());
                 let entry = context.record.entry(self.history.run);
@@ -148,10 +161,14 @@ impl RunJob {
                     let Some((scenario, info)) = self.model.advance(findings, context)? else {
                         return Ok(());
                     };
+                    let settings = self.settings.clone().expect("work comes from a command or a manifest");
+                    let demand = Demand::of(&info.spec, &settings);
+                    let may_start = context.queue.may_start(self.history.run, demand, context.record);
                     Some(Launch {
+                        turn: if may_start { Turn::Started } else { Turn::Queued },
                         scenario,
                         info,
-                        settings: self.settings.clone().expect("work comes from a command or a manifest"),
+                        settings,
                         follows_failure: self.follows_failure,
                         slow_failures: self.setbacks.slow_failures,
                     })
@@ -160,6 +177,7 @@ impl RunJob {
                 };
                 let base = Base { is_commanded: self.intent != Intent::Continue, ..base };
                 let plan = plan_epoch(findings, base, launch, context)?;
+                context.events.extend(plan.started());
                 self.follows_failure = false;
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
@@ -173,7 +191,8 @@ impl RunJob {
                     self.setbacks = Setbacks::none(context.now);
                     context.events.push(JobEvent::Advanced);
                 }
-                context.events.extend(saved.is_final().then_some(JobEvent::Done));
+                let is_queued = context.queue.turn(saved.run()) == Turn::Queued;
+                context.events.extend((saved.is_final() || is_queued).then_some(JobEvent::Done));
             }
         }
         Ok(())
@@ -200,6 +219,12 @@ impl RunJob {
                     return Err(StopReason::RepeatedFailures { last, absent: context.roster.absent() });
                 }
                 Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
+            }
+            // Nothing is lost by refusing a new run, and its client need not wait for disks that only the user can free.
+            EpochEnd::Shortage(reason @ StopReason::DisksFull { .. })
+                if context.record.entry(self.history.run).is_none() =>
+            {
+                Err(reason)
             }
             EpochEnd::Shortage(reason) => {
                 let may_wait = now < *setbacks.short_since.get_or_insert(now) + patience;

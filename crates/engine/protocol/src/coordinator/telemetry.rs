@@ -1,6 +1,6 @@
-//! The coordinator's notes on its latest run: statistics, the timeline, and what the live page shows.
+//! The coordinator's notes on one run: statistics, the timeline, and what the live page shows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
@@ -33,8 +33,8 @@ pub struct Telemetry {
     notes: Option<Notes>,
     /// When the coordinator took up the run.
     taken_up_at: Duration,
-    /// Why each run's epochs have ended since it last got anywhere, so that a lasting fault is reported once.
-    last_endings: BTreeMap<RunId, BTreeSet<String>>,
+    /// Why the run's epochs have ended since it last got anywhere, so that a lasting fault is reported once.
+    last_endings: BTreeSet<String>,
 }
 
 struct Notes {
@@ -56,9 +56,17 @@ impl Telemetry {
         Some(self.notes.as_ref()?.tiles.clone())
     }
 
-    pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {
-        let notes = self.notes.as_ref().filter(|notes| notes.overview.run == run);
-        notes.and_then(|notes| notes.timeline.get(from_row..)).unwrap_or_default()
+    pub fn timeline(&self, from_row: usize) -> &[TimelineRow] {
+        self.notes.as_ref().and_then(|notes| notes.timeline.get(from_row..)).unwrap_or_default()
+    }
+
+    /// When the run was taken up, if it has had workers since.
+    pub fn noted_since(&self) -> Option<Duration> {
+        self.notes.as_ref().map(|_| self.taken_up_at)
+    }
+
+    pub fn drop_notes(&mut self) {
+        self.notes = None;
     }
 
     pub fn take_up(&mut self, now: Duration) {
@@ -67,19 +75,19 @@ impl Telemetry {
 
     pub fn note_ending(&mut self, now: Duration, run: RunId, epoch: Option<EpochId>, why: String) {
         let text = format!("epoch {} ended: {why}", epoch.unwrap_or_default());
-        let endings = self.last_endings.entry(run).or_default();
+        let endings = &mut self.last_endings;
         if endings.len() >= MOST_INCIDENTS || !endings.insert(why) {
             return;
         }
         tracing::warn!(%run, "{text}");
-        if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.run == run) {
+        if let Some(notes) = &mut self.notes {
             notes.add_incident(now, text);
         }
     }
 
     /// A run has saved a new checkpoint or been repaired, so any fault after this is a new one.
-    pub fn forget_endings(&mut self, run: RunId) {
-        self.last_endings.remove(&run);
+    pub fn forget_endings(&mut self) {
+        self.last_endings.clear();
     }
 
     pub fn begin_epoch(
@@ -92,7 +100,7 @@ impl Telemetry {
         is_recovery: bool,
     ) {
         // This coordinator's own notes go further than the manifest's: they include work that was lost.
-        let earlier = self.notes.take().filter(|notes| notes.overview.run == manifest.run());
+        let earlier = self.notes.take();
         let (mut statistics, incidents, timeline, clock) = match earlier {
             Some(Notes { overview, timeline, clock, .. }) => {
                 (overview.statistics, overview.incidents, timeline, clock)
@@ -103,8 +111,10 @@ impl Telemetry {
             }
         };
         statistics.recoveries = statistics.recoveries.saturating_add(is_recovery.into());
-        (statistics.workers, statistics.machines) =
-            (work.workers_per_machine.iter().sum(), tree.members.len() as u32);
+        (statistics.workers, statistics.machines) = (
+            work.workers_per_machine.iter().sum(),
+            work.workers_per_machine.iter().filter(|&&workers| workers > 0).count() as u32,
+        );
         let text = format!(
             "epoch {} began at {} with {} workers on {} machines",
             manifest.id.epoch,

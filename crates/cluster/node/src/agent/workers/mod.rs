@@ -2,6 +2,7 @@
 
 mod process;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
@@ -9,12 +10,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use process::{Spawner, WorkerProcess};
+use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_protocol::{AgentInput, Assignment, Notice, Order};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::handle::{Event, Handle};
+use super::handle::Handle;
 use crate::transport::relay::{Plan, Relay};
 use crate::transport::shared::{Layout, Segment, Signal};
 use crate::transport::{framing, net};
@@ -34,7 +36,7 @@ pub(crate) struct Site {
 }
 
 impl Site {
-    /// The last epoch's relay may not yet have let go of its port, and then a later one will do.
+    /// Another run's relay may have the port, or the last epoch's may not yet have let go of it, and then a later one will do.
     fn listener(&self) -> io::Result<TcpListener> {
         let Some(first) = self.first_port else { return net::listen((self.listen, 0).into()) };
         let mut attempts =
@@ -43,11 +45,14 @@ impl Site {
         attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
     }
 
-    fn layout(&self, assignment: &Assignment) -> io::Result<Layout> {
+    fn layout(&self, assignment: &Assignment, has_other_runs: bool) -> io::Result<Layout> {
         let workers = assignment.local_workers().len();
         let in_all = || assignment.machines.iter().map(|&(_, workers)| workers as usize).sum();
         let on_these_cores = if self.first_port.is_some() { workers } else { in_all() };
-        Ok(Layout { workers, is_crowded: on_these_cores > std::thread::available_parallelism()?.get() })
+        Ok(Layout {
+            workers,
+            is_crowded: has_other_runs || on_these_cores > std::thread::available_parallelism()?.get(),
+        })
     }
 }
 
@@ -55,9 +60,7 @@ pub(crate) struct Workers {
     agent: Handle,
     site: Site,
     spawner: Spawner,
-    /// Rises when all are stopped, so that their late messages can be told from those of their successors.
-    pub generation: u64,
-    group: Option<Group>,
+    groups: BTreeMap<EpochId, Group>,
 }
 
 /// The workers of one epoch. Dropping it kills them, and stops their relay.
@@ -77,32 +80,32 @@ impl Drop for Group {
 
 impl Workers {
     pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
-        Ok(Self { agent, site, spawner: Spawner::start()?, generation: 0, group: None })
+        Ok(Self { agent, site, spawner: Spawner::start()?, groups: BTreeMap::new() })
     }
 
     pub(crate) fn start(&mut self, assignment: Box<Assignment>) {
-        let (epoch, worker, generation) = (assignment.epoch, assignment.worker, self.generation);
+        let (epoch, worker) = (assignment.epoch, assignment.worker);
         let agent = self.agent.clone();
         let report_end = async move |end: io::Result<String>| {
             let reason = end.unwrap_or_else(|error| format!("it could not be started: {error}"));
             tracing::warn!(%epoch, worker, reason, "worker ended");
             let input = AgentInput::WorkerExited { epoch, worker, reason };
-            agent.post(Event::FromWorker { generation, input }).await;
+            agent.tell(input).await;
         };
-        let group = match self.group.take().map_or_else(|| self.form_group(&assignment), Ok) {
-            Ok(group) => self.group.insert(group),
+        let group = match self.groups.remove(&epoch).map_or_else(|| self.form_group(&assignment), Ok) {
+            Ok(group) => self.groups.entry(epoch).or_insert(group),
             Err(error) => return drop(tokio::spawn(async move { report_end(Err(error)).await })),
         };
         let (orders, queue) = mpsc::unbounded_channel();
         group.orders.push(orders);
         let (setup, segment, spawner) = (group.setup.clone(), group.segment.clone(), self.spawner.clone());
-        let process = WorkerProcess { agent: self.agent.clone(), generation, setup, segment };
+        let process = WorkerProcess { agent: self.agent.clone(), setup, segment };
         group.tasks.spawn(async move { report_end(process.run(spawner, assignment, queue).await).await });
     }
 
     /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
-    pub(crate) fn order(&self, order: &Order) {
-        let Some(group) = &self.group else { return };
+    pub(crate) fn order(&self, epoch: EpochId, order: &Order) {
+        let Some(group) = self.groups.get(&epoch) else { return };
         if let Order::Go { ports } = order {
             group.ports.set(ports.clone()).ok();
         }
@@ -112,15 +115,14 @@ impl Workers {
         }
     }
 
-    pub(crate) fn stop(&mut self) {
-        self.generation += 1;
-        self.group = None;
-        self.agent.worker_pids.lock().clear();
+    pub(crate) fn stop(&mut self, epoch: EpochId) {
+        self.groups.remove(&epoch);
     }
 
     fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
-        let (epoch, worker, generation) = (assignment.epoch, assignment.worker, self.generation);
-        let (layout, listener) = (self.site.layout(assignment)?, self.site.listener()?);
+        let (epoch, worker) = (assignment.epoch, assignment.worker);
+        let (layout, listener) =
+            (self.site.layout(assignment, !self.groups.is_empty())?, self.site.listener()?);
         let setup = Setup {
             agent_pid: std::process::id(),
             agent_url: self.site.agent_url.clone(),
@@ -136,7 +138,7 @@ impl Workers {
         std::thread::Builder::new().name("relay".into()).spawn(move || {
             if let Err(reason) = relay.run() {
                 let input = AgentInput::Notice { epoch, worker, notice: Notice::Trouble(reason) };
-                runtime.spawn(async move { agent.post(Event::FromWorker { generation, input }).await });
+                runtime.spawn(async move { agent.tell(input).await });
             }
         })?;
         Ok(Group { setup, segment, ports, orders: Vec::new(), tasks: JoinSet::new() })

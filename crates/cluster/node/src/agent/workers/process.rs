@@ -14,7 +14,7 @@ use tokio::net::unix::OwnedWriteHalf;
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::agent::handle::{Event, Handle};
+use crate::agent::handle::Handle;
 use crate::transport::descriptors;
 use crate::transport::framing::{self, LARGEST_FRAME};
 use crate::transport::shared::{Segment, Signal};
@@ -82,7 +82,6 @@ fn spawn(budget_bytes: u64) -> Spawned {
 
 pub(super) struct WorkerProcess {
     pub agent: Handle,
-    pub generation: u64,
     pub setup: Setup,
     pub segment: Arc<Segment>,
 }
@@ -95,17 +94,17 @@ impl WorkerProcess {
         assignment: Box<Assignment>,
         orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<String> {
-        let (epoch, worker, generation) = (assignment.epoch, assignment.worker, self.generation);
+        let (epoch, worker) = (assignment.epoch, assignment.worker);
         let (mut child, socket) = spawner.spawn(assignment.settings.memory).await?;
-        self.agent.worker_pids.lock().extend(child.id());
+        let _listed = child.id().map(|pid| self.agent.worker_pids.list(pid));
         descriptors::send(&socket, self.segment.descriptors())?;
-        let (pid, errors) = (child.id(), child.stderr.take());
+        let errors = child.stderr.take();
         let (reader, writer) = socket.into_split();
         let listen = async {
             let mut reader = BufReader::new(reader);
             while let Ok(notice) = framing::receive(&mut reader, LARGEST_FRAME).await {
                 let input = AgentInput::Notice { epoch, worker, notice };
-                self.agent.post(Event::FromWorker { generation, input }).await;
+                self.agent.tell(input).await;
             }
         };
         let hear_out = async { tokio::join!(listen, stderr_tail(errors)).1 };
@@ -115,7 +114,6 @@ impl WorkerProcess {
             _ = self.instruct(writer, assignment, orders) => hear_out.await,
         };
         let status = child.wait().await?;
-        self.agent.worker_pids.lock().retain(|&other| Some(other) != pid);
         Ok(if stderr_tail.is_empty() { status.to_string() } else { stderr_tail })
     }
 

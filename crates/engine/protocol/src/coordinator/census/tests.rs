@@ -11,6 +11,8 @@ fn config() -> AgentConfig {
     AgentConfig {
         machine_timeout: crate::MEMBER_SILENCE,
         is_voter: false,
+        memory_bytes: 0,
+        budget_bytes: 0,
         address: "a".into(),
         hosts: HOSTS.map(Into::into).into(),
         incarnation: 1,
@@ -24,6 +26,7 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
     let mut roster = Roster::new(Duration::ZERO, &config(), None);
     for (host, manifest) in HOSTS.into_iter().zip(disks) {
         let heartbeat = AgentHeartbeat {
+            memory_bytes: 0,
             incarnation: 1,
             cores: 1,
             highest_epoch: epoch(0),
@@ -31,7 +34,7 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
             disk_fault: None,
         };
         let runs =
-            vec![(manifest.run(), RunHoldings { manifests: vec![manifest.summary()], damage_found: 0 })];
+            vec![(manifest.run(), RunHoldings { manifests: vec![manifest.summary()], ..Default::default() })];
         roster.hear(Duration::ZERO, &host.into(), heartbeat, HoldingsUpdate { since: 0, version: 1, runs });
     }
     let runs = roster.take_changed_runs();
@@ -80,7 +83,9 @@ fn a_late_disk_silences_an_entry_and_overrules_only_what_an_earlier_record_decid
 
 #[test]
 fn a_run_is_denied_only_once_every_host_has_been_heard() {
-    let absence = |disks: usize| census(Record::new(NEW), &vec![manifest(2, 50); disks]).explain_absence();
+    let absence = |disks: usize| {
+        census(Record::new(NEW), &vec![manifest(2, 50); disks]).explain_absence(tidewarp_checkpoint::RunId(1))
+    };
     assert_eq!(absence(2), NoAnswer::HostsUnheard(["c".into()].into_iter().collect()));
     assert_eq!(absence(3), NoAnswer::UnknownRun);
 }
@@ -97,7 +102,7 @@ fn a_record_from_a_backup_is_no_better_than_a_new_one() {
     assert!(record.has_forgotten(later.id.epoch));
     let agent = Agent::new(
         config(),
-        DiskSummary { epoch: epoch(5), manifests: vec![later.summary()] },
+        DiskSummary { epoch: epoch(5), manifests: vec![later.summary()], tombstones: Vec::new() },
         Duration::ZERO,
     );
     assert_eq!(agent.published(&record, HISTORY.run), Err(NoAnswer::DiskAhead));

@@ -23,6 +23,7 @@ struct Candidate {
     address: Address,
     incarnation: u64,
     cores: u32,
+    memory_bytes: u64,
     inventory: Option<Inventory>,
     unreachable: Option<BTreeSet<Address>>,
 }
@@ -33,7 +34,14 @@ impl Enrolment {
         for (address, heartbeat) in context.roster.alive() {
             context.outbox.send(address, Message::Enrol { epoch, history });
             let (address, cores, incarnation) = (address.clone(), heartbeat.cores, heartbeat.incarnation);
-            candidates.push(Candidate { address, cores, incarnation, inventory: None, unreachable: None });
+            candidates.push(Candidate {
+                address,
+                cores,
+                memory_bytes: heartbeat.memory_bytes,
+                incarnation,
+                inventory: None,
+                unreachable: None,
+            });
         }
         let enrolment =
             Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates };
@@ -92,8 +100,8 @@ impl Enrolment {
         if self.candidates.len() < roster.alive().len() {
             context.events.push(JobEvent::LeftOutMachine);
         }
-        let machine = |Candidate { address, incarnation, cores, inventory, .. }| {
-            Some(Machine { address, incarnation, cores, inventory: inventory? })
+        let machine = |Candidate { address, incarnation, cores, memory_bytes, inventory, .. }| {
+            Some(Machine { address, incarnation, cores, memory_bytes, inventory: inventory? })
         };
         self.candidates.drain(..).map(machine).collect()
     }

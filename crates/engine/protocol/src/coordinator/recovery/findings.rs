@@ -27,6 +27,7 @@ pub struct Machine {
     pub address: Address,
     pub incarnation: u64,
     pub cores: u32,
+    pub memory_bytes: u64,
     pub inventory: Inventory,
 }
 

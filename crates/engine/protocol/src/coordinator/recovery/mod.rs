@@ -5,6 +5,7 @@ mod enrolment;
 mod findings;
 mod model;
 mod plan;
+mod workers;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -7,7 +7,8 @@ use tidewarp_model::Scenario;
 
 use super::findings::Findings;
 use crate::coordinator::context::{EpochEnd, JobContext};
-use crate::task::{ModelInfo, Task};
+use crate::model_info::ModelInfo;
+use crate::task::Task;
 use crate::{ToAgent, timing};
 
 pub enum Model {
@@ -15,7 +16,7 @@ pub enum Model {
     Fetching { epoch: EpochId, deadline: Duration },
     Unbuilt(Scenario),
     Building { epoch: EpochId, scenario: Scenario },
-    Built(Scenario, Result<ModelInfo, String>),
+    Built(Scenario, Result<ModelInfo, StopReason>),
 }
 
 impl Model {
@@ -23,13 +24,13 @@ impl Model {
         scenario.map_or(Self::Unknown, Self::Unbuilt)
     }
 
-    pub fn take_info(&mut self, info: Result<ModelInfo, String>) {
+    pub fn take_info(&mut self, info: Result<ModelInfo, StopReason>) {
         if let Self::Building { scenario, .. } = self {
             *self = Self::Built(std::mem::take(scenario), info);
         }
     }
 
-    /// Has a scenario that is at hand built while the epoch is claimed and its machines are enrolled.
+    /// Has a scenario that is at hand built while the epoch's machines are enrolled.
     pub fn build_early(&mut self, epoch: EpochId, context: &mut JobContext) {
         if let Self::Unbuilt(scenario) = self {
             *self = Self::start_building(std::mem::take(scenario), epoch, context);
@@ -37,7 +38,10 @@ impl Model {
     }
 
     fn start_building(scenario: Scenario, epoch: EpochId, context: &mut JobContext) -> Self {
-        context.outbox.push(Task::BuildModel(scenario.clone()).for_epoch(epoch));
+        context.outbox.push(
+            Task::BuildModel { scenario: scenario.clone(), budget_bytes: context.budget_bytes }
+                .for_epoch(epoch),
+        );
         Self::Building { epoch, scenario }
     }
 
@@ -50,9 +54,7 @@ impl Model {
         let current = findings.epoch;
         match (&*self, &findings.scenario) {
             (Self::Built(scenario, Ok(info)), _) => return Ok(Some((scenario.clone(), info.clone()))),
-            (Self::Built(_, Err(problem)), _) => {
-                return Err(EpochEnd::Fatal(StopReason::BadScenario(problem.clone())));
-            }
+            (Self::Built(_, Err(reason)), _) => return Err(EpochEnd::Fatal(reason.clone())),
             (Self::Building { epoch, .. }, _) if *epoch == current => {}
             (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
                 *self = Self::start_building(scenario.clone(), current, context);

@@ -12,17 +12,19 @@ use tidewarp_model::{Scenario, TileGeometry, WorkerId};
 
 use super::base::Base;
 use super::findings::{Findings, Machine};
-use crate::coordinator::context::{EpochEnd, JobContext};
-use crate::task::ModelInfo;
+use super::workers::{check_fit, workers_per_machine};
+use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
+use crate::model_info::ModelInfo;
 use crate::tree::Tree;
-use crate::validation::MOST_WORKERS_ON_A_MACHINE;
-use crate::{Source, Standing, Work};
+use crate::{Source, Standing, Turn, Work};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
 
 /// What it takes to start workers.
 pub struct Launch {
+    /// A run that is queued is only saved.
+    pub turn: Turn,
     pub scenario: Scenario,
     pub info: ModelInfo,
     pub settings: Settings,
@@ -41,8 +43,16 @@ pub struct EpochPlan {
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// The scenario, if the run begins at its start and nobody holds that yet.
     pub scenario_piece: Option<Bytes>,
-    /// `None` if the run is over or stopped, and its pieces are only to be repaired.
+    /// `None` if the run is over, stopped or queued, and its pieces are only to be repaired.
     pub start: Option<Start>,
+}
+
+impl EpochPlan {
+    pub fn started(&self) -> Option<JobEvent> {
+        let machines = self.tree.members.iter().zip(&self.start.as_ref()?.work.workers_per_machine);
+        let machines = machines.filter(|&(_, &workers)| workers > 0).map(|(machine, _)| machine.clone());
+        Some(JobEvent::Started(self.manifest.summary().demand, machines.collect()))
+    }
 }
 
 pub struct Start {
@@ -78,26 +88,32 @@ pub fn plan_epoch(
     let inherited = decided_in.filter(|epoch| !base.is_commanded && epoch.lineage != findings.epoch.lineage);
     manifest.decided_in = inherited.unwrap_or(findings.epoch);
     if let Some(launch) = &launch {
-        if manifest.settings.workers != launch.settings.workers || manifest.machines_planned == 0 {
-            manifest.machines_planned = members.len() as u32;
+        let (old, new) = (&manifest.settings, &launch.settings);
+        if (old.workers, old.machines) != (new.workers, new.machines) {
+            manifest.machines_planned = 0;
+        }
+        if manifest.machines_planned == 0 && launch.turn == Turn::Started {
+            manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(members.len() as u32);
         }
         (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
     }
     let (present, copies) = (members.len() as u32, manifest.settings.copies);
     if present < copies {
-        return Err(EpochEnd::Shortage(StopReason::TooFewMachines {
-            present,
-            copies,
-            absent: context.roster.absent(),
+        let absent = context.roster.absent();
+        return Err(EpochEnd::Shortage(if findings.machines.len() >= copies as usize {
+            StopReason::DisksFull { present, copies, absent }
+        } else {
+            StopReason::TooFewMachines { present, copies, absent }
         }));
     }
-    let workers = launch.as_ref().and_then(|launch| launch.settings.workers).unwrap_or(0);
-    if workers.div_ceil(manifest.machines_planned.max(1)) > MOST_WORKERS_ON_A_MACHINE {
-        let reason = format!("a machine can run at most {MOST_WORKERS_ON_A_MACHINE} workers");
-        return Err(EpochEnd::Fatal(StopReason::NoRoom(reason)));
+    let start = launch.map(|launch| (launch, workers_per_machine(&manifest, &members, context.queue)));
+    if let Some((launch, workers)) = &start {
+        check_fit(launch, &members, workers).map_err(|reason| EpochEnd::Fatal(StopReason::NoRoom(reason)))?;
     }
+    let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     Ok(EpochPlan {
-        start: launch.map(|launch| share_out(launch, &manifest, &members, &findings.holders)),
+        start: start
+            .map(|(launch, workers)| share_out(launch, &manifest, &members, workers, &findings.holders)),
         manifest,
         standing: base.standing,
         ahead: base.ahead,
@@ -147,6 +163,7 @@ fn share_out(
     launch: Launch,
     manifest: &Manifest,
     members: &[&Machine],
+    workers_per_machine: Vec<u32>,
     holders: &BTreeMap<PieceId, Vec<Address>>,
 ) -> Start {
     let Launch {
@@ -155,16 +172,8 @@ fn share_out(
         mut settings,
         follows_failure,
         slow_failures,
+        ..
     } = launch;
-    // A machine runs as many workers as was planned, however many others have left or joined.
-    let planned = manifest.machines_planned;
-    let workers_on = |(rank, member): (u32, &&Machine)| match settings.workers {
-        None => member.cores.clamp(1, MOST_WORKERS_ON_A_MACHINE),
-        Some(workers) if rank < planned => workers / planned + u32::from(rank < workers % planned),
-        Some(workers) => (workers / planned).max(1),
-    };
-    let workers_per_machine: Vec<u32> = (0..).zip(members).map(workers_on).collect();
-
     let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles()];
     let mut sources = Vec::new();
     for state in &manifest.state {

@@ -1,0 +1,115 @@
+//! Many runs on one cluster: the queue, deletion, and runs that cannot fit.
+
+use std::fs;
+use std::process::Output;
+
+use reqwest::{Method, StatusCode};
+use tidewarp_checkpoint::Settings;
+
+use crate::job::{Job, command, settings};
+use crate::rig::{Cluster, eventually};
+
+fn one_at_a_time() -> Settings {
+    Settings { runs_at_once: 1, ..settings() }
+}
+
+fn state(cluster: &Cluster, job: &Job) -> String {
+    let ask = |machine| cluster.api.json(machine, &job.path);
+    eventually("a state", || cluster.running().into_iter().find_map(ask))["state"].as_str().unwrap().into()
+}
+
+fn id(job: &Job) -> &str {
+    job.path.trim_start_matches("/runs/")
+}
+
+fn client(cluster: &Cluster, subcommand: &str, arguments: &[&str]) -> Output {
+    let url = format!("https://{}", cluster.api.addresses[cluster.running()[0]]);
+    cluster.command(subcommand).args(arguments).args(["--cluster", &url]).output().unwrap()
+}
+
+fn files_of(cluster: &Cluster, machine: usize, job: &Job) -> Vec<String> {
+    let files = fs::read_dir(cluster.data(machine).join("saved")).unwrap();
+    let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.starts_with(id(job)) && !name.ends_with(".deleted")).collect()
+}
+
+fn cut_the_power(cluster: &mut Cluster) {
+    cluster.running().into_iter().for_each(|machine| cluster.kill(machine));
+    (0..3).for_each(|machine| cluster.boot(machine));
+    (0..3).for_each(|machine| cluster.wait_until_healthy(machine));
+}
+
+#[test]
+fn a_queued_run_outlives_etcd_and_a_run_of_another_size_does_not_wait() {
+    let mut cluster = Cluster::start(3);
+    let (mut first, _hold) = Job::held(&cluster, &one_at_a_time());
+    let mut second = Job::submit(&cluster, &["seed=6"], &one_at_a_time());
+    Job::submit(&cluster, &["phold.lps=5000", "phold.end=2000000"], &one_at_a_time()).finish(&cluster);
+    assert_eq!([state(&cluster, &first), state(&cluster, &second)], ["running", "queued"]);
+    let list = String::from_utf8(client(&cluster, "runs", &[]).stdout).unwrap();
+    let states: Vec<_> = list.lines().filter_map(|line| line.split_whitespace().nth(1)).collect();
+    assert_eq!(states, ["running", "queued", "finished"]);
+
+    cut_the_power(&mut cluster);
+    first.finish(&cluster);
+    second.finish(&cluster);
+}
+
+#[test]
+fn runs_on_fewer_machines_each_take_different_ones() {
+    let cluster = Cluster::start(3);
+    let apart = Settings { machines: Some(1), ..settings() };
+    let (mut first, hold) = Job::held(&cluster, &apart);
+    let mut second = Job::submit(&cluster, &[crate::job::SLOW], &apart);
+    let busy = || (0..3).filter(|&machine| !cluster.workers(machine).is_empty()).count();
+    eventually("workers on two machines", || (busy() == 2).then_some(()));
+    assert_eq!(second.finish(&cluster).statistics.machines, 1);
+    hold.release();
+    first.finish(&cluster);
+}
+
+#[test]
+fn a_deletion_reaches_a_machine_that_was_away_until_after_etcd_was_lost() {
+    let mut cluster = Cluster::start(3);
+    let (mut kept, hold) = Job::held(&cluster, &settings());
+    let mut deleted = Job::submit(&cluster, &["seed=6"], &settings());
+    deleted.finish(&cluster);
+    let refusal = client(&cluster, "delete", &[id(&kept)]);
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("cancel it first"), "{refusal:?}");
+    hold.release();
+    kept.finish(&cluster);
+
+    let away = cluster.follower();
+    cluster.kill(away);
+    command(&cluster, Method::DELETE, &deleted.path, Vec::new());
+    assert!(!files_of(&cluster, away, &deleted).is_empty());
+    cut_the_power(&mut cluster);
+    for machine in 0..3 {
+        eventually("the files to go", || files_of(&cluster, machine, &deleted).is_empty().then_some(()));
+        assert!(!files_of(&cluster, machine, &kept).is_empty());
+        let runs = eventually("the list", || cluster.api.json(machine, "/runs"));
+        assert_eq!(runs.as_array().unwrap().iter().map(|run| &run["run"]).collect::<Vec<_>>(), [id(&kept)]);
+        let answer = cluster.api.request(Method::GET, machine, &deleted.path).send().unwrap();
+        assert_eq!(answer.status(), StatusCode::NOT_FOUND);
+    }
+    assert!(client(&cluster, "delete", &[id(&deleted)]).status.success());
+}
+
+#[test]
+fn what_cannot_fit_is_refused_with_the_figures() {
+    let cluster = Cluster::start(3);
+    let pids = || [0, 1, 2].map(|machine| cluster.agent_pid(machine));
+    let (before, scenario) = (pids(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small.toml"));
+    let cases =
+        [(["--workers", "100000"], "33334"), (["--set", "city.intersections=1000000000"], "1000000000 LPs")];
+    for (options, figure) in cases {
+        let out = cluster.path(figure);
+        let output =
+            client(&cluster, "run", &[&[scenario, "--out", out.to_str().unwrap()], &options[..]].concat());
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("no room") && message.contains(figure), "{message}");
+        assert_eq!(output.status.code(), Some(3));
+    }
+    assert_eq!(eventually("the list", || cluster.api.json(0, "/runs")), serde_json::json!([]));
+    assert_eq!(pids(), before);
+}

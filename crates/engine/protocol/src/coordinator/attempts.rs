@@ -1,0 +1,49 @@
+//! Finds a run that ends every coordinator which takes it up, as a model that exhausts the memory would.
+
+use tidewarp_checkpoint::{RunId, StopReason};
+
+use super::roster::Roster;
+use crate::{Attempt, Record};
+
+const LOSSES_OF_A_SUSPECT: usize = 2;
+const MOST_LOSSES: usize = 4;
+/// Attempts at a submission that is never repeated are not cleared, so the oldest make way.
+const MOST_KEPT: usize = 256;
+
+pub fn note(record: &mut Record, run: RunId) {
+    let attempt = Attempt { run, coordinator: record.coordinator.clone(), incarnation: record.incarnation };
+    if !record.attempts.contains(&attempt) {
+        let attempts = &mut record.change().attempts;
+        attempts.drain(..attempts.len().saturating_sub(MOST_KEPT - 1));
+        attempts.push(attempt);
+    }
+}
+
+pub fn forget(record: &mut Record, run: RunId) {
+    if record.attempts.iter().any(|attempt| attempt.run == run) {
+        record.change().attempts.retain(|attempt| attempt.run != run);
+    }
+}
+
+pub fn check(record: &Record, run: RunId, roster: &Roster) -> Result<(), StopReason> {
+    let losses = losses(record, run, roster);
+    if losses < MOST_LOSSES { Ok(()) } else { Err(StopReason::CoordinatorsLost(losses as u32)) }
+}
+
+/// Suspects are taken up one at a time, so that a harmless run can clear itself by saving a checkpoint.
+pub fn must_wait(record: &Record, run: RunId, roster: &Roster) -> bool {
+    let is_suspect = |run| losses(record, run, roster) >= LOSSES_OF_A_SUSPECT;
+    let mut others =
+        record.attempts.iter().filter(|it| it.incarnation == record.incarnation && it.run != run);
+    let is_under_way = record.attempts.iter().any(|it| it.incarnation == record.incarnation && it.run == run);
+    !is_under_way && is_suspect(run) && others.any(|other| is_suspect(other.run))
+}
+
+/// A coordinator whose process is still heard from only lost its office, and does not count.
+fn losses(record: &Record, run: RunId, roster: &Roster) -> usize {
+    let is_lost = |attempt: &&Attempt| {
+        attempt.incarnation != record.incarnation
+            && !roster.is_alive_as(&attempt.coordinator, attempt.incarnation)
+    };
+    record.attempts.iter().filter(|attempt| attempt.run == run).filter(is_lost).count()
+}

@@ -1,0 +1,57 @@
+//! How many workers each machine runs, and whether it has room for them.
+
+use tidewarp_checkpoint::Manifest;
+
+use super::findings::Machine;
+use super::plan::Launch;
+use crate::coordinator::queue::Queue;
+use crate::validation::MOST_WORKERS_ON_A_MACHINE;
+
+/// What a worker's process needs before it has a tile.
+const WORKER_BYTES: u64 = 8 << 20;
+/// Every worker knows where every tile is.
+const BYTES_FOR_ANY_TILE: u64 = 8;
+
+/// A machine runs as many workers as was planned, however many others have left or joined.
+pub fn workers_per_machine(manifest: &Manifest, members: &[&Machine], queue: &Queue) -> Vec<u32> {
+    let wanted = manifest.settings.machines.unwrap_or(u32::MAX).min(members.len() as u32);
+    let addresses: Vec<_> = members.iter().map(|member| &member.address).collect();
+    let is_chosen = queue.choose_machines(manifest.run(), &addresses, wanted as usize);
+    // A queued run has no plan yet.
+    let planned = if manifest.machines_planned == 0 { wanted } else { manifest.machines_planned };
+    let mut workers_per_machine = vec![0; members.len()];
+    for (place, rank) in (0..).zip((0..members.len()).filter(|&rank| is_chosen[rank])) {
+        workers_per_machine[rank] = match manifest.settings.workers {
+            None => members[rank].cores.clamp(1, MOST_WORKERS_ON_A_MACHINE),
+            Some(workers) if place < planned => workers / planned + u32::from(place < workers % planned),
+            Some(workers) => (workers / planned).max(1),
+        };
+    }
+    workers_per_machine
+}
+
+/// Refuses only what certainly cannot fit. What a model's LPs come to hold is found as they run, by each worker's budget.
+pub fn check_fit(launch: &Launch, members: &[&Machine], workers_per_machine: &[u32]) -> Result<(), String> {
+    let (spec, all_workers) =
+        (&launch.info.spec, workers_per_machine.iter().copied().map(u64::from).sum::<u64>());
+    let state = u64::from(spec.lps) * launch.info.least_bytes_of_an_lp;
+    let each = WORKER_BYTES + u64::from(spec.tiles()) * BYTES_FOR_ANY_TILE + state / all_workers.max(1);
+    for (Machine { address, memory_bytes, .. }, &workers) in members.iter().zip(workers_per_machine) {
+        let needed = u64::from(workers) * each;
+        if needed > *memory_bytes {
+            return Err(format!(
+                "no room: {address} has {} MiB of memory, and would need at least {} MiB for its {workers} of the \
+                 {all_workers} workers and their share of {} LPs. Use more machines, fewer workers or a smaller model",
+                memory_bytes >> 20,
+                needed >> 20,
+                spec.lps
+            ));
+        }
+        if workers > MOST_WORKERS_ON_A_MACHINE {
+            return Err(format!(
+                "no room: {address} would run {workers} workers, and a machine can run at most {MOST_WORKERS_ON_A_MACHINE}"
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! What the coordinator needs to know of a model. This is the only place where an agent runs a model's own code.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use tidewarp_checkpoint::StopReason;
+use tidewarp_kernel::Catalog;
+use tidewarp_model::{ModelSpec, Scenario, TileGeometry};
+
+/// What a tile costs the coordinator: its geometry, its owner, its load, and its place in the manifest.
+const BYTES_FOR_A_TILE: u64 = 256;
+
+#[derive(Clone)]
+pub(crate) struct ModelInfo {
+    pub spec: ModelSpec,
+    pub map: TileGeometry,
+    pub least_bytes_of_an_lp: u64,
+}
+
+impl ModelInfo {
+    pub fn build(scenario: &Scenario, catalog: &Catalog, budget_bytes: u64) -> Result<Self, StopReason> {
+        let build = || {
+            let simulation = catalog(scenario).map_err(|error| StopReason::BadScenario(error.to_string()))?;
+            let spec = simulation.spec();
+            let needed = u64::from(spec.tiles()) * BYTES_FOR_A_TILE;
+            if needed > budget_bytes {
+                return Err(StopReason::NoRoom(format!(
+                    "no room: the model has {} LPs in {} tiles, for which the coordinator would need {} MiB, and its \
+                     budget is {} MiB. Use a smaller model, or give the agents more with --memory",
+                    spec.lps,
+                    spec.tiles(),
+                    needed >> 20,
+                    budget_bytes >> 20
+                )));
+            }
+            Ok(Self { spec, map: simulation.map(), least_bytes_of_an_lp: simulation.least_bytes_of_an_lp() })
+        };
+        catch_unwind(AssertUnwindSafe(build)).unwrap_or_else(|panic| {
+            let text =
+                panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            // The reason goes into the record, which must stay small.
+            let text: String = text.unwrap_or("no message").chars().take(500).collect();
+            Err(StopReason::BadScenario(format!("the model panicked as it was built: {text}")))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn a_model_that_panics_is_a_bad_scenario() {
+        let catalog: Catalog = Arc::new(|_| panic!("no {}", std::hint::black_box("roads")));
+        let reason = ModelInfo::build(&Scenario::default(), &catalog, 0).err();
+        assert_eq!(
+            reason,
+            Some(StopReason::BadScenario("the model panicked as it was built: no roads".into()))
+        );
+    }
+}

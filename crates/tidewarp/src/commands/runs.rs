@@ -1,0 +1,34 @@
+use tidewarp_client::RunStatus;
+
+use crate::distributed::block_on;
+use crate::exit::from_client;
+use crate::options::AgentsOptions;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A results folder of the cluster's, or an agent's URL
+    #[arg(value_name = "DIR|URL", required_unless_present = "cluster")]
+    target: Option<String>,
+    /// Prints JSON, as `GET /runs` gives it
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    agents: AgentsOptions,
+}
+
+pub fn runs(options: &Options) -> anyhow::Result<()> {
+    let runs = block_on(async {
+        options.agents.reach(options.target.as_deref())?.runs().await.map_err(from_client)
+    })?;
+    if options.json {
+        println!("{}", serde_json::to_string_pretty(&runs)?);
+    } else if runs.is_empty() {
+        println!("The cluster has no runs.");
+    } else {
+        for RunStatus { run, state, reason, catching_up, .. } in runs {
+            let note = reason.unwrap_or_else(|| if catching_up { "catching up" } else { "" }.into());
+            println!("{}", format!("{run}  {state:8}  {note}").trim_end());
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! A user who deletes runs, and what that is owed: the deletion is on the disks when it is acknowledged, the run does not
+//! come back, and in the end no machine has any of its files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Disk, RunId, Tombstone};
+use tidewarp_protocol::{AgentInput, Command, Record, Refusal, RunList};
+
+use super::machine::Machine;
+use super::{RUN, World};
+use crate::Mark;
+
+/// The requests' numbers begin here.
+pub const DELETION_REQUEST: u64 = 1 << 62;
+const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub struct Deletions {
+    /// Only these runs may lose files that nothing replaces, or leave the record.
+    pub asked: BTreeSet<RunId>,
+    /// By request.
+    sent: Vec<RunId>,
+    /// When each is to be sent again.
+    unanswered: BTreeMap<RunId, Duration>,
+    /// In order.
+    pub acknowledged: Vec<RunId>,
+}
+
+impl World<'_> {
+    pub(super) fn delete_some_run(&mut self) {
+        let others = self.checker.acknowledged.iter().copied().filter(|&run| run != RUN);
+        if let Some(run) = self.rng.pick_any(others) {
+            self.deletions.asked.insert(run);
+            self.deletions.unanswered.insert(run, self.now);
+            self.review_deletions();
+        }
+    }
+
+    pub(super) fn review_deletions(&mut self) {
+        let due = self.deletions.unanswered.iter().find(|&(_, &due)| self.now >= due).map(|(&run, _)| run);
+        let Some((run, life)) = due.and_then(|run| Some((run, self.find_coordinator()?))) else { return };
+        let request = DELETION_REQUEST + self.deletions.sent.len() as u64;
+        self.deletions.sent.push(run);
+        self.deletions.unanswered.insert(run, self.now + RESEND_INTERVAL);
+        self.narrate(format_args!("request {request} to m{}: delete {run}", life.machine));
+        self.tell(Duration::ZERO, life, AgentInput::Command { request, command: Command::Delete { run } });
+    }
+
+    pub(super) fn hear_of_deletion(&mut self, request: u64, result: &Result<(), Refusal>) {
+        let run = self.deletions.sent[(request - DELETION_REQUEST) as usize];
+        match result {
+            Ok(()) => {
+                let name = self.tombstone_name(run);
+                let has_kept =
+                    |machine: &&Machine| machine.disk.holds(&name) || machine.disk.has_lost(&name, 0);
+                let copies = self.machines.iter().filter(has_kept).count();
+                assert!(
+                    copies >= self.plan.settings.copies as usize,
+                    "a deletion was confirmed, but is on {copies} disks"
+                );
+                self.deletions.acknowledged.push(run);
+                self.mark(Mark::Deleted);
+            }
+            Err(Refusal::Unfinished(_) | Refusal::UnknownRun(_)) => {}
+            // The run may be on a host that will never be heard.
+            Err(Refusal::NotYet(_)) if self.is_settled() => {}
+            Err(Refusal::NotYet(_) | Refusal::NotCoordinator) => return,
+            Err(refusal) => panic!("a deletion was refused: {refusal}"),
+        }
+        self.deletions.unanswered.remove(&run);
+    }
+
+    /// The first `deleted` deletions were acknowledged before the question was asked.
+    pub(super) fn check_deleted_stay_away(&self, list: &RunList, record: &Record, deleted: usize) {
+        let is_listed = |run: &&RunId| list.entries.iter().any(|entry| entry.run() == **run);
+        for &run in self.deletions.acknowledged[..deleted].iter().filter(is_listed) {
+            let name = self.tombstone_name(run);
+            let mut witnesses = self.owed_a_hearing(record).filter(|machine| machine.disk.holds(&name));
+            assert!(
+                witnesses.all(|machine| list.unheard.contains(&machine.address)),
+                "run {run} was deleted, and has come back"
+            );
+        }
+    }
+
+    /// Whether every deletion that any disk remembers is on all of them, with none of the run's files beside it.
+    pub(super) fn are_deletions_complete(&self) -> bool {
+        let disks =
+            || self.machines.iter().filter(|machine| !machine.is_destroyed).map(|machine| &machine.disk);
+        let is_complete = |&run: &RunId| {
+            let (name, prefix) = (self.tombstone_name(run), run.to_string());
+            let is_clear =
+                |files: Vec<String>| files.iter().filter(|file| file.starts_with(&prefix)).eq([&name]);
+            !disks().any(|disk| disk.holds(&name)) || disks().all(|disk| disk.list().is_ok_and(is_clear))
+        };
+        self.deletions.unanswered.is_empty() && self.deletions.asked.iter().all(is_complete)
+    }
+
+    fn tombstone_name(&self, run: RunId) -> String {
+        Tombstone { run, copies: self.plan.settings.copies }.to_string()
+    }
+}
