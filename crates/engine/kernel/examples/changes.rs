@@ -6,7 +6,8 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lz4_flex::block::{compress, compress_with_dict, decompress_size_prepended};
+use lz4_flex::block::{compress as lz4, compress_with_dict};
+use tidewarp_kernel::compression::{Compressor, decompress};
 use tidewarp_kernel::{Simulation, Sweep};
 use tidewarp_model::{Model, Scenario};
 use tidewarp_traffic::SyntheticTraffic;
@@ -16,17 +17,23 @@ const STEP: u64 = 15_000;
 /// How many bytes it takes to save a tile, given its state now and at the last cut.
 type Way = fn(&[u8], &[u8]) -> usize;
 
-const WAYS: [(&str, Way); 5] = [
+const WAYS: [(&str, Way); 7] = [
     ("uncompressed", |now, _| now.len()),
     ("whole", |now, _| compress(now).len()),
+    ("whole, LZ4", |now, _| lz4(now).len()),
+    ("whole, both", |now, _| lz4(&compress(now)).len()),
     ("changed tiles", |now, last| if now == last { 0 } else { compress(now).len() }),
-    ("last cut as dictionary", |now, last| compress_with_dict(now, last).len()),
+    ("LZ4, with the last cut as its dictionary", |now, last| compress_with_dict(now, last).len()),
     ("difference from last cut", |now, last| {
         let mut difference = now.to_vec();
         difference.iter_mut().zip(last).for_each(|(byte, last)| *byte ^= last);
         compress(&difference).len()
     }),
 ];
+
+fn compress(state: &[u8]) -> Vec<u8> {
+    Compressor::default().compress(state)
+}
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().collect();
@@ -44,7 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         kernel.sweep(Sweep { horizon, step: STEP }, Duration::MAX, &mut || Duration::ZERO);
         if (horizon - spec.start).is_multiple_of(interval) {
             for (tile, bytes) in kernel.cut(horizon).tiles {
-                let state = decompress_size_prepended(&bytes)?;
+                let state = decompress(&bytes)?;
                 for ((_, way), (bytes, time)) in WAYS.iter().zip(&mut costs) {
                     let began = Instant::now();
                     *bytes += way(&state, &last_cut[tile as usize]);

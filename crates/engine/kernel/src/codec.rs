@@ -1,10 +1,8 @@
 //! Plain values to bytes and back, for tiles that are saved or moved. Both ends run the same program.
 
 use bytemuck::Pod;
-use lz4_flex::block::{compress_into, get_maximum_output_size};
 
-/// LZ4 cannot shrink anything more than this, so a larger claim is not worth allocating for.
-const GREATEST_COMPRESSION: usize = 256;
+use crate::compression::{Compressor, decompress};
 
 #[derive(Debug, thiserror::Error)]
 #[error("a tile or a batch of events is garbled")]
@@ -13,8 +11,7 @@ pub struct Garbled;
 #[derive(Default)]
 pub struct Writer {
     plain: Vec<u8>,
-    /// Room for the worst case, kept from one tile to the next.
-    compressed: Vec<u8>,
+    compressor: Compressor,
 }
 
 impl Writer {
@@ -40,11 +37,7 @@ impl Writer {
 
     /// Compresses what was written, and leaves the writer empty for reuse.
     pub fn finish(&mut self) -> Vec<u8> {
-        let room = get_maximum_output_size(self.plain.len());
-        self.compressed.resize(self.compressed.len().max(room), 0);
-        let length =
-            compress_into(&self.plain, &mut self.compressed).expect("there is room for the worst case");
-        let bytes = [&(self.plain.len() as u32).to_le_bytes(), &self.compressed[..length]].concat();
+        let bytes = self.compressor.compress(&self.plain);
         self.plain.clear();
         bytes
     }
@@ -57,11 +50,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn open(compressed: &[u8]) -> Result<Self, Garbled> {
-        let (size, body) = lz4_flex::block::uncompressed_size(compressed).map_err(|_| Garbled)?;
-        if size / GREATEST_COMPRESSION > body.len() {
-            return Err(Garbled);
-        }
-        Ok(Self { bytes: lz4_flex::decompress(body, size).map_err(|_| Garbled)?, position: 0 })
+        Ok(Self { bytes: decompress(compressed)?, position: 0 })
     }
 
     pub fn value<T: Pod>(&mut self) -> Result<T, Garbled> {

@@ -5,6 +5,7 @@
 //! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
 
 mod codec;
+pub mod compression;
 mod cut;
 mod due_events;
 mod envelope;

@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tidewarp_format::STATE;
+use tidewarp_kernel::compression::{Compressor, decompress};
 use tidewarp_kernel::{Kernel, Simulation, Sweep};
 use tidewarp_model::{Model, Scenario, TileId};
 use tidewarp_protocol::{Frame, encode};
@@ -64,13 +65,13 @@ pub fn frame(input: &[u8]) -> bool {
 pub fn tiles() -> Vec<Vec<u8>> {
     let Samples { saved, live, .. } = samples();
     let compressed = saved.into_iter().map(|(_, tile)| tile).chain(live);
-    compressed.map(|tile| lz4_flex::decompress_size_prepended(&tile).expect("tiles are LZ4")).collect()
+    compressed.map(|tile| decompress(&tile).expect("the tile is sound")).collect()
 }
 
 /// A tile that is accepted must also be fit to pass on.
 pub fn tile(input: &[u8]) -> bool {
     let mut kernel = empty_kernel();
-    let accepted = kernel.adopt(&lz4_flex::compress_prepend_size(input)).is_ok();
+    let accepted = kernel.adopt(&Compressor::default().compress(input)).is_ok();
     (0..MODEL.spec().tiles()).for_each(|tile| kernel.assign(tile, 1));
     for tile in kernel.release() {
         empty_kernel().adopt(&tile.bytes).expect("what we encode decodes");
