@@ -29,6 +29,8 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | entry | the question |
 |---|---|
 | [checkpoints](checkpoints.md) | What is saved, and when? |
+| [cheap-checkpoints](cheap-checkpoints.md) | How can there be a checkpoint every second? |
+| [two-ends](two-ends.md) | What happens before the first event and after the last, and why was a small run slow? |
 | [rows](rows.md) | How do the rows of hundreds of workers get into order? |
 | [part-boundaries](part-boundaries.md) | Where does a part end, so that it is the same in every history? |
 | [copies](copies.md) | Which machines keep a piece? |

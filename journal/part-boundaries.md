@@ -52,7 +52,8 @@ Planning is done by the coordinator, so we stopped at the size that sends no mor
 
 A small run should have parts to show while it goes on, and a large one should not have thousands. The first part has a quarter as
 many rows as the model has LPs, rounded up to a power of two and at least 16. The size doubles after every fourth part, up to 524,288.
-The main job starts at that size, which makes about 250 parts of its 131 million rows.
+The main job starts at that size, which makes about 250 parts of its 131 million rows. Wide tables were later given
+[smaller parts](two-ends.md).
 
 ## The tail
 

@@ -2,7 +2,9 @@
 
 use std::num::NonZero;
 
-use tidewarp_simulator::{Campaign, Ending, FULL_SIZE_EVERY, Fault, Mark, Stop, try_seed};
+use tidewarp_simulator::{
+    Campaign, Ending, FULL_SIZE_EVERY, Fault, Mark, Plan, Stop, Unscripted, simulate, try_seed,
+};
 
 fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
@@ -52,5 +54,15 @@ fn six_hundred_workers_keep_the_promises() {
 fn a_seed_replays_exactly() {
     for seed in 1..=30 {
         assert_eq!(try_seed(seed, false).unwrap(), try_seed(seed, false).unwrap(), "seed {seed}");
+    }
+}
+
+/// Drawn plans fix the time between checkpoints.
+#[test]
+fn the_promises_hold_when_checkpoints_choose_their_own_times() {
+    for seed in 1..=200 {
+        let mut plan = Plan::draw_plain(seed);
+        plan.settings.checkpoint_interval = None;
+        simulate(plan, &mut Unscripted, false);
     }
 }

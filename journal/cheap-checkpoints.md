@@ -1,0 +1,62 @@
+# A checkpoint every second
+
+**The problem.** A failure costs all the work since the last checkpoint, so the main job wants one about every second, at under a
+tenth of its time. But on two cores the same job spent most of its time saving at the old interval of 3 s, and its script needed a
+special case. One interval cannot suit both, and a checkpoint had to become cheaper.
+
+## What a checkpoint costs
+
+A profile of a tenth of the city on four workers, with six checkpoints, took 57 core-seconds. Agents had 5.1 of them, and workers
+spent 3.2 in cuts. No one thing stood out. The largest were page faults in agents, LZ4, and undoing history on a copy of the LPs.
+
+Rows cost the same however often they are saved. Only the state's cost grows with the number of checkpoints, and the main job's
+state is about 670 MB, or 230 MB compressed.
+
+## Only what has changed, or a cheaper whole?
+
+`cargo run --release -p tidewarp-kernel --example changes -- scenarios/tidewater.toml 55 city.intersections=40000 demand.trips=800000`
+saves every tile in each of these ways. On 100 machines, a second is about 55 minutes of the morning. The figures are for one LP in
+one cut, from a build with less optimisation than a release, on a busy machine.
+
+| | every 55 minutes: bytes | ns | every 5 minutes: bytes | ns |
+|---|---|---|---|---|
+| Uncompressed | 334 | | 331 | |
+| Whole, with LZ4, as before | 116 | 707 | 112 | 672 |
+| **Whole, with zero bytes dropped from each word** | 115 | 189 | 112 | 177 |
+| Whole, with both | 94 | 592 | 91 | 570 |
+| Only the tiles that have changed | 115 | 173 | 112 | 170 |
+| The difference from the last cut, by exclusive or | 134 | 240 | 106 | 205 |
+| LZ4, with the last cut as its dictionary | 115 | 1,016 | 86 | 859 |
+
+Every tile changes, even in five minutes. A difference is *larger* than the whole: what does not change is mostly zeros already, and
+the vehicles under way are all new, so each of them spoils the bytes of an old one. Saving changes would also need a second copy of the
+state in every worker, and a chain of pieces to recover from. So those ways were measured, but not built into the engine.
+
+We had meant to keep LZ4, and only tried Stream VByte because it took five lines. It gives the same size in a quarter of the time
+(`kernel/src/compression.rs`). Using both would save 21 bytes, which cost about 170 ns to send and write, for 400 ns. A model whose
+state repeats large values will compress less well than it did.
+
+## The rest
+
+- **Rows become a part 8,192 at a time**, so they are gathered, hashed and encoded while they are in the cache. Before, each step
+  wrote all the columns to fresh memory.
+- **Agents keep freed memory**, and their threads share it (`reuse_large_blocks` in `process/src/lib.rs`).
+- **A tile keeps the room for its rows** through a cut, and a cut reads all of a tile's chains of history together.
+
+The first two and the room for rows were measured together, against the build before them and at the same time on the same cores. The
+threads that merge and write fell from 3.7 to 3.0 core-seconds, while making ten checkpoints instead of eight. We had hoped for half.
+What is left is flat: Parquet's delta encoder, the sort, hashing and copying each have about a tenth. The reading of history was
+not measured by itself.
+
+Hashing a piece twice, tidying and the manifest were all suspects, and none shows in the profile. On the cluster the manifest takes
+20 to 60 ms of waiting for disks.
+
+## The interval
+
+The interval is 30 times what the mean worker took to copy out its state, but at least a second and at most a minute
+(`protocol/src/coordinator/cut_schedule.rs`). The lesser of the last two cuts counts, so that one paused worker cannot put off the
+next checkpoint. We thought of using the time from a cut to its publication instead, but most of that is rows and waiting, which a longer
+interval would not save.
+
+Memory forces a cut too, when a worker's rows fill a third of its room. That was the other half of the script's special case, so a
+local run's workers now share half the machine's memory, up to 8 GiB, if that gives each more than the usual 512 MiB.
