@@ -51,7 +51,7 @@ enum Phase {
 
 enum Saving {
     Idle,
-    Cutting(Checkpoint),
+    Cutting(Box<Checkpoint>),
     Publishing(Publication),
 }
 
@@ -226,7 +226,7 @@ impl Epoch {
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {
             let id = CheckpointId { sequence, ..manifest.id };
-            (self.saving, self.heard_at) = (Saving::Cutting(Checkpoint::new(id, gvt)), now);
+            (self.saving, self.heard_at) = (Saving::Cutting(Checkpoint::new(id, gvt).into()), now);
             self.schedule.note_cut(now);
             context.telemetry.note_saving(now, id, SaveStep::Ordered(gvt));
         }
