@@ -42,6 +42,10 @@ The rows also differ a little in the first step and in the rates of change, and 
 Sparse traffic wants a step over 1, since a few switches then change little. Heavy traffic cannot bear it. Nothing in the scenario
 tells the two apart, so the study finds out by overshooting once. That costs Chicago about three iterations.
 
+The count moves with the draws: on a later import, Anaheim took 16, 17, 17 and 19 iterations under four seeds. Five gentler or bolder
+variants took 15 to 18. The best (a first step of 0.5, at most 1.25, and smaller cuts) left Chicago at 33 and needed 56 iterations
+instead of 44 to bring equil under 2%, so the rule stayed as it was.
+
 **A wrong guess** was that finer bins would help, since queues change within five minutes. With bins of two minutes, Berlin
 stood at 3.8% after 40 iterations instead of 2.4%, and Anaheim at 1.1% after 20 instead of 0.87%. Fewer vehicles in a bin
 mean more noise to chase. On equil the gap fell to 0.01% while the times really driven were 3.8% off, which is worse than a large gap.
@@ -49,7 +53,9 @@ mean more noise to chase. On equil the gap fell to 0.01% while the times really 
 ## Gridlock
 
 In gridlock every route is slow, so the times show no way out, and **the gap can be small**. Sioux Falls loaded in one hour had a gap
-of 1.03% with four trips in five unfinished. So a locked loading never counts as converged, whatever its gap.
+of 1.03% with four trips in five unfinished. So a locked loading never counts as converged, whatever its gap. Unfinished
+trips were at first the only sign of it that was heeded. But given 29 hours, forced releases let every trip of Sioux Falls finish, at a gap
+of 4.4% and 16 hours a trip. So many forced releases are now enough.
 
 Longer links let queues stand without blocking each other. `small.toml` with twice its trips, which locks up at once:
 

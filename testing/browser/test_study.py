@@ -158,7 +158,7 @@ def test_a_comparison_colours_only_what_stands_out_from_the_noise(page, comparis
     assert number(figure(page, "Vehicle-hours saved").inner_text()) == pytest.approx(saved["mean"], abs=0.5)
 
     # Student's t is 4.604 for 99% and five seeds.
-    own = """SELECT link, abs(avg(change)) > 4.6041 * stddev(change) / sqrt(5)
+    own = """SELECT link, abs(avg(change)) > 4.6041 * greatest(stddev(change), sqrt(1 / 12)) / sqrt(5)
              FROM (SELECT link, project::INT - base::INT AS change FROM 'link_volumes.parquet') GROUP BY ALL ORDER BY ALL"""
     clear = query(comparison, "SELECT link, is_clear FROM 'link_changes.parquet' ORDER BY ALL")
     assert clear == query(comparison, own) and {is_clear for _, is_clear in clear} == {True, False}

@@ -147,6 +147,11 @@ fn it_says_whether_it_converged_and_never_calls_gridlock_an_equilibrium() {
     ended.says("locks up").says("against gridlock");
     assert!(study["converged"] == false && study["locked_up"] == true);
     assert_eq!(study["history"][7]["storage_percent"], 100);
+
+    let (ended, study) =
+        assign(&format!("{} --set end=200:00", crush.replace("iterations 8", "iterations 1")), "drained");
+    ended.says("locks up");
+    assert!(study["converged"] == false && study["unfinished"] == 0, "{study}");
 }
 
 #[test]

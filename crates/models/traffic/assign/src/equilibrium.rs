@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Scenario;
+use tidewarp_traffic::shows_gridlock;
 
 use crate::roads::{Changes, seed_draws_only_departures};
 use crate::router::BIN_MS;
@@ -72,8 +73,10 @@ impl Iteration {
         self.unfinished as f64 > MOST_UNFINISHED * self.trips as f64
     }
 
+    /// With a late enough end, forced releases let every trip finish even in gridlock.
     pub fn is_locked_up(&self) -> bool {
-        self.is_cut_short() && self.forced_releases as f64 > MOST_FORCED * self.traversals as f64
+        shows_gridlock(self.forced_releases, self.trips - self.unfinished)
+            || (self.is_cut_short() && self.forced_releases as f64 > MOST_FORCED * self.traversals as f64)
     }
 
     pub fn has_extra_storage(&self) -> bool {

@@ -15,7 +15,7 @@ pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{Traffic, delay_tables, link_stats_table};
 pub use settings::Settings;
 pub use synthetic_city::City;
-pub use warnings::warnings;
+pub use warnings::{shows_gridlock, warnings};
 
 /// Traffic in a city that is computed from the scenario's seed.
 pub type SyntheticTraffic = Traffic<City>;

@@ -5,6 +5,10 @@ const MOST_UNFINISHED: f64 = 0.05;
 /// Forced releases for each finished trip. `journal/import-checks.md` has the runs on either side of this.
 const MOST_FORCED: f64 = 0.025;
 
+pub fn shows_gridlock(forced_releases: u64, trips_finished: u64) -> bool {
+    forced_releases as f64 > MOST_FORCED * trips_finished as f64
+}
+
 /// `trips` is how many the run had, if that is known, and `total` gives one of its totals by name.
 pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> {
     let (finished, forced) = (total("trips_finished"), total("forced_releases"));
@@ -19,7 +23,7 @@ pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> 
             100.0 * share
         ));
     }
-    if forced as f64 > MOST_FORCED * finished as f64 {
+    if shows_gridlock(forced, finished) {
         warnings.push(format!(
             "The roads were in gridlock: {forced} times a vehicle had to be forced into a full link, so the \
              delays are not realistic. Lower the demand, or spread it over a longer period."

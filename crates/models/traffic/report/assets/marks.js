@@ -133,7 +133,7 @@ class Cells {
     picture.getContext("2d").putImageData(image, 0, 0);
     context.imageSmoothingEnabled = side * camera.scale < 4;
     const [width, height] = [columns, rows].map((cells) => cells * side * camera.scale);
-    context.fillStyle = view.blank ?? "transparent";
+    context.fillStyle = view.blank ? `${view.blank}60` : "transparent";
     context.fillRect(camera.x(0), camera.y(rows * side), width, height);
     context.drawImage(picture, camera.x(0), camera.y(rows * side), width, height);
   }

@@ -14,17 +14,25 @@ pub struct Interval {
 pub struct Confidence {
     /// The margin, in standard deviations of one seed's figure.
     deviations: f64,
+    least_variance: f64,
 }
 
 impl Confidence {
     pub fn new(level: f64, seeds: usize) -> Self {
-        Self { deviations: StudentsT::ppf(0.5 + level / 2.0, seeds as f64 - 1.0) / (seeds as f64).sqrt() }
+        let deviations = StudentsT::ppf(0.5 + level / 2.0, seeds as f64 - 1.0) / (seeds as f64).sqrt();
+        Self { deviations, least_variance: 0.0 }
+    }
+
+    /// Small whole numbers are often the same under every seed, which is no proof that they are exact. So they
+    /// are allowed at least the variance of rounding.
+    pub fn for_whole_numbers(self) -> Self {
+        Self { least_variance: 1.0 / 12.0, ..self }
     }
 
     pub fn interval(&self, figures: impl ExactSizeIterator<Item = f64> + Clone) -> Interval {
         let (count, mean) = (figures.len() as f64, mean(figures.clone()));
         let variance = figures.map(|figure| (figure - mean).powi(2)).sum::<f64>() / (count - 1.0);
-        let margin = self.deviations * variance.sqrt();
+        let margin = self.deviations * variance.max(self.least_variance).sqrt();
         Interval { mean, low: mean - margin, high: mean + margin }
     }
 }
@@ -58,5 +66,6 @@ mod tests {
         );
         assert!(!Confidence::new(0.99, 5).interval([1.0, 2.0, 3.0, 4.0, 5.0].into_iter()).excludes_zero());
         assert!(!Confidence::new(0.95, 2).interval([0.0, 0.0].into_iter()).excludes_zero());
+        assert!(!Confidence::new(0.99, 3).for_whole_numbers().interval([1.0; 3].into_iter()).excludes_zero());
     }
 }

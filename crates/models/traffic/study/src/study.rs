@@ -183,7 +183,7 @@ pub fn describe(iteration: &Iteration) -> String {
     let Iteration { switched, unfinished, storage_percent, .. } = *iteration;
     let remarks = [
         (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
-        iteration.is_locked_up().then(|| ", locked up".into()),
+        iteration.is_locked_up().then(|| "  locked up".into()),
         iteration
             .has_extra_storage()
             .then(|| format!("  with {storage_percent}% of the storage, against gridlock")),

@@ -13,7 +13,7 @@ pub const LINK_VOLUMES: &str = "link_volumes.parquet";
 
 /// Higher than for the total, since among thousands of links many would pass a lower one by chance.
 pub fn link_confidence(seeds: usize) -> Confidence {
-    Confidence::new(0.99, seeds)
+    Confidence::new(0.99, seeds).for_whole_numbers()
 }
 
 pub fn write_link_volumes(folder: &Writer, models: &Models, seeds: &[Seed]) -> Result<()> {
