@@ -59,4 +59,4 @@ The main job's city ran two iterations with a hundredth of its trips, on two wor
 - A manifest does not say which rows a part holds, so a worker finds its parts by bisection, and all ask for the middle one.
 - Each worker fetches all the delays for itself, where once for each machine would do.
 - An imported network is submitted again with every run.
-- Agents keep every iteration's tables, since a cluster cannot yet delete a run.
+- The command writes the routes and the skims itself, on one machine.
