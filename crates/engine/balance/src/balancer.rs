@@ -183,7 +183,12 @@ impl Stage {
 
     /// Moves tiles between machines. Says whether they are now settled enough for workers to be evened out.
     fn share_out(&mut self, draft: &mut Draft, overload: f64, tolerance: f64, tuning: &Tuning) -> bool {
+        // If no overloaded machine is short of time then the run is waiting for messages, and moves would add some.
+        let limit = draft.ideal_time() * (1.0 + tolerance);
+        let mut machines = draft.machine_times().into_iter().zip(&draft.capacity.is_saturated);
+        let is_held_up = machines.any(|(time, &is_saturated)| time > limit && is_saturated);
         match self {
+            Self::Compact(_) | Self::Diffusing(_) | Self::Sliding(_) if !is_held_up => {}
             Self::Compact(_) if overload <= tuning.most_tolerance => {}
             Self::Compact(torus) => {
                 *self = Self::Dealing(std::mem::take(torus));
@@ -208,7 +213,7 @@ impl Stage {
                 return false;
             }
             Self::Diffusing(links) => diffusion::spread(draft, links, tolerance, tuning.linking_overload),
-            Self::Sliding(ring) => ring.slide_walls(draft, tolerance),
+            Self::Sliding(ring) => ring.slide_walls(draft),
         }
         true
     }

@@ -68,6 +68,8 @@ pub struct Tuning {
     pub machine_reports: u8,
     /// Likewise for a worker with a core of its own. It takes more, since it cannot tell saving from outside load.
     pub worker_reports: u8,
+    /// Tiles leave crowded machines only when one that is overloaded is idle for no more than this part of its time.
+    pub most_idle: f64,
     /// An overload smaller than this is left alone, however steady it seems.
     pub least_tolerance: f64,
     /// The tolerance grows by this multiple of the noise.
@@ -85,12 +87,13 @@ impl Default for Tuning {
         Self {
             cell: None,
             repeats: 10.0,
-            fixed_cost: 0.25,
-            borrowing: 2.0,
+            fixed_cost: 0.4,
+            borrowing: 3.0,
             count_memory: 0.3,
             timing_memory: 0.8,
             machine_reports: 5,
             worker_reports: 9,
+            most_idle: 0.1,
             least_tolerance: 0.05,
             noise_tolerance: 4.0,
             most_tolerance: 0.25,
@@ -102,9 +105,15 @@ impl Default for Tuning {
 
 impl Tuning {
     pub(crate) fn is_sound(&self) -> bool {
-        let fractions = [self.fixed_cost, self.count_memory, self.timing_memory, self.moving_share];
-        let margins =
-            [self.least_tolerance, self.noise_tolerance, self.most_tolerance, self.linking_overload];
+        let fractions = [self.count_memory, self.timing_memory, self.moving_share];
+        let margins = [
+            self.fixed_cost,
+            self.most_idle,
+            self.least_tolerance,
+            self.noise_tolerance,
+            self.most_tolerance,
+            self.linking_overload,
+        ];
         self.cell.iter().flatten().all(|side| (1..=1000).contains(side))
             && [self.repeats, self.borrowing].iter().all(|factor| (1.0..=1000.0).contains(factor))
             && self.machine_reports.min(self.worker_reports) >= 3

@@ -20,11 +20,18 @@ pub struct Capacity {
     pub machines: Vec<f64>,
     /// The demand that each machine must meet besides its tiles', as a part of the mean machine's.
     pub fixed_cost: f64,
+    /// For each machine, whether it has hardly any idle time. One with a core for each worker always counts.
+    pub is_saturated: Vec<bool>,
 }
 
 impl Capacity {
     pub fn of_workers(topology: &Topology, workers: &[f64]) -> Self {
-        Self { workers: workers.to_vec(), machines: topology.by_machine(workers), fixed_cost: 0.0 }
+        Self {
+            workers: workers.to_vec(),
+            machines: topology.by_machine(workers),
+            fixed_cost: 0.0,
+            is_saturated: vec![true; topology.machines.len()],
+        }
     }
 }
 
@@ -51,6 +58,8 @@ struct Machine {
     cores: f64,
     /// The cores that its workers could get between them.
     attainable: Recent,
+    /// The part of its cores' time.
+    idle: Recent,
     /// Over the median of all machines.
     speed: Ratio,
 }
@@ -90,6 +99,8 @@ impl CapacityMeter {
         let note = |((machine, samples), speed): ((&mut Machine, Vec<HostSample>), Option<f64>)| {
             if let Some(cores) = samples.iter().map(|host| host.cores).max() {
                 machine.cores = cores.into();
+                let idle = samples[0].machine_idle_ns as f64 / samples[0].wall_ns as f64 / machine.cores;
+                machine.idle.add(idle, tuning.machine_reports.into());
                 machine
                     .attainable
                     .add(attainable_cores(&samples, machine.cores), tuning.machine_reports.into());
@@ -109,8 +120,12 @@ impl CapacityMeter {
 
     /// Gives the capacities, and lets the past fade.
     pub fn end_period(&mut self, topology: &Topology, tuning: &Tuning) -> Capacity {
-        let mut capacity =
-            Capacity { workers: Vec::new(), machines: Vec::new(), fixed_cost: tuning.fixed_cost };
+        let mut capacity = Capacity {
+            workers: Vec::new(),
+            machines: Vec::new(),
+            fixed_cost: tuning.fixed_cost,
+            is_saturated: Vec::new(),
+        };
         for (workers, machine) in topology.machines.iter().zip(&mut self.machines) {
             let (count, speed) = (workers.len() as f64, machine.speed());
             machine.speed.fade(tuning.timing_memory);
@@ -118,12 +133,16 @@ impl CapacityMeter {
                 let shares = self.shares[workers.clone()].iter().map(|share| share.median().unwrap_or(1.0));
                 capacity.workers.extend(shares.map(|share| share * speed));
                 capacity.machines.push(capacity.workers[workers.clone()].iter().sum());
+                capacity.is_saturated.push(true);
             } else {
                 // Workers that share cores queue behind each other, so only the machine's total means much.
                 let attainable = machine.attainable.median().unwrap_or(machine.cores);
                 let each = (tuning.borrowing * attainable / count).min(attainable / machine.cores);
                 capacity.workers.resize(workers.end, each * speed);
                 capacity.machines.push(attainable * speed);
+                capacity
+                    .is_saturated
+                    .push(machine.idle.median().is_some_and(|idle| idle <= tuning.most_idle));
             }
         }
         capacity

@@ -34,7 +34,7 @@ pub fn inherit(
 
     let mut owners = flood(&graph, previous);
     employ_new_machines(&graph, &topology, &mut owners);
-    even_out(&graph, &topology, owners, &shares)
+    even_out(&graph, &topology, owners, &shares, 0)
 }
 
 /// Gives each orphan to the owner of the nearest tile that has one.

@@ -22,6 +22,7 @@ use crate::planner::{diffusion, workers};
 const FEWEST_TILES_TO_SCATTER: usize = 16;
 /// How uneven the numbers of LPs may be at the start.
 const TOLERANCE: f64 = 0.08;
+const MOST_TOLERANCE: f64 = 0.2;
 
 /// The owner of each tile at the start of a run.
 pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Settings) -> Vec<WorkerId> {
@@ -47,20 +48,39 @@ pub(crate) fn deal(
     let is_spread_out = 4 * graph.size[0] as usize * graph.size[1] as usize >= graph.tiles();
     match bond.filter(|_| has_enough && is_spread_out) {
         Some(bond) => {
-            let owners = Torus::new(graph, topology, bond, tuning).deal(graph, topology);
-            even_out(graph, topology, owners, &vec![1.0; topology.workers()])
+            let torus = Torus::new(graph, topology, bond, tuning);
+            // Splitting cells to even out the workers would give them more neighbours, for little gain.
+            let spare_tiles = 2 * torus.whole_cell().unwrap_or(0);
+            even_out(
+                graph,
+                topology,
+                torus.deal(graph, topology),
+                &vec![1.0; topology.workers()],
+                spare_tiles,
+            )
         }
         None => bisection::cut(graph, topology),
     }
 }
 
-/// Brings each worker's number of LPs near to its share, and adds no link between machines.
-fn even_out(graph: &TileGraph, topology: &Topology, owners: Vec<WorkerId>, shares: &[f64]) -> Vec<WorkerId> {
+/// Brings each worker's number of LPs near to its share, give or take some tiles, and adds no link between machines.
+fn even_out(
+    graph: &TileGraph,
+    topology: &Topology,
+    owners: Vec<WorkerId>,
+    shares: &[f64],
+    spare_tiles: u32,
+) -> Vec<WorkerId> {
     let (capacity, limits) = (Capacity::of_workers(topology, shares), Limits::none(topology));
     let mut links = Links::between(graph, topology, &owners);
     let mut draft = Draft::new(graph, topology, owners, &graph.sizes, &capacity, limits);
     diffusion::spread(&mut draft, &mut links, TOLERANCE, f64::INFINITY);
-    workers::even_out(&mut draft, TOLERANCE);
+    workers::even_out(
+        &mut draft,
+        TOLERANCE
+            .max(f64::from(spare_tiles) * topology.workers() as f64 / graph.tiles() as f64)
+            .min(MOST_TOLERANCE),
+    );
     workers::employ_the_idle(&mut draft);
     draft.owners
 }

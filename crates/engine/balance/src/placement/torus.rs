@@ -54,10 +54,23 @@ impl Torus {
         let (width, height) = (u64::from(cell[0]), u64::from(cell[1]));
         let length = machines as u64 * width;
         let offset = if bond == Bond::Offset { width / 2 } else { 0 };
+        // Where cells are whole, each lap of the ring goes to a machine's next worker. So the workers form a torus too,
+        // with a longer ring, and each has as few neighbours as its machine has.
+        let laps = if is_whole { topology.workers().div_ceil(machines) as u64 } else { 1 };
         // A twist with a large factor in common with the ring would keep each column of the map to a few machines.
         let twists = (0..length).step_by(width as usize).map(|twist| twist + offset);
-        let merit = |&twist: &u64| (gcd(twist, length) <= width, nearest_repeat(length, height, twist));
-        Self { cell, block, length, twist: twists.max_by_key(merit).unwrap_or(0) }
+        let twists = twists.filter(|&twist| gcd(twist, length) <= width);
+        let twists = well_spread(twists, length, height, 0.75)
+            .flat_map(|twist| (0..laps).map(move |lap| twist + lap * length));
+        let twists = well_spread(twists, laps * length, height, 0.4);
+        let twist =
+            twists.min_by_key(|&twist| most_laid(graph.size, cell, laps * length, twist)).unwrap_or(offset);
+        Self { cell, block, length, twist }
+    }
+
+    /// The tiles in a cell, if each goes whole to one worker.
+    pub fn whole_cell(&self) -> Option<u32> {
+        (self.block == self.cell).then_some(self.cell[0] * self.cell[1])
     }
 
     /// How far round the ring a point lies, from 0 to 1.
@@ -65,26 +78,44 @@ impl Torus {
         let band = u64::from(y / self.cell[1]);
         // A wall that falls inside a tile has it on one side in some bands, and on the other in the rest.
         let within_tile = (0.5 + band as f64 * GOLDEN_FRACTION).fract();
-        (((u64::from(x) + band * self.twist) % self.length) as f64 + within_tile) / self.length as f64
+        ((self.distance([x, y]) % self.length) as f64 + within_tile) / self.length as f64
     }
 
-    /// Gives each machine an arc of the ring in proportion to its workers, and deals its blocks round those.
+    /// Gives each machine an arc of the ring in proportion to its workers, and deals its tiles round those.
     pub fn deal(&self, graph: &TileGraph, topology: &Topology) -> Vec<WorkerId> {
         let mut tiles_by_machine = vec![Vec::new(); topology.machines.len()];
         for (tile, &point) in graph.points.iter().enumerate() {
             let worker = (self.phase(point) * topology.workers() as f64) as usize;
-            let machine = topology.machine_of[worker.min(topology.workers() - 1)];
-            tiles_by_machine[machine].push((along_curve(self.block_at(point)), tile));
+            tiles_by_machine[topology.machine_of[worker.min(topology.workers() - 1)]].push(tile);
         }
         let mut owners = vec![0; graph.tiles()];
-        for (workers, mut tiles) in topology.machines.iter().zip(tiles_by_machine) {
-            tiles.sort_unstable();
-            for (block, worker) in tiles.chunk_by(|one, other| one.0 == other.0).zip(workers.clone().cycle())
-            {
-                block.iter().for_each(|&(_, tile)| owners[tile] = worker as WorkerId);
+        for (workers, tiles) in topology.machines.iter().zip(tiles_by_machine) {
+            let points: Vec<_> = tiles.iter().map(|&tile| graph.points[tile]).collect();
+            let turns = if self.whole_cell().is_some() { self.laps(&points) } else { self.blocks(&points) };
+            for (tile, turn) in tiles.into_iter().zip(turns) {
+                owners[tile] = (workers.start + turn % workers.len()) as WorkerId;
             }
         }
         owners
+    }
+
+    /// The lap of the ring in which each point lies.
+    fn laps(&self, points: &[[u32; 2]]) -> Vec<usize> {
+        points.iter().map(|&point| (self.distance(point) / self.length) as usize).collect()
+    }
+
+    /// How far the ring has been rolled when it comes to a point.
+    fn distance(&self, [x, y]: [u32; 2]) -> u64 {
+        u64::from(x) + u64::from(y / self.cell[1]) * self.twist
+    }
+
+    /// The block in which each point lies. They are numbered along a curve, so that any part of the map has a run.
+    fn blocks(&self, points: &[[u32; 2]]) -> Vec<usize> {
+        let places: Vec<u64> = points.iter().map(|&point| along_curve(self.block_at(point))).collect();
+        let mut distinct = places.clone();
+        distinct.sort_unstable();
+        distinct.dedup();
+        places.iter().map(|place| distinct.partition_point(|other| other < place)).collect()
     }
 
     /// Blocks are offset with their band, so that they do not straddle cells.
@@ -94,7 +125,30 @@ impl Torus {
     }
 }
 
-/// The squared distance between the two closest cells of one machine. Where this is largest, the cells are
+/// The twists that spread an owner's cells at least this well, against the best of them.
+fn well_spread(
+    twists: impl Iterator<Item = u64>,
+    length: u64,
+    height: u64,
+    part: f64,
+) -> impl Iterator<Item = u64> {
+    let rated: Vec<_> = twists.map(|twist| (twist, nearest_repeat(length, height, twist) as f64)).collect();
+    let best = rated.iter().map(|&(_, spread)| spread).fold(0.0, f64::max);
+    rated.into_iter().filter(move |&(_, spread)| spread >= part * best).map(|(twist, _)| twist)
+}
+
+/// The most times that any one cell of a ring is laid on a map of this size, besides whole laps.
+fn most_laid(size: [u32; 2], [width, height]: [u32; 2], length: u64, twist: u64) -> u32 {
+    let mut times = vec![0; (length / u64::from(width)) as usize];
+    for band in 0..u64::from(size[1].div_ceil(height)) {
+        for x in (0..u64::from(size[0]) % length).step_by(width as usize) {
+            times[((x + band * twist) % length / u64::from(width)) as usize] += 1;
+        }
+    }
+    times.into_iter().max().unwrap_or(0)
+}
+
+/// The squared distance between the two closest cells of one owner. Where this is largest, the cells are
 /// spread most evenly.
 fn nearest_repeat(length: u64, height: u64, twist: u64) -> u64 {
     let bands_away = |bands: u64| {

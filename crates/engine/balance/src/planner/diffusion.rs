@@ -105,8 +105,10 @@ impl Diffusion<'_> {
             (wanted + draft.room(source, limit) - draft.room(source, goal)).min(draft.room(sink, limit));
         for (hop, pair) in path.windows(2).enumerate() {
             let (from, to) = (pair[0], pair[1]);
-            let is_allowed =
-                |draft: &Draft, tile| (self.may_link && hop == 0) || self.links.allow(draft, tile, to);
+            let is_allowed = |draft: &Draft, tile| {
+                let touches = || draft.graph.beside(tile).any(|other| draft.machine(other) == to);
+                self.links.allow(draft, tile, to) || (self.may_link && hop == 0 && touches())
+            };
             let transfer = Transfer { from: Machine(from), to: Machine(to), wanted, most };
             let moved = transfer.make_or_overshoot(draft, limit / goal, is_allowed);
             if moved < wanted / 2.0 {

@@ -156,21 +156,18 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Gives a tile to one of a holder's workers, if the limits allow. It goes to one that has a tile beside it,
-    /// unless that would make it the slowest by far, and otherwise to the one with most time to spare.
+    /// Gives a tile to one of a holder's workers, if the limits allow. If any has a tile beside it then it goes to
+    /// such a one, since each further worker that a worker sends to costs a frame at every step.
     pub fn hand_to(&mut self, tile: usize, holder: Holder) -> bool {
         let workers = self.workers(holder);
-        let time_after =
-            |worker: usize| (self.worker_loads[worker] + self.demand[tile]) / self.capacity.workers[worker];
-        let quickest = |workers: &mut dyn Iterator<Item = usize>| {
-            let able = workers.filter(|&worker| self.may_give(tile, worker));
-            able.min_by(|&one, &other| time_after(one).total_cmp(&time_after(other)))
-        };
-        let mut beside =
-            self.graph.beside(tile).map(|other| self.owner(other)).filter(|owner| workers.contains(owner));
-        let neighbour = quickest(&mut beside).filter(|&worker| time_after(worker) <= self.time(holder));
-        let Some(to) = neighbour.or_else(|| quickest(&mut workers.clone())) else { return false };
-        self.give(tile, to);
-        true
+        let beside = self.graph.beside(tile).map(|other| self.owner(other));
+        let mut takers: Vec<usize> = beside.filter(|owner| workers.contains(owner)).collect();
+        if takers.is_empty() {
+            takers.extend(workers);
+        }
+        takers.retain(|&worker| self.may_give(tile, worker));
+        let time = |worker: usize| self.time(Holder::Worker(worker));
+        let quickest = takers.into_iter().min_by(|&one, &other| time(one).total_cmp(&time(other)));
+        quickest.inspect(|&to| self.give(tile, to)).is_some()
     }
 }

@@ -40,9 +40,13 @@ impl Links {
         &self.0[machine]
     }
 
-    /// Whether a machine has links to all that it would need for this tile.
+    /// Whether a machine may take a tile: it needs no new link for it, and already has a tile beside it. One that
+    /// is linked to all others may take any.
     pub fn allow(&self, draft: &Draft, tile: usize, machine: usize) -> bool {
-        let mut needed = draft.graph.beside(tile).map(|other| draft.machine(other));
-        needed.all(|other| other == machine || self.0[machine].binary_search(&other).is_ok())
+        let (links, needed) =
+            (&self.0[machine], || draft.graph.beside(tile).map(|other| draft.machine(other)));
+        links.len() + 1 == self.0.len()
+            || (needed().any(|other| other == machine)
+                && needed().all(|other| other == machine || links.binary_search(&other).is_ok()))
     }
 }

@@ -16,12 +16,9 @@ impl Ring {
         Self(tiles)
     }
 
-    /// If any machine is overloaded, cuts the ring into arcs that would all take the same time.
-    pub fn slide_walls(&self, draft: &mut Draft, tolerance: f64) {
+    /// Cuts the ring into arcs that would all take the same time.
+    pub fn slide_walls(&self, draft: &mut Draft) {
         let (ideal, machines) = (draft.ideal_time(), draft.topology.machines.len());
-        if draft.machine_times().iter().all(|&time| time <= ideal * (1.0 + tolerance)) {
-            return;
-        }
         let share =
             |machine| (draft.demand_on(Machine(machine)) + draft.room(Machine(machine), ideal)).max(0.0);
         let walls: Vec<f64> = (0..machines).map(share).scan(0.0, running_total).collect();

@@ -70,8 +70,9 @@ fn any_number_of_machines_gets_a_torus_that_shares_out_hot_spots() {
             let owners = place(&square_map(SIDE), &topology, &starting(placement));
             let workers = topology.iter().sum::<u32>() as usize;
             assert!(count_links(&owners, &topology) <= neighbours * topology.len(), "{topology:?}");
-            let lumps = workers as f64 / owners.len() as f64;
-            assert!(fullest_over_mean(&owners, &topology) < 1.13 + lumps, "{topology:?}");
+            // Cells are not split for the sake of a little more evenness.
+            let fullest = fullest_over_mean(&owners, &topology);
+            assert!(fullest <= 1.2 + workers as f64 / owners.len() as f64, "{topology:?} {fullest}");
 
             let mut per_worker = vec![0.0; topology.len()];
             for (machine, load) in machines_of(&owners, &topology).into_iter().zip(&load) {
@@ -146,4 +147,16 @@ fn newcomers_get_their_share() {
     let previous: Vec<_> = place(&map, &[4; 12], &settings).into_iter().map(Some).collect();
     let held = counts(&inherit(&map, &[4; 13], &settings, &previous), &[4; 13]);
     assert!(held.iter().all(|&count| count > 35), "{held:?}");
+}
+
+#[test]
+fn workers_that_hold_whole_cells_have_few_neighbours_too() {
+    for topology in [vec![6; 100], vec![6; 97], vec![2; 100], vec![6; 50]] {
+        for (placement, neighbours) in [(Placement::Scatter, 4.0), (Placement::Bricks, 6.0)] {
+            let owners = place(&square_map(SIDE), &topology, &starting(placement));
+            let each = links(SIDE, |tile| owners[tile] as usize).len() as f64
+                / f64::from(topology.iter().sum::<u32>());
+            assert!(each < 1.1 * neighbours, "{} {placement}: {each}", topology.len());
+        }
+    }
 }

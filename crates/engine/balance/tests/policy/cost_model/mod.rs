@@ -1,6 +1,6 @@
 //! A cost model of a run: a formula for the load, and another for the time that machines take over it.
 //!
-//! It charges for links between machines, events that cross borders, and moves, and adds noise to what it reports.
+//! It charges for links between machines, frames, events that cross borders, and moves, and adds noise to what it reports.
 //! It has no latency and no queues, and rollback only where a test asks for it.
 
 mod load_pattern;
@@ -20,6 +20,8 @@ const MOVE_NS: f64 = 400e3;
 const TILE_BYTES: u64 = 50_000;
 /// A machine sends each neighbour this many packets in a run, and receives as many.
 const STEPS: f64 = 1400.0;
+/// What a frame between two workers costs at each end, besides its part of a packet.
+const FRAME_NS: f64 = 5e3;
 /// The extra cost of a tile for each side that it shares with another worker, and with another machine, as a part
 /// of its load.
 const CROSSING_WORKERS: f64 = 0.01;
@@ -177,6 +179,9 @@ impl CostModel {
             let crossing =
                 if machine(pair[0]) == machine(pair[1]) { CROSSING_WORKERS } else { CROSSING_MACHINES };
             pair.iter().for_each(|&tile| workers[owners[tile] as usize] += tiles[tile] * crossing);
+        }
+        for [worker, _] in links(self.side, |tile| owners[tile] as usize) {
+            workers[worker] += 2.0 * STEPS * FRAME_NS;
         }
         let links = links(self.side, machine);
         for [machine, _] in &links {
