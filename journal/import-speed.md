@@ -11,9 +11,10 @@ a grid of equal streets they are not, and the same import took over six minutes.
 | Contraction hierarchies, and no trial run (49da2ab) | 12 s, 24 core-seconds | 369 s, 750 core-seconds |
 | A tree from every origin in every round, and a trial of 8 million traversals | 24 s, 39 | 26 s, 45 |
 | Some origins in each round, and a trial of 4 million (kept) | 6.9 s, 16 | 9.0 s, 23 |
+| The same, in a release build (two runs each) | 5.9 to 6.2 s, 14 | 7.1 to 7.3 s, 18 |
 
 The machine was busy, and the first two rows shared their cores with other work of ours, so core-seconds are the fairer figure. The
-first row is a release build, and the others are the tests' build, which is less optimised.
+first and last rows are release builds, and the others are the tests' build. Simulating the grid on the same cores takes 7.8 s.
 
 ## Routes
 
@@ -55,4 +56,4 @@ The usual power hides the queues that block each other, which are what the trial
 so a sampled trial adds half as much again in place of a quarter. Its forced releases would warn of gridlock where there is none, so it
 gives no such warning. That is a loss: a large region learns of gridlock only from its first real run.
 
-**Left undone.** Reading the table and the trial use one core each, and are most of what remains. MATSim's plans are still read on one.
+**Left undone.** Reading the table and the trial use one core each, so more cores speed up only the routing. MATSim's plans are still read on one.

@@ -40,7 +40,7 @@ An OMX file with several matrices is refused until one is named. Taking the firs
 
 ## Samples
 
-Reports first took `1 / network.flow_factor` for the scale of a sample. But that key is also how one asks what a rainy morning does,
+The check against counts first took `1 / network.flow_factor` for the scale of a sample. But that key is also how one asks what a rainy morning does,
 which must not inflate every count. So the sample has a key of its own, `network.sample`, which changes no run. A run's tables and summary
 stay as simulated, since `verify` compares them.
 
