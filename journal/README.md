@@ -39,6 +39,9 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
+| [queue](queue.md) | Where do runs wait, and how many should go at once? |
+| [deletion](deletion.md) | How is a run removed from disks that are not there? |
+| [bounds](bounds.md) | What can a client, a model or 600 machines make an agent hold or do? |
 | [security](security.md) | What must one folder of credentials do? |
 | [simulator](simulator.md) | How are a hundred thousand failures tried in minutes, and replayed? |
 | [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |

@@ -76,6 +76,8 @@ def describe(seconds, summary):
         f"{summary['peak_worker_rss_bytes'] >> 20} MiB, moved {summary['lps_migrated'] / 1e6:.2f}M, "
         f"saves {summary['checkpoints']}, recoveries {summary['recoveries']}, "
         f"round {statistics['gvt_round_ns'] / 1e6 / max(statistics['gvt_rounds'], 1):.1f} ms, "
+        f"coordinator {statistics.get('coordinator_cpu_ns', 0) / max(statistics['elapsed_ns'], 1):.0%} of a core "
+        f"and {statistics.get('coordinator_messages', 0) * 1e9 / max(statistics['elapsed_ns'], 1):.0f} messages/s, "
         f"frames {counters['frames'] / 1e6:.1f}M, run/cut/move/neighbours/gvt {each} s"
     )
 

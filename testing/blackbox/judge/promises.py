@@ -349,7 +349,7 @@ def other_runs_keep_their_results(history, oracle):
         yield rows_of.setdefault(seed, entry.values) == entry.values, entry
         yield seed_of.setdefault(entry.values, seed) == seed, entry
     for entry in answers(history, "lookup"):
-        if entry.run in finished or entry.answer["state"] != "running":
+        if entry.run in finished or entry.answer["state"] not in ("queued", "running"):
             yield entry.answer["state"] == "finished" and finished.setdefault(entry.run, entry.answer) == entry.answer, entry
 
 

@@ -23,7 +23,7 @@ def read(trial, run_id):
 
     def look():
         entry = catalogue.look_up(trial.run, run_id)
-        return (entry.status == 404 or entry.status == 200 and entry.answer["state"] != "running") and entry
+        return (entry.status == 404 or entry.status == 200 and entry.answer["state"] not in ("queued", "running")) and entry
 
     if wait_for("a small run to end", look).status == 200:
         wait_for("a small run's rows", lambda: catalogue.read_small(trial.run, run_id))

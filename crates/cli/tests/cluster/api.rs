@@ -69,14 +69,13 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
     );
 
     let follower = cluster.follower();
-    let submit = |text: &str| {
+    let submit = |path: &str, text: &str| {
         let scenario = json!({ "model": "phold", "file": "f", "text": text, "overrides": [], "files": {} });
-        let request =
-            api.request(Method::PUT, follower, "/runs/1").header("Content-Type", "application/json");
+        let request = api.request(Method::PUT, follower, path).header("Content-Type", "application/json");
         request.body(json!({ "scenario": scenario }).to_string()).send().unwrap().status()
     };
     let status = |method, path: &str| api.request(method, follower, path).send().unwrap().status();
-    assert_eq!(submit(SCENARIO), StatusCode::CONFLICT);
+    assert_eq!(submit(&run, SCENARIO), StatusCode::CONFLICT);
     assert_eq!(status(Method::PUT, "/runs/1"), StatusCode::BAD_REQUEST);
     assert_eq!(status(Method::GET, &format!("{run}/tables/events?from=-1")), StatusCode::BAD_REQUEST);
     for path in
@@ -87,7 +86,7 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
 
     hold.release();
     job.finish(&cluster);
-    assert_eq!(submit("model = 'phold'\nseed = 'one'"), StatusCode::BAD_REQUEST);
+    assert_eq!(submit("/runs/1", "model = 'phold'\nseed = 'one'"), StatusCode::BAD_REQUEST);
     let listing = api.json(follower, &format!("{run}/tables/events/parts")).unwrap();
     let rows = listing["parts"].as_array().unwrap().iter().fold(0, |rows, part| {
         assert_eq!((&part["first_row"], part["urls"].as_array().unwrap().len()), (&json!(rows), 2));

@@ -101,7 +101,9 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let (handle, inbox) = Handle::new();
     let links =
         Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
-    identity.hosts.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
+    let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);
+    let neighbours = tidewarp_protocol::neighbours(&identity.hosts, position, 0);
+    neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
     let site = Site {
         agent_url: format!(
             "{}://{}",
@@ -124,6 +126,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         coordination,
         credentials,
         local: options.local.is_some(),
+        budget_bytes: options.memory.as_u64(),
         foreground: transfer.handle().clone(),
         background: background.handle().clone(),
     };

@@ -16,6 +16,7 @@ mod transport;
 mod worker;
 
 pub use agent::AgentOptions;
+pub use agent::USUAL_BUDGET;
 pub use agent_main::run_agent;
 pub use os::bucket::Bucket;
 pub use os::disk::RealDisk;

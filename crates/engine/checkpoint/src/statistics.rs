@@ -16,6 +16,10 @@ pub struct Statistics {
     pub gvt_rounds: u64,
     /// Spent between a poll and its last report, over all rounds.
     pub gvt_round_ns: u64,
+    /// The processor time of the coordinator's own thread, and the messages that it took, while the run was going. Runs
+    /// that overlap each count all of it.
+    pub coordinator_cpu_ns: u64,
+    pub coordinator_messages: u64,
     /// From submission until the machines were chosen, the model was built and its tiles were placed.
     pub planned_ns: u64,
     /// From submission until every worker was ready for its first event.

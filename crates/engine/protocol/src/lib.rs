@@ -13,6 +13,7 @@ mod election;
 mod fixtures;
 mod message;
 mod model_info;
+mod neighbours;
 mod outbox;
 mod reach;
 mod record;
@@ -31,6 +32,7 @@ pub use message::{
     AgentHeartbeat, Broadcast, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut, Message, PartOrder,
     Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
+pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
 pub use round::{Measurement, Pace, Poll, Report};

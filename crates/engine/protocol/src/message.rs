@@ -64,7 +64,7 @@ impl Message {
         use {ToAgent as A, ToCoordinator as C};
         matches!(
             self,
-            Self::ToAgent { body: A::Keep { .. } | A::Tiles { .. } | A::Rows { .. }, .. }
+            Self::ToAgent { body: A::Keep { .. } | A::Spread { .. } | A::Tiles { .. } | A::Rows { .. }, .. }
                 | Self::ToCoordinator { body: C::Scenario(_), .. }
         )
     }
@@ -137,6 +137,12 @@ pub enum ToAgent {
         piece: PieceId,
         bytes: Bytes,
     },
+    /// Keep it, and pass it on to these machines.
+    Spread {
+        piece: PieceId,
+        bytes: Bytes,
+        onward: Vec<Address>,
+    },
     SendTiles {
         piece: PieceId,
         tiles: Vec<TileId>,
@@ -175,7 +181,8 @@ pub enum Broadcast {
 /// What an epoch's workers start from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Work {
-    pub scenario: Scenario,
+    /// Every member has it on its disk, or is being sent it.
+    pub scenario: PieceId,
     pub settings: Settings,
     pub gvt: Time,
     pub workers_per_machine: Vec<u32>,

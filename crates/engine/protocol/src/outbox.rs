@@ -8,6 +8,10 @@ use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceId, RunId, StopReason
 
 use crate::{Assignment, BlockingTask, Broadcast, Message, Order, Refusal, ToAgent};
 
+/// An agent that spreads a piece has about this much on its way at once.
+const SPREAD_BYTES: usize = 32 << 20;
+const WIDEST_SPREAD: usize = 16;
+
 pub enum AgentOutput {
     /// Never to the agent itself. [`Message::is_bulk`] picks the lane.
     Send {
@@ -69,6 +73,15 @@ impl Outbox {
 
     pub fn tell(&mut self, to: &Address, epoch: EpochId, body: ToAgent) {
         self.send(to, Message::ToAgent { epoch, body });
+    }
+
+    /// Has all these machines keep a piece. It goes down a tree, so that no link or memory bears a copy for each of them.
+    pub fn spread(&mut self, machines: &[Address], epoch: EpochId, piece: PieceId, bytes: &Bytes) {
+        let branches = (SPREAD_BYTES / bytes.len().max(1)).clamp(2, WIDEST_SPREAD);
+        for branch in machines.chunks(machines.len().div_ceil(branches).max(1)) {
+            let onward = branch[1..].to_vec();
+            self.tell(&branch[0], epoch, ToAgent::Spread { piece, bytes: bytes.clone(), onward });
+        }
     }
 
     pub fn broadcast(&mut self, children: &[Address], epoch: EpochId, broadcast: &Broadcast) {

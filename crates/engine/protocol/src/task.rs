@@ -35,17 +35,45 @@ pub struct TaskResult {
 pub(crate) enum Task {
     TakeInventory(HistoryId),
     Plan(PlanRequest),
-    BuildModel { scenario: Scenario, budget_bytes: u64 },
-    ReadManifest { run: RunId, id: CheckpointId },
+    BuildModel {
+        scenario: Scenario,
+        budget_bytes: u64,
+    },
+    ReadManifest {
+        run: RunId,
+        id: CheckpointId,
+    },
+    /// For the coordinator.
     ReadScenario(PieceId),
-    ReadPiece { piece: PieceId, to: Address },
-    ReadTiles { piece: PieceId, tiles: Vec<TileId>, to: Address },
-    MakeState { history: HistoryId, cut: CutId, tiles: Vec<(TileId, Bytes)> },
+    /// For the machine's own workers.
+    LoadScenario(PieceId),
+    ReadPiece {
+        piece: PieceId,
+        to: Address,
+    },
+    ReadTiles {
+        piece: PieceId,
+        tiles: Vec<TileId>,
+        to: Address,
+    },
+    MakeState {
+        history: HistoryId,
+        cut: CutId,
+        tiles: Vec<(TileId, Bytes)>,
+    },
     MakePart(Merge),
-    Keep { piece: PieceId, bytes: Bytes },
+    Keep {
+        piece: PieceId,
+        bytes: Bytes,
+    },
     KeepManifest(Arc<Manifest>),
-    Tidy { manifest: Arc<Manifest>, completeness: Completeness },
-    TrySpace { bytes: usize },
+    Tidy {
+        manifest: Arc<Manifest>,
+        completeness: Completeness,
+    },
+    TrySpace {
+        bytes: usize,
+    },
     Delete(Vec<Tombstone>),
 }
 
@@ -60,6 +88,7 @@ pub(crate) enum TaskOutput {
     },
     Plan(Plan),
     ModelInfo(Result<ModelInfo, StopReason>),
+    Scenario(Scenario),
     ForCoordinator(ToCoordinator),
     ForAgent(Address, ToAgent),
     /// A new piece for the copyset to keep, and the news of it for the coordinator.
@@ -125,9 +154,10 @@ fn perform(
         Task::ReadManifest { run, id } => {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(Arc::new(store.manifest(run, id)?)))
         }
-        Task::ReadScenario(piece) => TaskOutput::ForCoordinator(ToCoordinator::Scenario(
-            SCENARIO.decode(&store.piece(piece)?).map_err(|unreadable| unreadable.named(piece))?,
-        )),
+        Task::ReadScenario(piece) => {
+            TaskOutput::ForCoordinator(ToCoordinator::Scenario(read_scenario(store, piece)?))
+        }
+        Task::LoadScenario(piece) => TaskOutput::Scenario(read_scenario(store, piece)?),
         Task::ReadPiece { piece, to } => {
             TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: store.piece(piece)? })
         }
@@ -173,6 +203,10 @@ fn perform(
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
         }
     })
+}
+
+fn read_scenario(store: PieceStore, piece: PieceId) -> Result<Scenario, Box<dyn std::error::Error>> {
+    Ok(SCENARIO.decode(&store.piece(piece)?).map_err(|unreadable| unreadable.named(piece))?)
 }
 
 fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOutput {

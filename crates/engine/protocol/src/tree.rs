@@ -1,5 +1,6 @@
 //! An epoch's members: the tree that joins them to the coordinator, and who keeps copies with whom.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,11 +13,16 @@ const GREATEST_FAN_OUT: usize = 16;
 pub(crate) struct Tree {
     pub members: Arc<[Address]>,
     pub copies: usize,
+    ranks: Arc<BTreeMap<Address, usize>>,
 }
 
 impl Tree {
+    pub fn new(members: Arc<[Address]>, copies: usize) -> Self {
+        Self { ranks: Arc::new(members.iter().cloned().zip(0..).collect()), members, copies }
+    }
+
     pub fn rank(&self, machine: &Address) -> Option<usize> {
-        self.members.iter().position(|member| member == machine)
+        self.ranks.get(machine).copied()
     }
 
     /// The children of a member, or of the coordinator.

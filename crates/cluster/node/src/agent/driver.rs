@@ -16,8 +16,9 @@ use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
 use super::workers::Workers;
 use crate::os::SharedStorage;
+use crate::os::host_sample::thread_cpu_ns;
 
-const CPU_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const CPU_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the state machine's outputs act on.
 pub(crate) struct Io {
@@ -47,7 +48,7 @@ impl Driver {
     }
 
     pub(crate) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) {
-        let (mut events, mut cpu_reported) = (Vec::new(), (Duration::ZERO, 0));
+        let (mut events, mut cpu_reported) = (Vec::new(), (Duration::ZERO, 0, 0));
         let timer = tokio::time::sleep_until(self.began);
         tokio::pin!(timer);
         loop {
@@ -58,8 +59,12 @@ impl Driver {
             }
             let now = self.began.elapsed();
             if now >= cpu_reported.0 + CPU_REPORT_INTERVAL {
-                let (_, before) = std::mem::replace(&mut cpu_reported, (now, tidewarp_process::cpu_ns()));
-                self.take(Event::Input(AgentInput::CpuUsed { ns: cpu_reported.1 - before }));
+                let used = (now, tidewarp_process::cpu_ns(), thread_cpu_ns());
+                let before = std::mem::replace(&mut cpu_reported, used);
+                self.take(Event::Input(AgentInput::CpuUsed {
+                    ns: used.1 - before.1,
+                    own_thread_ns: used.2 - before.2,
+                }));
             }
             if now >= self.agent.next_tick() {
                 self.agent.tick(self.began.elapsed());

@@ -13,5 +13,6 @@ pub(crate) use driver::{Driver, Io};
 pub(crate) use handle::Handle;
 pub(crate) use links::{Greeting, Lane, Links};
 pub use options::AgentOptions;
+pub use options::USUAL_BUDGET;
 pub(crate) use options::{Identity, LogFormat};
 pub(crate) use workers::{Site, Workers};

@@ -10,6 +10,9 @@ use tidewarp_protocol::{MACHINE_SILENCE, MEMBER_SILENCE};
 
 use crate::transport::net;
 
+/// An agent's own memory, unless it is given more.
+pub const USUAL_BUDGET: u64 = 512 << 20;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct AgentOptions {
     /// The cluster's first machines, as HOST or HOST:PORT, in the same order on every machine
@@ -58,7 +61,7 @@ pub struct AgentOptions {
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(300..=6000))]
     pub machine_timeout: Option<u64>,
     /// What the agent itself may use, apart from its workers
-    #[arg(long, default_value = "512MiB", value_name = "SIZE")]
+    #[arg(long, default_value_t = bytesize::ByteSize(USUAL_BUDGET), value_name = "SIZE")]
     pub memory: bytesize::ByteSize,
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     pub log_format: LogFormat,
@@ -102,9 +105,8 @@ impl AgentOptions {
 
     pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
         let hosts: Vec<Address> = self.hosts.iter().map(|host| with_port(host, self.port)).collect();
-        if let Some(twice) =
-            hosts.iter().find(|&host| hosts.iter().filter(|&other| other == host).count() > 1)
-        {
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some(twice) = hosts.iter().find(|&host| !seen.insert(host)) {
             bail!("--hosts names {twice} twice");
         }
         // A host that does not resolve may be one that a scheduler has yet to start.

@@ -1,5 +1,6 @@
 //! The HTTP API, as `docs/reference/http.md` describes it.
 
+mod budget;
 mod commands;
 mod failure;
 mod ipc;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 use crate::os::SharedStorage;
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Request, State};
+use axum::extract::{FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -34,9 +35,6 @@ use self::server::ConnectionHandle;
 pub(crate) use self::server::Server;
 use crate::agent::{Coordination, Handle, Identity};
 
-/// An imported city travels in its scenario.
-const LARGEST_BODY: usize = 1 << 30;
-
 /// What the API is given by its agent.
 pub(crate) struct Context {
     pub identity: Identity,
@@ -48,6 +46,7 @@ pub(crate) struct Context {
     pub credentials: Credentials,
     /// Whether the whole cluster is on this machine's loopback, where the API has no TLS.
     pub local: bool,
+    pub budget_bytes: u64,
     pub foreground: Runtime,
     /// For the work of streaming rows, which gives way to the run.
     pub background: Runtime,
@@ -55,6 +54,7 @@ pub(crate) struct Context {
 
 struct Api {
     context: Context,
+    budget: budget::Budget,
     pools: peers::Pools,
     published: published::Memory,
     pieces: pieces::Memory,
@@ -66,11 +66,13 @@ type Shared = State<Arc<Api>>;
 
 impl Api {
     fn new(context: Context) -> anyhow::Result<Self> {
+        let budget = budget::Budget::new(context.budget_bytes);
         Ok(Self {
             pools: peers::Pools::new(&context.credentials)?,
             published: published::Memory::new(&context),
             pieces: pieces::Memory::default(),
-            encoded_parts: stream::cache(),
+            encoded_parts: stream::cache(budget.cache_bytes()),
+            budget,
             open_streams: Gauge::default(),
             context,
         })
@@ -96,7 +98,6 @@ fn router(api: Arc<Api>) -> Router {
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
-        .layer(DefaultBodyLimit::max(LARGEST_BODY))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
     // These tell nothing of any run, and so need no token.
     let open = Router::new().route("/health", get(watching::health)).route("/live", get(watching::live_page));

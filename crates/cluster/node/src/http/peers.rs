@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
+use axum::http::request::Parts;
 use axum::http::uri::PathAndQuery;
 use axum::http::{HeaderMap, Method, Request, Response, StatusCode, Uri, header};
 use bytes::Bytes;
@@ -12,7 +13,9 @@ use reqwest::Client;
 use tidewarp_checkpoint::Address;
 use tidewarp_credentials::Credentials;
 use tidewarp_protocol::Agent;
+use tokio::time::timeout;
 
+use super::budget::on_drop;
 use super::{Api, Failure};
 
 /// Marks a request that has been passed on once, and must not be again.
@@ -22,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_millis(300);
 /// Short, since a peer that lost its power does not close its end.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
+/// An upload that stands still for this long gives up its room.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const MOST_IDLE_TO_ONE_PEER: usize = 8;
 
 /// Connections to other agents, which are kept open between requests.
@@ -58,14 +63,31 @@ pub(super) struct BufferedRequest {
     pub body: Bytes,
 }
 
-impl<S: Send + Sync> axum::extract::FromRequest<S> for BufferedRequest {
+impl axum::extract::FromRequest<Arc<Api>> for BufferedRequest {
     type Rejection = Failure;
 
-    async fn from_request(request: Request<Body>, state: &S) -> Result<Self, Failure> {
-        let (method, uri, headers) =
-            (request.method().clone(), request.uri().clone(), request.headers().clone());
-        let body = Bytes::from_request(request, state).await.map_err(Failure::bad_input)?;
-        Ok(Self { method, uri, headers, body })
+    async fn from_request(request: Request<Body>, api: &Arc<Api>) -> Result<Self, Failure> {
+        let (Parts { method, uri, headers, .. }, body) = request.into_parts();
+        let announced = body.size_hint().exact().map(|bytes| bytes as usize);
+        let limit = announced.unwrap_or(api.budget.largest_request());
+        let mut chunks = body.into_data_stream();
+        let room = match api.budget.admit_request(limit).await {
+            Ok(room) => room,
+            Err(refusal) => {
+                // A client that is still sending would not see the refusal.
+                timeout(LONGEST_PAUSE, chunks.for_each(async |_| ())).await.ok();
+                return Err(refusal);
+            }
+        };
+        let mut body = Vec::with_capacity(announced.unwrap_or(0));
+        while let Some(chunk) = timeout(LONGEST_PAUSE, chunks.next()).await.map_err(Failure::unsure)? {
+            let chunk = chunk.map_err(Failure::bad_input)?;
+            if body.len() + chunk.len() > limit {
+                return Err(api.budget.too_large(body.len() + chunk.len()));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(Self { method, uri, headers, body: on_drop(body.into(), move || drop(room)) })
     }
 }
 
@@ -138,14 +160,13 @@ impl Api {
         let mut asked = futures_util::stream::FuturesUnordered::new();
         loop {
             asked.extend(untried.next().map(|agent| async move {
-                let response =
-                    tokio::time::timeout(10 * PATIENCE, self.ask(&self.pools.fetching, &agent, request))
-                        .await
-                        .ok()?
-                        .ok()?;
+                let response = timeout(10 * PATIENCE, self.ask(&self.pools.fetching, &agent, request))
+                    .await
+                    .ok()?
+                    .ok()?;
                 (response.status() == StatusCode::OK).then(|| check(response.into_body()))?
             }));
-            if let Ok(answer) = tokio::time::timeout(HEAD_START, asked.next()).await
+            if let Ok(answer) = timeout(HEAD_START, asked.next()).await
                 && let Some(value) = answer?
             {
                 return Some(value);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tidewarp_checkpoint::{CheckpointId, PieceId, PieceRef, PieceStore, RunId};
 use tidewarp_protocol::AgentInput;
 use tokio::time::timeout;
 
+use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared};
 
 /// Every reader may meet the same damage, but each report starts the repair afresh.
@@ -37,13 +39,17 @@ pub(super) async fn serve(
     State(api): Shared,
     Path(name): Path<String>,
     Query(scope): Query<Scope>,
+    Extension(handle): Extension<ConnectionHandle>,
 ) -> Result<Bytes, Failure> {
     let id = PieceId::parse(&name).ok_or_else(|| Failure::not_found("that is not the name of a piece"))?;
-    if scope.local {
-        api.piece_here(id).await?.map_err(|_| Failure::not_found("this agent has no intact copy"))
+    let bytes = if scope.local {
+        // Another agent asks, and holds its own room meanwhile. If this waited too, two could wait for each other.
+        api.piece_here(id).await?.map_err(|_| Failure::not_found("this agent has no intact copy"))?
     } else {
-        api.piece(id).await
-    }
+        let _room = api.budget.room_for_an_answer().await;
+        api.piece(id).await?
+    };
+    Ok(handle.unsent.track(api.budget.count(bytes)))
 }
 
 #[derive(Deserialize)]

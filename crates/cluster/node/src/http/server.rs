@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
+use super::budget::Unsent;
 use super::{Api, Context};
 use crate::transport::unauthenticated::Admission;
 
@@ -25,6 +26,7 @@ const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 pub(super) struct ConnectionHandle {
     admission: Arc<Admission>,
     demoted: Arc<Notify>,
+    pub unsent: Unsent,
 }
 
 impl ConnectionHandle {
@@ -84,18 +86,23 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         admission: Arc<Admission>,
     ) -> io::Result<()> {
-        let demoted = Arc::new(Notify::new());
+        let (demoted, unsent, api) = (Arc::new(Notify::new()), Unsent::default(), self.api.clone());
         let (router, handle) = (
             TowerToHyperService::new(self.router.clone()),
-            ConnectionHandle { admission, demoted: demoted.clone() },
+            ConnectionHandle { admission, demoted: demoted.clone(), unsent: unsent.clone() },
         );
         let service = service_fn(move |mut request: hyper::Request<_>| {
             request.extensions_mut().insert(handle.clone());
             router.call(request)
         });
         let mut http = hyper::server::conn::http1::Builder::new();
-        let mut connection =
-            Box::pin(http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service));
+        let serving = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service);
+        let mut connection = Box::pin(async move {
+            tokio::select! {
+                ended = serving => ended,
+                () = api.budget.wants_back(&unsent) => Ok(()),
+            }
+        });
         tokio::select! {
             biased;
             () = demoted.notified() => {

@@ -28,20 +28,19 @@ use super::results::table_number;
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared, ipc};
 
-const CACHE_BYTES: u64 = 256 << 20;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
 /// A part's batches from some row of it on, as IPC messages.
 pub(super) type Cache = moka::future::Cache<(PieceId, u64), Arc<[Bytes]>>;
 
-pub(super) fn cache() -> Cache {
+pub(super) fn cache(bytes: u64) -> Cache {
     let weight =
         |messages: &[Bytes]| messages.iter().map(Bytes::len).sum::<usize>().try_into().unwrap_or(u32::MAX);
     Cache::builder()
         .eviction_policy(moka::policy::EvictionPolicy::lru())
         .weigher(move |_, messages| weight(messages))
-        .max_capacity(CACHE_BYTES)
+        .max_capacity(bytes)
         .time_to_idle(Duration::from_secs(60))
         .build()
 }
@@ -73,6 +72,7 @@ pub(super) async fn rows(
     handle.demote();
     let messages =
         futures_util::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
+    let messages = messages.map(move |message| message.map(|bytes| handle.unsent.track(bytes)));
     let headers =
         [(header::CONTENT_TYPE, "application/vnd.apache.arrow.stream"), (header::CONNECTION, "close")];
     Ok((headers, Body::from_stream(messages.fuse())).into_response())
@@ -182,14 +182,19 @@ impl Reader {
 impl Api {
     async fn encoded(&self, table: &Table, part: PieceId, skip: u64) -> Result<Arc<[Bytes]>, Failure> {
         let encode = async {
+            let _room = self.budget.room_for_an_answer().await;
             let (bytes, table) = (self.piece(part).await?, table.clone());
             let messages = self.context.background.spawn_blocking(move || match part.kind {
                 PieceKind::Part => transcode_part(bytes, skip as usize),
                 _ => transcode_tail(&table, &bytes, skip),
             });
-            messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)
+            let messages = messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)?;
+            Ok(messages.iter().map(|message| self.budget.count(message.clone())).collect())
         };
-        self.encoded_parts.try_get_with((part, skip), encode).await.map_err(Arc::unwrap_or_clone)
+        let messages = self.encoded_parts.try_get_with((part, skip), encode).await;
+        // The cache evicts only when it is made to, and what it holds keeps other readers waiting.
+        self.encoded_parts.run_pending_tasks().await;
+        messages.map_err(Arc::unwrap_or_clone)
     }
 }
 

@@ -66,7 +66,7 @@ fn number(words: &str, index: usize) -> Option<u64> {
     words.split_ascii_whitespace().nth(index)?.parse().ok()
 }
 
-fn thread_cpu_ns() -> u64 {
+pub(crate) fn thread_cpu_ns() -> u64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }

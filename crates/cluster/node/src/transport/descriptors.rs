@@ -9,10 +9,10 @@ use rustix::net::{
     SendFlags, recvmsg, sendmsg,
 };
 
-const SPACE: usize = rustix::cmsg_space!(ScmRights(2));
+const SPACE: usize = rustix::cmsg_space!(ScmRights(3));
 
 /// They ride on one byte.
-pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; 2]) -> io::Result<()> {
+pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; 3]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); SPACE];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -20,7 +20,7 @@ pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; 2]) -> io::Resul
     Ok(())
 }
 
-pub(crate) fn receive(socket: impl AsFd) -> io::Result<[OwnedFd; 2]> {
+pub(crate) fn receive(socket: impl AsFd) -> io::Result<[OwnedFd; 3]> {
     let mut space = [MaybeUninit::uninit(); SPACE];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;

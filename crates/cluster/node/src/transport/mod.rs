@@ -8,5 +8,6 @@ pub(crate) mod net;
 pub(crate) mod packet;
 mod peer_sockets;
 pub(crate) mod relay;
+pub(crate) mod scenario_files;
 pub(crate) mod shared;
 pub(crate) mod unauthenticated;

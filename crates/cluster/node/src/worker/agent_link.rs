@@ -27,7 +27,7 @@ impl AgentLink {
     }
 
     /// These block, and so are for use before [`Self::stop_blocking`].
-    pub(super) fn wait_for_descriptors(&mut self) -> io::Result<[OwnedFd; 2]> {
+    pub(super) fn wait_for_descriptors(&mut self) -> io::Result<[OwnedFd; 3]> {
         descriptors::receive(&self.socket)
     }
 
@@ -35,7 +35,7 @@ impl AgentLink {
         framing::decode(&self.wait_for_bytes()?)
     }
 
-    pub(super) fn wait_for_bytes(&mut self) -> io::Result<Vec<u8>> {
+    fn wait_for_bytes(&mut self) -> io::Result<Vec<u8>> {
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header)?;
         let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];

@@ -21,6 +21,7 @@ use crate::os::host_sample::HostSampler;
 use crate::transport::framing;
 use crate::transport::packet::Packet;
 use crate::transport::relay::Batching;
+use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
 
 const READ_BYTES: usize = 64 << 10;
@@ -30,8 +31,7 @@ const RETRY: Duration = Duration::from_micros(300);
 const SPIN: Duration = Duration::from_micros(50);
 
 /// The first frame from the agent, after the descriptors of the shared memory. The second is the [`Assignment`] with
-/// its files emptied, then comes each file as it is, and the rest are orders. Decoding a file from a frame would need
-/// memory for it twice.
+/// its files emptied, the third says where they lie in their shared memory, and the rest are orders.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
@@ -72,7 +72,7 @@ struct Process {
 impl Process {
     fn start(catalog: impl FnOnce(&str, &Path) -> Catalog, began: Instant) -> anyhow::Result<Self> {
         let mut agent = AgentLink::inherit()?;
-        let descriptors = agent.wait_for_descriptors()?;
+        let [frames, bell, memory] = agent.wait_for_descriptors()?;
         let setup: Setup = agent.wait_for()?;
         // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
         tidewarp_process::die_with_parent(setup.agent_pid)?;
@@ -80,13 +80,12 @@ impl Process {
         // Otherwise `top` would show the name of the link that it was started through.
         rustix::thread::set_name(c"tidewarp-worker")?;
         let mut assignment: Assignment = agent.wait_for()?;
-        for file in assignment.scenario.files.values_mut() {
-            *file = agent.wait_for_bytes()?.into();
-        }
+        let files = ScenarioFiles { memory, ranges: agent.wait_for()? }.map()?;
+        assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);
         agent.stop_blocking()?;
 
         let catalog = catalog(&setup.agent_url, &setup.credentials_folder);
-        let segment = Arc::new(Segment::open(setup.layout, descriptors)?);
+        let segment = Arc::new(Segment::open(setup.layout, [frames, bell])?);
         let (id, slot, local) = (assignment.worker, assignment.slot as usize, assignment.local_workers());
         Ok(Self {
             host: Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 },

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, EpochId};
-use tidewarp_model::{TileId, WorkerId};
+use tidewarp_checkpoint::{Address, EpochId, PieceId};
+use tidewarp_model::{Scenario, TileId, WorkerId};
 
 use crate::outbox::Outbox;
+use crate::task::Task;
 use crate::timing::TIMEOUTS_FOR_LOADING;
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
@@ -20,7 +21,8 @@ pub struct LocalWorkers {
     work: Arc<Work>,
     machines: Vec<(Address, u32)>,
     workers: Range<WorkerId>,
-    /// The saved tiles that have come so far. The workers start when they all have.
+    scenario: ScenarioStep,
+    /// The saved tiles that have come so far. The workers start when they all have, and the scenario too.
     tiles: BTreeMap<TileId, Bytes>,
     tiles_awaited: usize,
     /// Each is taken once every worker has added to it.
@@ -28,6 +30,14 @@ pub struct LocalWorkers {
     cuts: Option<BTreeMap<WorkerId, WorkerCut>>,
     silent: BTreeSet<WorkerId>,
     deadline: Duration,
+}
+
+enum ScenarioStep {
+    NotOnDisk,
+    Loading,
+    Loaded(Scenario),
+    /// The workers have it, or there are none.
+    HandedOver,
 }
 
 impl LocalWorkers {
@@ -52,9 +62,10 @@ impl LocalWorkers {
                 outbox.tell(holder, epoch, ToAgent::SendTiles { piece: source.piece, tiles });
             }
         }
-        let mut local_workers = Self {
+        Self {
             epoch,
             machines: tree.members.iter().cloned().zip(work.workers_per_machine.iter().copied()).collect(),
+            scenario: if workers.is_empty() { ScenarioStep::HandedOver } else { ScenarioStep::NotOnDisk },
             work,
             workers,
             tiles: BTreeMap::new(),
@@ -63,13 +74,25 @@ impl LocalWorkers {
             cuts: None,
             silent: BTreeSet::new(),
             deadline: now,
-        };
-        local_workers.start_if_loaded(now, outbox);
-        local_workers
+        }
     }
 
     pub fn workers(&self) -> usize {
         self.workers.len()
+    }
+
+    pub fn note_on_disk(&mut self, piece: PieceId, outbox: &mut Outbox) {
+        if piece == self.work.scenario && matches!(self.scenario, ScenarioStep::NotOnDisk) {
+            self.scenario = ScenarioStep::Loading;
+            outbox.push(Task::LoadScenario(piece).for_epoch(self.epoch));
+        }
+    }
+
+    pub fn take_scenario(&mut self, now: Duration, scenario: Scenario, outbox: &mut Outbox) {
+        if matches!(self.scenario, ScenarioStep::Loading) {
+            self.scenario = ScenarioStep::Loaded(scenario);
+            self.start_if_loaded(now, outbox);
+        }
     }
 
     pub fn take_tiles(&mut self, now: Duration, tiles: Vec<(TileId, Bytes)>, outbox: &mut Outbox) -> Verdict {
@@ -85,11 +108,12 @@ impl LocalWorkers {
     }
 
     fn start_if_loaded(&mut self, now: Duration, outbox: &mut Outbox) {
+        let ScenarioStep::Loaded(scenario) = &self.scenario else { return };
         if self.tiles.len() < self.tiles_awaited {
             return;
         }
         self.tiles_awaited = 0;
-        let Work { scenario, settings, gvt, owners, sources, .. } = &*self.work;
+        let Work { settings, gvt, owners, sources, .. } = &*self.work;
         let mut saved_tiles = vec![Vec::new(); self.workers()];
         for (tile, bytes) in std::mem::take(&mut self.tiles) {
             saved_tiles[(owners[tile as usize] - self.workers.start) as usize].push(bytes);
@@ -107,6 +131,7 @@ impl LocalWorkers {
                 saved_tiles: (!sources.is_empty()).then_some(tiles),
             })));
         }
+        self.scenario = ScenarioStep::HandedOver;
         self.await_answers(now + TIMEOUTS_FOR_LOADING * settings.worker_timeout);
     }
 

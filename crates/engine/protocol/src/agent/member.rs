@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest};
+use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind};
 use tidewarp_model::WorkerId;
 
 use super::local_workers::LocalWorkers;
@@ -24,6 +24,8 @@ pub struct Member {
     pub coordinator: Address,
     /// Its place in the tree. Until it has one, it only hands over what is on its disk.
     place: Option<(Tree, usize)>,
+    /// The run's scenario, as far as it is known to be on the disk. Two builds may each have encoded it.
+    scenarios: Vec<PieceId>,
     local_workers: Option<LocalWorkers>,
     tally: Option<Tally>,
     /// The checkpoint being made.
@@ -52,6 +54,7 @@ impl Member {
             state: State::Enrolled,
             coordinator,
             place: None,
+            scenarios: Vec::new(),
             local_workers: None,
             tally: None,
             parts: None,
@@ -123,6 +126,10 @@ impl Member {
             ToAgent::Copy { piece, to } => start(Task::ReadPiece { piece, to }),
             ToAgent::SendTiles { piece, tiles } => start(Task::ReadTiles { piece, tiles, to: from.clone() }),
             ToAgent::Keep { piece, bytes } => start(Task::Keep { piece, bytes }),
+            ToAgent::Spread { piece, bytes, onward } => {
+                start(Task::Keep { piece, bytes: bytes.clone() });
+                outbox.spread(&onward, epoch, piece, &bytes);
+            }
             ToAgent::Broadcast(broadcast) => return self.follow(now, broadcast, outbox),
             ToAgent::Report(report) => {
                 self.tally.as_mut()?.add(report);
@@ -154,8 +161,18 @@ impl Member {
         self.pass_up(outbox);
     }
 
-    pub fn take_output(&mut self, output: TaskOutput, outbox: &mut Outbox) {
+    pub fn take_output(&mut self, now: Duration, output: TaskOutput, outbox: &mut Outbox) {
+        match &output {
+            TaskOutput::Inventory { inventory, .. } => self.note_on_disk(&inventory.pieces, outbox),
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => self.note_on_disk(&[*piece], outbox),
+            _ => {}
+        }
         match output {
+            TaskOutput::Scenario(scenario) => {
+                if let Some(local_workers) = &mut self.local_workers {
+                    local_workers.take_scenario(now, scenario, outbox);
+                }
+            }
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
             | TaskOutput::Deleted(_)
@@ -183,6 +200,13 @@ impl Member {
         }
     }
 
+    fn note_on_disk(&mut self, pieces: &[PieceId], outbox: &mut Outbox) {
+        self.scenarios.extend(pieces.iter().filter(|piece| piece.kind == PieceKind::Scenario));
+        if let Some(local_workers) = &mut self.local_workers {
+            self.scenarios.drain(..).for_each(|piece| local_workers.note_on_disk(piece, outbox));
+        }
+    }
+
     fn follow(
         &mut self,
         now: Duration,
@@ -194,7 +218,7 @@ impl Member {
             return None;
         }
         if let Broadcast::Begin { members, copies, .. } = &broadcast {
-            let tree = Tree { members: members.clone(), copies: (*copies).max(1) as usize };
+            let tree = Tree::new(members.clone(), (*copies).max(1) as usize);
             self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
         }
         let (tree, rank) = self.place.clone()?;
@@ -204,6 +228,7 @@ impl Member {
             Broadcast::Begin { work, .. } => {
                 self.local_workers =
                     work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
+                self.note_on_disk(&[], outbox);
             }
             Broadcast::Go { ports } if self.has_workers() => {
                 outbox.push(AgentOutput::Order(self.epoch, Order::Go { ports }))

@@ -75,6 +75,8 @@ pub enum AgentInput {
     /// By the agent's own process, since the last such input.
     CpuUsed {
         ns: u64,
+        /// The part of it that was this state machine's thread.
+        own_thread_ns: u64,
     },
 }
 
@@ -195,7 +197,10 @@ impl Agent {
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
             AgentInput::DamageFound { piece } => self.holdings.note_damage(piece),
-            AgentInput::CpuUsed { ns } => {
+            AgentInput::CpuUsed { ns, own_thread_ns } => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.note_load(own_thread_ns);
+                }
                 let busy: Vec<_> = self.members.values_mut().filter(|member| member.has_workers()).collect();
                 let share = ns / busy.len().max(1) as u64;
                 busy.into_iter().for_each(|member| member.cpu_ns += share);
@@ -435,7 +440,7 @@ impl Agent {
         match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {
             (TaskOutput::ModelInfo(info), Some(coordinator), _) => coordinator.take_model_info(epoch, info),
             (TaskOutput::Plan(plan), Some(coordinator), _) => coordinator.take_plan(epoch, plan),
-            (output, _, Some(member)) => member.take_output(output, &mut self.outbox),
+            (output, _, Some(member)) => member.take_output(now, output, &mut self.outbox),
             _ => {}
         }
     }

@@ -15,7 +15,7 @@ use super::publication::{Copies, Publication};
 use super::recovery::EpochPlan;
 use super::rounds::Rounds;
 use super::telemetry::SaveStep;
-use crate::{Broadcast, Standing, ToAgent, ToCoordinator, timing};
+use crate::{Broadcast, Standing, ToCoordinator, timing};
 
 pub struct Epoch {
     pub members: Members,
@@ -86,12 +86,8 @@ impl Epoch {
 
         let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some());
         copies.repair(&tree, &manifest, &holders, context.outbox);
-        for (member, bytes) in tree.members.iter().zip(scenario_piece.iter().cycle()) {
-            context.outbox.tell(
-                member,
-                id,
-                ToAgent::Keep { piece: manifest.scenario.id, bytes: bytes.clone() },
-            );
+        if let Some(bytes) = &scenario_piece {
+            context.outbox.spread(&tree.members, id, manifest.scenario.id, bytes);
         }
         let mut sources = manifest.pieces().filter_map(|piece| holders.get(&piece.id)?.first());
         let borrows = sources.any(|source| tree.rank(source).is_none());

@@ -8,7 +8,7 @@ use tidewarp_checkpoint::{Address, EpochId};
 use super::context::{EpochEnd, JobContext};
 use super::recovery::probe_number;
 use crate::tree::Tree;
-use crate::{Broadcast, Message, timing};
+use crate::{Broadcast, Message, neighbours, timing};
 
 pub struct Members {
     pub epoch: EpochId,
@@ -18,6 +18,8 @@ pub struct Members {
     /// A poll goes out only once every member has answered the last.
     pub polled_at: Duration,
     probes: u64,
+    /// How many of them in a row have found the members stalled.
+    probes_in_stall: u32,
     next_probe: Duration,
     /// The members that have not answered the latest probe.
     silent: BTreeSet<Address>,
@@ -35,6 +37,7 @@ impl Members {
             incarnations,
             polled_at: Duration::ZERO,
             probes: 0,
+            probes_in_stall: 0,
             next_probe,
             silent: BTreeSet::new(),
             failure: None,
@@ -87,10 +90,12 @@ impl Members {
         for (machine, heartbeat) in context.roster.alive() {
             let is_member = self.tree.rank(machine).is_some();
             if if is_member { is_stalled } else { are_others_welcome && heartbeat.disk_fault.is_none() } {
-                let (probe, machines) = (probe_number(self.epoch, self.probes), self.tree.members.to_vec());
+                let (probe, rank) = (probe_number(self.epoch, self.probes), self.tree.rank(machine));
+                let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });
                 self.silent.extend(is_member.then(|| machine.clone()));
             }
         }
+        self.probes_in_stall = if is_stalled { self.probes_in_stall + 1 } else { 0 };
     }
 }

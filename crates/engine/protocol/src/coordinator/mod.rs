@@ -76,6 +76,8 @@ pub(crate) struct Coordinator {
     abdicating_until: Option<Duration>,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
+    /// Since its load was last noted.
+    messages: u64,
 }
 
 impl Coordinator {
@@ -99,6 +101,7 @@ impl Coordinator {
             answers: Vec::new(),
             abdicating_until: None,
             is_review_due: true,
+            messages: 0,
         };
         config.hosts.iter().for_each(|host| coordinator.send_heartbeat(host, outbox));
         coordinator
@@ -142,6 +145,7 @@ impl Coordinator {
     }
 
     pub fn receive(&mut self, now: Duration, from: &Address, message: Message, outbox: &mut Outbox) {
+        self.messages += 1;
         match message {
             Message::AgentHeartbeat(heartbeat, holdings) => {
                 self.hear_agent(now, from, heartbeat, holdings);
@@ -156,6 +160,13 @@ impl Coordinator {
                 }
             }
             _ => {}
+        }
+    }
+
+    pub fn note_load(&mut self, cpu_ns: u64) {
+        let messages = std::mem::take(&mut self.messages);
+        for run in self.jobs.iter().filter(|(_, job)| matches!(job, Job::Run(_))).map(|(&run, _)| run) {
+            self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
         }
     }
 

@@ -14,6 +14,8 @@ pub struct Roster {
     /// Machines that ran another build when they were last heard.
     pub other_builds: BTreeSet<Address>,
     hosts: Vec<Address>,
+    /// The machines that have been heard from and are not among the hosts.
+    guests: BTreeSet<Address>,
     predecessor: Option<Address>,
     machines: BTreeMap<Address, Machine>,
     last_arrival: Duration,
@@ -62,6 +64,7 @@ impl Roster {
             build: config.build,
             other_builds: BTreeSet::new(),
             hosts: config.hosts.clone(),
+            guests: BTreeSet::new(),
             predecessor,
             machines: BTreeMap::new(),
             last_arrival: now,
@@ -89,6 +92,7 @@ impl Roster {
         let old = self.machines.remove(from);
         if old.is_none() {
             self.last_arrival = now;
+            self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
         }
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         let lateness = same.as_ref().map_or_else(Lateness::default, |old| old.lateness_if_heard(now));
@@ -299,7 +303,7 @@ impl Roster {
     }
 
     pub fn known(&self) -> impl Iterator<Item = &Address> {
-        self.hosts.iter().chain(self.machines.keys().filter(|machine| !self.hosts.contains(machine)))
+        self.hosts.iter().chain(&self.guests)
     }
 
     /// The last heartbeat of a machine that is alive.

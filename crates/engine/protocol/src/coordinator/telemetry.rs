@@ -157,6 +157,12 @@ impl Telemetry {
         }
     }
 
+    pub fn note_load(&mut self, cpu_ns: u64, messages: u64) {
+        let Some(Notes { overview: Overview { statistics, .. }, .. }) = &mut self.notes else { return };
+        statistics.coordinator_cpu_ns = statistics.coordinator_cpu_ns.saturating_add(cpu_ns);
+        statistics.coordinator_messages = statistics.coordinator_messages.saturating_add(messages);
+    }
+
     pub fn note_ready(&mut self, now: Duration) {
         if let Some(notes) = self.notes.as_mut().filter(|notes| notes.overview.statistics.startup_ns == 0) {
             notes.overview.statistics.startup_ns = nanoseconds(notes.elapsed(now));

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::fs::{self, DirBuilder, File};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -63,6 +63,7 @@ impl LocalCluster {
 
         let file = ClusterFile { token, machines: Vec::new() };
         let mut cluster = Self { folder: folder.clone(), file, agent_processes: Vec::new(), _ports: ports };
+        let budget = agents_budget(&root);
         for (index, name) in hosts.iter().enumerate() {
             let data = root.join(format!("machines/{index}"));
             let log = File::options()
@@ -78,6 +79,7 @@ impl LocalCluster {
                 .arg(&credentials_folder)
                 .arg("--local")
                 .arg(&register);
+            agent.args(["--memory", &budget.to_string()]);
             agent.args(["--parent", &std::process::id().to_string()]);
             agent.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             let agent_process = AgentProcess::start(agent)?;
@@ -145,6 +147,19 @@ impl Drop for LocalCluster {
         self.folder.remove(ClusterFile::NAME).ok();
         fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();
     }
+}
+
+/// An agent takes a scenario of up to a quarter of its budget. This one's files are in the folder, and so are the tables
+/// that a chain may send along with it.
+fn agents_budget(folder: &Path) -> u64 {
+    fn bytes_under(path: &Path) -> u64 {
+        match std::fs::read_dir(path) {
+            Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+            Err(_) => path.metadata().map_or(0, |file| file.len()),
+        }
+    }
+    let scenario = bytes_under(&folder.join(crate::request::FILES)) + bytes_under(&folder.join("runs"));
+    tidewarp_node::USUAL_BUDGET.max(8 * scenario)
 }
 
 fn run_url(agent: &str, run: RunId) -> String {

@@ -13,11 +13,12 @@ use process::{Spawner, WorkerProcess};
 use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_protocol::{AgentInput, Assignment, Notice, Order};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
 
 use super::handle::Handle;
 use crate::transport::relay::{Plan, Relay};
+use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Layout, Segment, Signal};
 use crate::transport::{framing, net};
 use crate::worker::Setup;
@@ -67,6 +68,7 @@ pub(crate) struct Workers {
 struct Group {
     setup: Setup,
     segment: Arc<Segment>,
+    files: Arc<OnceCell<ScenarioFiles>>,
     ports: Arc<OnceLock<Arc<[u16]>>>,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     tasks: JoinSet<()>,
@@ -99,7 +101,7 @@ impl Workers {
         let (orders, queue) = mpsc::unbounded_channel();
         group.orders.push(orders);
         let (setup, segment, spawner) = (group.setup.clone(), group.segment.clone(), self.spawner.clone());
-        let process = WorkerProcess { agent: self.agent.clone(), setup, segment };
+        let process = WorkerProcess { agent: self.agent.clone(), setup, segment, files: group.files.clone() };
         group.tasks.spawn(async move { report_end(process.run(spawner, assignment, queue).await).await });
     }
 
@@ -141,6 +143,6 @@ impl Workers {
                 runtime.spawn(async move { agent.tell(input).await });
             }
         })?;
-        Ok(Group { setup, segment, ports, orders: Vec::new(), tasks: JoinSet::new() })
+        Ok(Group { setup, segment, files: Arc::default(), ports, orders: Vec::new(), tasks: JoinSet::new() })
     }
 }

@@ -1,7 +1,7 @@
 //! One worker process, from its start to its end.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
 use std::sync::Arc;
 
@@ -12,11 +12,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::OwnedWriteHalf;
 use tokio::process::{Child, ChildStderr, Command};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OnceCell, mpsc, oneshot};
 
 use crate::agent::handle::Handle;
 use crate::transport::descriptors;
 use crate::transport::framing::{self, LARGEST_FRAME};
+use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Segment, Signal};
 use crate::worker::Setup;
 
@@ -84,6 +85,8 @@ pub(super) struct WorkerProcess {
     pub agent: Handle,
     pub setup: Setup,
     pub segment: Arc<Segment>,
+    /// The first worker of the epoch to get here makes them for all.
+    pub files: Arc<OnceCell<ScenarioFiles>>,
 }
 
 impl WorkerProcess {
@@ -91,13 +94,17 @@ impl WorkerProcess {
     pub(super) async fn run(
         &self,
         spawner: Spawner,
-        assignment: Box<Assignment>,
+        mut assignment: Box<Assignment>,
         orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<String> {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
+        let files: Vec<_> = assignment.scenario.files.values_mut().map(std::mem::take).collect();
+        let share = async || tokio::task::spawn_blocking(move || ScenarioFiles::share(&files)).await?;
+        let files = self.files.get_or_try_init(share).await?;
         let (mut child, socket) = spawner.spawn(assignment.settings.memory).await?;
         let _listed = child.id().map(|pid| self.agent.worker_pids.list(pid));
-        descriptors::send(&socket, self.segment.descriptors())?;
+        let [frames, bell] = self.segment.descriptors();
+        descriptors::send(&socket, [frames, bell, files.memory.as_fd()])?;
         let errors = child.stderr.take();
         let (reader, writer) = socket.into_split();
         let listen = async {
@@ -111,7 +118,7 @@ impl WorkerProcess {
         tokio::pin!(hear_out);
         let stderr_tail = tokio::select! {
             words = &mut hear_out => words,
-            _ = self.instruct(writer, assignment, orders) => hear_out.await,
+            _ = self.instruct(writer, assignment, files, orders) => hear_out.await,
         };
         let status = child.wait().await?;
         Ok(if stderr_tail.is_empty() { status.to_string() } else { stderr_tail })
@@ -120,17 +127,14 @@ impl WorkerProcess {
     async fn instruct(
         &self,
         mut writer: OwnedWriteHalf,
-        mut assignment: Box<Assignment>,
+        assignment: Box<Assignment>,
+        files: &ScenarioFiles,
         mut orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<()> {
         let slot = assignment.slot as usize;
-        let files: Vec<_> = assignment.scenario.files.values_mut().map(std::mem::take).collect();
         writer.write_all(&framing::encode(&self.setup)).await?;
         writer.write_all(&framing::encode_without_blocking(assignment).await?).await?;
-        for file in files {
-            writer.write_all(&framing::header(file.len())).await?;
-            writer.write_all(&file).await?;
-        }
+        writer.write_all(&framing::encode(&files.ranges)).await?;
         while let Some(mut order) = orders.recv().await {
             // The worker reads only when it is signalled, and an order may be larger than the socket holds.
             while !order.is_empty() {

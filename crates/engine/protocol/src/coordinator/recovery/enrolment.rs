@@ -1,6 +1,6 @@
 //! Chooses the machines of an epoch: those that have taken an inventory in time, and can all reach each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, HistoryId};
@@ -9,7 +9,7 @@ use tidewarp_model::hash::mix;
 use super::findings::Machine;
 use super::probe_number;
 use crate::coordinator::context::{JobContext, JobEvent};
-use crate::{Inventory, Message, timing};
+use crate::{Inventory, Message, neighbours, timing};
 
 pub struct Enrolment {
     epoch: EpochId,
@@ -53,8 +53,12 @@ impl Enrolment {
     fn probe(&self, context: &mut JobContext) {
         let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
         let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
-        for candidate in self.candidates.iter().filter(|candidate| candidate.unreachable.is_none()) {
-            let machines = machines.clone();
+        // One failure is most likely a lost machine. More in a row may come of a cut that no probe has found yet.
+        let doublings = 3 * context.roster.failures.saturating_sub(1);
+        for (position, candidate) in
+            self.candidates.iter().enumerate().filter(|(_, it)| it.unreachable.is_none())
+        {
+            let machines = neighbours(&machines, position, doublings);
             context.outbox.send(&candidate.address, Message::Probe { probe, timeout, machines });
         }
     }
@@ -113,11 +117,16 @@ impl Enrolment {
     /// The machine that is cut off from the most others, if any is. Ties fall differently in each epoch, in case
     /// one choice leaves out the only holder of a piece. It is never the coordinator's, which all must reach.
     fn worst_connected(&self, coordinator: &Address) -> Option<usize> {
-        let misses =
-            |from: &Candidate, to: &Candidate| from.unreachable.iter().any(|set| set.contains(&to.address));
-        let cuts =
-            |one| self.candidates.iter().filter(|other| misses(one, other) || misses(other, one)).count();
-        let scores = self.candidates.iter().map(cuts).enumerate().filter(|&(_, cuts)| cuts > 0);
+        let positions: BTreeMap<_, _> =
+            self.candidates.iter().enumerate().map(|(at, it)| (&it.address, at)).collect();
+        let mut cut_from = BTreeMap::<usize, BTreeSet<usize>>::new();
+        for (one, candidate) in self.candidates.iter().enumerate() {
+            for &other in candidate.unreachable.iter().flatten().filter_map(|other| positions.get(other)) {
+                cut_from.entry(one).or_default().insert(other);
+                cut_from.entry(other).or_default().insert(one);
+            }
+        }
+        let scores = cut_from.into_iter().map(|(position, others)| (position, others.len()));
         scores
             .filter(|&(position, _)| self.candidates[position].address != *coordinator)
             .max_by_key(|&(position, cuts)| (cuts, mix(mix(self.epoch.number.into()) ^ position as u64)))

@@ -117,10 +117,7 @@ pub fn plan_epoch(
         manifest,
         standing: base.standing,
         ahead: base.ahead,
-        tree: Tree {
-            members: members.iter().map(|member| member.address.clone()).collect(),
-            copies: copies as usize,
-        },
+        tree: Tree::new(members.iter().map(|member| member.address.clone()).collect(), copies as usize),
         incarnations: members.iter().map(|member| member.incarnation).collect(),
         holders: findings.holders.clone(),
         scenario_piece,
@@ -167,12 +164,7 @@ fn share_out(
     holders: &BTreeMap<PieceId, Vec<Address>>,
 ) -> Start {
     let Launch {
-        scenario,
-        info: ModelInfo { map: geometry, .. },
-        mut settings,
-        follows_failure,
-        slow_failures,
-        ..
+        info: ModelInfo { map: geometry, .. }, mut settings, follows_failure, slow_failures, ..
     } = launch;
     let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles()];
     let mut sources = Vec::new();
@@ -199,6 +191,13 @@ fn share_out(
         tidewarp_balance::place(&geometry, &workers_per_machine, &settings)
     };
     settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
-    let work = Work { scenario, settings, gvt: manifest.gvt, workers_per_machine, owners, sources };
+    let work = Work {
+        scenario: manifest.scenario.id,
+        settings,
+        gvt: manifest.gvt,
+        workers_per_machine,
+        owners,
+        sources,
+    };
     Start { work, geometry, follows_failure }
 }

@@ -1,0 +1,45 @@
+# Deleting a run
+
+## The problem
+
+Nothing freed a cluster's disks. A study leaves two runs for each iteration, and the only remedy was to remove files by hand.
+That does not last: the cluster is built to take any run that it finds on a disk back into its record, and to copy it again.
+
+A deletion must therefore outlive the same faults as a result does. A machine may be away when it is made. etcd may be lost
+afterwards. A disk may come back from a backup.
+
+## The options
+
+1. **Only the record lists deleted runs.** After a power cut the absent machine's copy is all that anyone knows, and the run is back.
+2. **A last manifest with the outcome "deleted"**, saved by a repair as a cancel is. This needs an epoch for each deletion, with an
+   inventory that reads every file which is about to go. It also needs a manifest to copy and room to write it, and the runs that
+   people most want to delete are broken ones on full disks.
+3. **An empty file on every disk**, which heartbeats spread.
+
+We built the third. The record lists the deleted runs. A machine's heartbeats already say what has changed on its disk, and now
+say which tombstones it has. The coordinator's answer names those that it lacks. A new record learns them from the same
+heartbeat that brings a machine's manifests, so a machine never counts as heard before its tombstones are known.
+
+Every machine gets every tombstone, not only those that hold the run. So any one disk that was present since the deletion
+overrules all the old ones. The deletion is acknowledged once as many disks have it as the run had copies.
+
+## Details that matter
+
+- The tombstone is written first, and a starting agent removes the files of any run that has one. If the disk is too full even for
+  an empty file, the files go first.
+- A write that was under way can land after its run was deleted. When the agent hears of it, it deletes the run again.
+- A run that is running or queued is refused. `delete` could have cancelled it, but a mistyped id would then cost a colleague's night.
+- The id is never free again, since a client that repeats an old submission would otherwise bring the run back.
+
+## What it costs
+
+A tombstone takes about 20 bytes of the record and one empty file on each machine, for ever. The record has room for some 50,000.
+Dropping one would be safe only if no backup of any disk could ever return, which nobody can know.
+
+There is no rule that deletes runs by age. A study deletes its own earlier iterations unless it is told to keep them.
+
+## A full disk
+
+A submission used to wait out its patience and then blame "too few machines". It is now refused at once if enough machines answer
+but too few of their disks take writes, and the reason names them. A disk counts as full only once it has refused a write, so a
+run that is accepted can still fill it. After a deletion, a full disk is tried again at once.
