@@ -88,7 +88,7 @@ impl<E: Pod + Ord> Pending<E> {
     pub fn receive(&mut self, event: &Envelope<E>) -> bool {
         let grows = self.inbox.len() == self.inbox.capacity();
         self.earliest_in_inbox = self.earliest_in_inbox.min(event.time);
-        self.inbox.extend_from_slice(std::slice::from_ref(event));
+        self.inbox.push(*event);
         grows
     }
 

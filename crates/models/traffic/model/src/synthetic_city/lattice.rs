@@ -8,6 +8,12 @@ use tidewarp_model::LpId;
 /// A column and a row.
 pub type Point = [u32; 2];
 
+/// The compiler does not inline `[0, 1].map`, which made it half the cost of choosing a leg.
+#[inline(always)]
+pub fn on_both_axes<T>(of_axis: impl Fn(usize) -> T) -> [T; 2] {
+    [of_axis(0), of_axis(1)]
+}
+
 /// The most columns, and the most rows, so that a point fits in 32 bits.
 pub const MAX_SIDE: u32 = 65_000;
 

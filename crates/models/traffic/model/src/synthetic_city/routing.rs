@@ -8,7 +8,7 @@ use tidewarp_model::LpId;
 
 use super::district::{Path, SIDE};
 use super::fraction;
-use super::lattice::{Heading, Point};
+use super::lattice::{Heading, Point, on_both_axes};
 use super::streets::{BRIDGE_SPACING, FREEWAY_SPACING, Streets, is_freeway};
 
 /// The destination's column and row, and the rest of the present leg.
@@ -73,12 +73,6 @@ impl Between {
     fn all_reach(sides: [Self; 2], point: Point) -> bool {
         (0..2).all(|axis| (sides[axis].low..=sides[axis].reach).contains(&point[axis]))
     }
-}
-
-/// `[0, 1].map` is not inlined, which made it half the cost of a leg.
-#[inline(always)]
-fn on_both_axes<T>(of_axis: impl Fn(usize) -> T) -> [T; 2] {
-    [of_axis(0), of_axis(1)]
 }
 
 #[cold]

@@ -13,7 +13,7 @@ use std::ops::Range;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, LpSet, ScenarioError, Setting, Time};
 
-use super::lattice::{Lattice, Point};
+use super::lattice::{Lattice, Point, on_both_axes};
 use super::{KeyedRng, fraction};
 use crate::Settings;
 use keys::{Curve, HotSpot, Role};
@@ -106,7 +106,7 @@ impl Demand {
             chance -= part;
             chance < 0.0
         });
-        let place = [0, 1].map(|axis| {
+        let place = on_both_axes(|axis| {
             let from = f64::from(start[axis]) + 0.5;
             let (mean, deviation) = match wave.pull {
                 Some(Pull { centre, slack, deviation }) => {
