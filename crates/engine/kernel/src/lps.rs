@@ -9,9 +9,6 @@ use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, QueueChang
 use crate::codec::{Garbled, Reader, Writer};
 use crate::history::Chain;
 
-/// A visit to a larger tile reads too few of its LPs for all to be worth loading.
-const PREFETCHED_LPS: usize = 80;
-
 pub struct Lps<M: Model> {
     records: Vec<Record<M::State>>,
     cells: Vec<M::Cell>,
@@ -84,10 +81,8 @@ impl<M: Model> Lps<M> {
     }
 
     pub fn prefetch_records(&self, lines: &mut Prefetcher) {
-        if self.records.len() <= PREFETCHED_LPS {
-            lines.add_all(&self.records);
-            self.ids.prefetch(lines);
-        }
+        lines.add_all(&self.records);
+        self.ids.prefetch(lines);
     }
 
     /// Starts loading what an event will read.

@@ -107,6 +107,7 @@ impl<M: Model> TimeWarp<M> {
         if is_due(4) {
             scratch.lines.add_all(&tiles[slot + 4..=slot + 4]);
         }
+        scratch.lines.spread_over(tiles[slot].pending.due().len());
     }
 
     /// Runs one tile, and says when that ended.

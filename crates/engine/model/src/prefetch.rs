@@ -23,6 +23,8 @@ pub struct Prefetcher {
     addresses: [usize; Self::CAPACITY],
     added: usize,
     fetched: usize,
+    /// How many lines each call of `advance` fetches.
+    rate: usize,
 }
 
 impl Prefetcher {
@@ -48,13 +50,19 @@ impl Prefetcher {
     /// For engines: starts loading the next few lines.
     #[inline(always)]
     pub fn advance(&mut self) {
-        if self.fetched < self.added {
+        let until = self.added.min(self.fetched + self.rate);
+        while self.fetched < until {
             let first = self.fetched / Self::STRIDE % (Self::CAPACITY / Self::STRIDE) * Self::STRIDE;
             for &address in &self.addresses[first..first + Self::STRIDE] {
                 prefetch(std::ptr::without_provenance::<u8>(address));
             }
             self.fetched += Self::STRIDE;
         }
+    }
+
+    /// For engines: spreads what is listed over so many calls of [`Prefetcher::advance`], if they can take it.
+    pub fn spread_over(&mut self, calls: usize) {
+        self.rate = self.added.div_ceil(calls.max(1)).clamp(Self::STRIDE, 4 * Self::STRIDE);
     }
 
     /// For engines: starts loading all that is left.
@@ -68,7 +76,7 @@ impl Prefetcher {
 
 impl Default for Prefetcher {
     fn default() -> Self {
-        Self { addresses: [0; Self::CAPACITY], added: 0, fetched: 0 }
+        Self { addresses: [0; Self::CAPACITY], added: 0, fetched: 0, rate: Self::STRIDE }
     }
 }
 

@@ -7,6 +7,7 @@
 
 use tidewarp_model::Time;
 
+use super::constants::Approach;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::memory::{BOOKING_HORIZON_MS, Head, Outflow};
@@ -18,15 +19,12 @@ impl<N: Network> Intersection<'_, '_, N> {
     pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: &Vehicle<N::Route>) {
         let (exit, route) = self.choose_exit(Some(approach), vehicle.route);
         if self.outflow(approach).owed != Outflow::QUEUED {
-            let ready = self.ready_time(approach, exit);
+            let road = self.approach(approach);
+            let ready = self.ready_time(approach, road, exit);
             if self.may_book(approach, exit, ready) {
                 let waited_ms = (ready - self.now()) as u32;
-                self.leave(approach, exit, vehicle.trip, waited_ms, ready, crowded);
-                return self.send_on(
-                    self.after_link(approach, Vehicle { route, ..*vehicle }, waited_ms),
-                    exit,
-                    ready,
-                );
+                self.leave(approach, road, exit, vehicle.trip, waited_ms, ready, crowded);
+                return self.send_on(after_link(road, Vehicle { route, ..*vehicle }, waited_ms), exit, ready);
             }
         }
         self.join_queue(
@@ -45,8 +43,8 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// When an approach's first vehicle could leave, were there room on its exit. One whose trip ends here
     /// parks: it cannot overtake, but it needs neither capacity nor a green light.
     #[inline(always)]
-    fn ready_time(&self, approach: u16, exit: u16) -> Time {
-        let (road, now) = (self.approach(approach), self.now());
+    fn ready_time(&self, approach: u16, road: &Approach, exit: u16) -> Time {
+        let now = self.now();
         let (incidents, last_exit) =
             (self.incidents(road.incidents), self.outflow(approach).last_exit_from(now));
         if exit == TRIP_ENDS {
@@ -84,8 +82,17 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     /// Takes a vehicle off an approach at `time`, which may lie ahead.
     #[inline(always)]
-    fn leave(&mut self, approach: u16, exit: u16, trip: u32, waited_ms: u32, time: Time, crowded: bool) {
-        let (road, now) = (self.approach(approach), self.now());
+    fn leave(
+        &mut self,
+        approach: u16,
+        road: &Approach,
+        exit: u16,
+        trip: u32,
+        waited_ms: u32,
+        time: Time,
+        crowded: bool,
+    ) {
+        let now = self.now();
         let travel_ms = road.free_flow_ms.saturating_add(waited_ms);
         let counts_now = self.announce_leaving(approach, trip, travel_ms, time);
 
@@ -102,21 +109,13 @@ impl<N: Network> Intersection<'_, '_, N> {
             outflow.set_last_exit(time);
         }
         if outflow.owed == Outflow::QUEUED {
-            self.return_places(approach, 1, time);
+            self.return_places(road, 1, time);
         } else if crowded || outflow.owed + 1 >= road.batch {
             let places = std::mem::take(&mut outflow.owed) + 1;
-            self.return_places(approach, places, time);
+            self.return_places(road, places, time);
         } else {
             outflow.owed += 1;
         }
-    }
-
-    #[inline(always)]
-    fn after_link(&self, approach: u16, mut vehicle: Vehicle<N::Route>, waited_ms: u32) -> Vehicle<N::Route> {
-        vehicle.links = vehicle.links.saturating_add(1);
-        vehicle.distance_dm = vehicle.distance_dm.saturating_add(self.approach(approach).length_dm);
-        vehicle.delay_ms = vehicle.delay_ms.saturating_add(waited_ms);
-        vehicle
     }
 
     /// Puts a vehicle on an exit at `time`, or ends its trip.
@@ -136,8 +135,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// Sends a credit for places, the last of which is freed at `time`. A batch arrives when its first place
     /// would have in a stream at capacity, so that batching does not starve such a stream.
     #[inline(always)]
-    fn return_places(&mut self, approach: u16, places: u8, time: Time) {
-        let road = self.approach(approach);
+    fn return_places(&mut self, road: &Approach, places: u8, time: Time) {
         let head_start = road.headway_ms.saturating_mul(u32::from(places) - 1);
         let wave_ms = road.wave_ms.saturating_sub(head_start).max(road.wave_ms.min(road.free_flow_ms));
         let credit = Message::Credit { exit: road.exit, places: places.into() };
@@ -154,7 +152,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         let last_freed = now + outflow.last_exit_from(now).max(0) as Time;
         if owed != Outflow::QUEUED {
             if owed > 0 {
-                self.return_places(approach, owed, last_freed);
+                self.return_places(self.approach(approach), owed, last_freed);
             }
             self.advance(approach);
         }
@@ -176,8 +174,9 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     /// Lets vehicles out of an approach's queue until one has to wait.
     pub fn advance(&mut self, approach: u16) {
+        let road = self.approach(approach);
         while let Some(&waiting) = self.lp.front(approach.into()) {
-            let ready = self.ready_time(approach, waiting.exit);
+            let ready = self.ready_time(approach, road, waiting.exit);
             if !self.may_book(approach, waiting.exit, ready) {
                 if waiting.exit == TRIP_ENDS {
                     return self.remind_at(ready, Message::Wake { queue: approach });
@@ -189,8 +188,8 @@ impl<N: Network> Intersection<'_, '_, N> {
             self.clear_refusal(approach);
             self.lp.pop_front(approach.into());
             let (Waiting { vehicle, exit, .. }, waited_ms) = (waiting, { waiting.since }.age_at(ready));
-            self.leave(approach, exit, vehicle.trip, waited_ms, ready, true);
-            self.send_on(self.after_link(approach, vehicle, waited_ms), exit, ready);
+            self.leave(approach, road, exit, vehicle.trip, waited_ms, ready, true);
+            self.send_on(after_link(road, vehicle, waited_ms), exit, ready);
         }
         self.outflow_mut(approach).owed = 0;
     }
@@ -222,5 +221,16 @@ impl<N: Network> Intersection<'_, '_, N> {
         if self.head(approach).status != Head::NOT_REFUSED {
             self.head_mut(approach).status = Head::NOT_REFUSED;
         }
+    }
+}
+
+/// A vehicle with a link added to its trip.
+#[inline(always)]
+fn after_link<Route: Copy>(road: &Approach, vehicle: Vehicle<Route>, waited_ms: u32) -> Vehicle<Route> {
+    Vehicle {
+        links: vehicle.links.saturating_add(1),
+        distance_dm: vehicle.distance_dm.saturating_add(road.length_dm),
+        delay_ms: vehicle.delay_ms.saturating_add(waited_ms),
+        ..vehicle
     }
 }
