@@ -1,17 +1,21 @@
 //! The worker's end of the socket to its agent.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, Bytes};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewarp_protocol::Notice;
 
+use super::shared_frame;
 use crate::transport::descriptors;
 use crate::transport::drain::drain;
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+
+/// For one write to the socket.
+const MOST_SLICES: usize = 256;
 
 pub(super) struct AgentLink {
     socket: UnixStream,
@@ -70,15 +74,26 @@ impl AgentLink {
         })
     }
 
-    pub(super) fn queue(&mut self, value: &impl Serialize) {
-        self.unsent.push_back(framing::encode(value).into());
+    pub(super) fn queue(&mut self, notice: &Notice) {
+        match notice {
+            Notice::Cut(cut) => {
+                self.unsent.extend(shared_frame::encode(notice, cut.tiles.iter().map(|(_, bytes)| bytes)));
+            }
+            _ => self.unsent.push_back(framing::encode(notice).into()),
+        }
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {
-        while let Some(bytes) = self.unsent.front_mut() {
-            match self.socket.write(bytes) {
-                Ok(count) if count == bytes.len() => drop(self.unsent.pop_front()),
-                Ok(count) => bytes.advance(count),
+        while !self.unsent.is_empty() {
+            let slices: Vec<_> =
+                self.unsent.iter().take(MOST_SLICES).map(|bytes| IoSlice::new(bytes)).collect();
+            match self.socket.write_vectored(&slices) {
+                Ok(mut count) => {
+                    while let Some(sent) = self.unsent.pop_front_if(|bytes| bytes.len() <= count) {
+                        count -= sent.len();
+                    }
+                    self.unsent.front_mut().into_iter().for_each(|bytes| bytes.advance(count));
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             }

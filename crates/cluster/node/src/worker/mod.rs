@@ -1,6 +1,7 @@
 //! The worker process: one thread that takes turns between its inbox and its simulation.
 
 mod agent_link;
+mod shared_frame;
 
 use std::io;
 use std::ops::Range;

@@ -4,6 +4,7 @@ mod budget;
 mod interface;
 mod ledger;
 mod pacer;
+mod throttle;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub use interface::{Assignment, Host, Notice, Order, Rest, WorkerCut, WorkerOutp
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
+use throttle::Throttle;
 use tidewarp_balance::WorkerLoad;
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
@@ -33,6 +35,7 @@ pub struct Worker {
     ledger: FrameLedger,
     pacer: Pacer,
     budget: Budget,
+    throttle: Throttle,
     machine_of_worker: Vec<Address>,
     ports: Arc<[u16]>,
     /// The sweep under way.
@@ -79,6 +82,7 @@ impl Worker {
             kernel,
             ledger: FrameLedger::new(epoch, settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, gvt, spec.end),
+            throttle: Throttle::new(&settings, &spec),
             budget: Budget::new(&settings, &scenario),
             spec,
             machine_of_worker,
@@ -131,9 +135,10 @@ impl Worker {
         self.stop_waiting(began);
         let buffered = host.buffered_bytes();
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
-        let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= memory_limit) {
+        let own_limit = (memory_limit, Hold::Memory).min((self.throttle.limit(self.pacer.gvt), Hold::Gvt));
+        let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= own_limit.0) {
             Some(sweep) => sweep,
-            None => match self.pacer.decide(&*self.kernel, &self.ledger, memory_limit, began) {
+            None => match self.pacer.decide(&*self.kernel, &self.ledger, own_limit, began) {
                 Decision::Run(sweep) => sweep,
                 Decision::Wait { hold, until } => {
                     self.waiting = Some((hold, began));
@@ -194,6 +199,8 @@ impl Worker {
         }
         self.counters.migrating_ns += nanoseconds(host.now() - measured_at);
         self.count_activity();
+        let ahead = self.pacer.furthest.saturating_sub(poll.gvt);
+        self.throttle.observe(self.counters.events_executed, self.counters.events_undone, ahead);
 
         report.earliest = earliest;
         report.tiles_at_home = self.kernel.tiles() as u32;

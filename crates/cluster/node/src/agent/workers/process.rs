@@ -24,7 +24,7 @@ use crate::worker::Setup;
 /// Memory that goes back to the system has to be zeroed when it is next wanted, so a worker keeps what it has freed, up
 /// to these parts of its budget: for one block, and for the top of the heap. glibc allows the first to be 32 MiB at most.
 const KEPT_BLOCK_DIVISOR: u64 = 16;
-const KEPT_TOP_DIVISOR: u64 = 4;
+const KEPT_TOP_DIVISOR: u64 = 8;
 /// Huge pages save a tenth of a large worker's time, but come in steps too coarse for a small budget.
 const LEAST_BUDGET_FOR_HUGE_PAGES: u64 = 256 << 20;
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
