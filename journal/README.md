@@ -14,6 +14,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [rollback-grain](rollback-grain.md) | How much does one straggler undo? |
 | [state-saving](state-saving.md) | How is an event undone without reverse code? |
 | [cache-misses](cache-misses.md) | Where does the inner loop's time go? |
+| [event-cost](event-cost.md) | What does an event cost, and what made it cheaper? |
 | [one-machine](one-machine.md) | What do 32 busy cores wait for? |
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |

@@ -141,6 +141,7 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of
 50), PHOLD with mostly remote events and constant moves breeds wrong events faster than anti-messages catch them. Only
 the byte budget stops it. The seeds that were let finish gave the right answer, one after 71 s where 20 ms is usual.
+A throttle has since [cured this](event-cost.md#wrong-work-no-longer-multiplies), unless pacing is off.
 
 **A machine whose workers always die is never left out.** Its agent answers, so the run tries it again and again, and
 then stops and names it.

@@ -81,3 +81,22 @@ Of a thousand instructions, about 340 are the traffic handler with its `Context`
 dispatch and the keys, and 110 prefetching. A visit moves some 700 cache lines, by our count, and a third of them are history.
 Halving that needs a different bargain, such as events of 32 bytes, which would change the digests, or several steps in one
 visit to a block of neighbouring tiles, which was not tried.
+
+## Wrong work no longer multiplies
+A wrong event sends more wrong events, as fast as anti-messages chase them. With a step or a lead fixed too wide, a run all but
+stopped. Handling anti-messages first cannot cure that, since the wrong events are on other workers by then. So when the pace is
+fixed, a worker finds its own reach past GVT: it starts at one typical delay, is halved when over half of a round's work is
+undone, and grows while under a quarter is (`protocol/src/worker/throttle.rs`).
+
+PHOLD with 1,024 LPs of 4 events, nine in ten sent to any LP, a lookahead of 1 and a mean delay of 1,000, on four workers. These
+are committed events a second over 6 s, and the share of executed events that committed, one run each.
+
+| | before | with the throttle |
+|---|---|---|
+| nothing fixed, where the throttle is off | 2.0M, 86% | 2.1M, 85% |
+| `--step 5000` | 44k, 0.7% | 279k, 76% |
+| `--step 20000` | 3k, 0.0% | 305k, 75% |
+| `--step 200000` | 3k, 0.0% | 299k, 75% |
+| `--lead 50` | 8k, 0.1% | 273k, 76% |
+
+A bad setting is still seven times slower than none.
