@@ -85,6 +85,16 @@ pub fn resident_bytes() -> (u64, u64) {
     (bytes_in(&status, "VmRSS:"), bytes_in(&status, "VmHWM:"))
 }
 
+/// Gives the system back the pages that lie free inside the heap. The allocator does that only at the heap's end.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "there is no safe binding, and journal/event-cost.md has the gain")]
+    // SAFETY: the call takes the allocator's own locks, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// The memory of the machine, or of the container if that has less. It is 0 if the system does not say.
 pub fn machine_bytes() -> u64 {
     let total = bytes_in(&read_to_string("/proc/meminfo").unwrap_or_default(), "MemTotal:");

@@ -211,6 +211,10 @@ impl<E: Pod + Ord> Pending<E> {
 
     #[cold]
     fn new_slot(&mut self) -> Slot {
+        // Slots are most of a busy tile's memory, so doubling them would waste too much.
+        if self.slots.len() == self.slots.capacity() {
+            self.slots.reserve_exact(self.slots.len() / 4 + 8);
+        }
         self.slots.push(Stored::new(Envelope::zeroed(), 0));
         self.slots.len() as Slot - 1
     }

@@ -80,6 +80,8 @@ impl Host for Clock {
         (0, 0)
     }
 
+    fn release_free_memory(&mut self) {}
+
     fn buffered_bytes(&mut self) -> u64 {
         0
     }

@@ -181,6 +181,10 @@ impl Host for Machine {
         tidewarp_process::resident_bytes()
     }
 
+    fn release_free_memory(&mut self) {
+        tidewarp_process::release_free_memory();
+    }
+
     fn buffered_bytes(&mut self) -> u64 {
         self.buffered_bytes as u64
     }

@@ -1,9 +1,12 @@
 //! The hard limit on a worker's memory.
 
+use std::time::Duration;
+
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
 use tidewarp_kernel::{Footprint, Kernel};
 use tidewarp_model::{Scenario, Time};
 
+use super::Host;
 use super::pacer::Pacer;
 
 /// The program itself, its stacks and its buffers.
@@ -12,6 +15,7 @@ const PROCESS_BYTES: usize = 8 << 20;
 const USABLE_PERCENT: usize = 70;
 /// However much committed state there is, speculation gets this much. Shedding that state is the balancer's job.
 const LEAST_ROOM_PERCENT: usize = 10;
+const TRIM_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Budget {
     /// `None` if pacing is off.
@@ -23,13 +27,14 @@ pub struct Budget {
     /// Whether it has already done what it can since the last poll, and whether it has had room to spare.
     squeezed: bool,
     comfortable: bool,
+    next_trim: Duration,
 }
 
 impl Budget {
     pub fn new(settings: &Settings, scenario: &Scenario) -> Self {
         let bytes = (settings.pacing != Pacing::Off).then_some(settings.memory as usize);
         let fixed = PROCESS_BYTES + scenario.files.values().map(|file| file.len()).sum::<usize>();
-        Self { bytes, fixed, reach: Time::MAX, squeezed: false, comfortable: true }
+        Self { bytes, fixed, reach: Time::MAX, squeezed: false, comfortable: true, next_trim: Duration::ZERO }
     }
 
     /// Called at each poll, before the report. Only then may work be undone to make room: GVT may soon rise to
@@ -46,6 +51,20 @@ impl Budget {
             self.reach = (self.reach.min(pacer.furthest.saturating_sub(pacer.gvt)) / 2).max(1);
             kernel.retreat(pacer.gvt + self.reach);
             counters.retreats += 1;
+        }
+    }
+
+    /// Lists that grow leave gaps in the heap, which no footprint counts. Clearing those pages again takes time, so they
+    /// are given back only while the process holds more than its budget.
+    pub fn trim(&mut self, footprint: Footprint, now: Duration, host: &mut impl Host) {
+        if let Some(bytes) = self.bytes
+            && self.fixed + footprint.total > bytes / 3
+            && now >= self.next_trim
+        {
+            if host.resident_bytes().0 > bytes as u64 {
+                host.release_free_memory();
+            }
+            self.next_trim = now + TRIM_INTERVAL;
         }
     }
 

@@ -93,6 +93,7 @@ pub trait Host {
     fn sample(&mut self) -> HostSample;
     /// At present, and at the peak.
     fn resident_bytes(&mut self) -> (u64, u64);
+    fn release_free_memory(&mut self);
     /// Unsent or unparsed.
     fn buffered_bytes(&mut self) -> u64;
 }

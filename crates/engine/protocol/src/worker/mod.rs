@@ -180,6 +180,7 @@ impl Worker {
         let began = host.now();
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
+        self.budget.trim(self.kernel.footprint(), began, host);
         if poll.cut.is_some() {
             self.cut(poll.gvt, host);
         }
