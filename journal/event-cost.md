@@ -100,3 +100,18 @@ are committed events a second over 6 s, and the share of executed events that co
 | `--lead 50` | 8k, 0.1% | 273k, 76% |
 
 A bad setting is still seven times slower than none.
+
+## Keeping to the budget in a burst
+The main job's city at 200,000 intersections, with 1.5 million trips that leave in ten minutes, on six workers of 128 MiB. The
+limit that we promise is 160. One run each, all with the same digests; the last two are test builds, whose program is larger.
+
+| | the largest worker's peak, MiB |
+|---|---|
+| before | 200 |
+| one log in chunks, with no doubling | 162, 160 |
+| and a cut sent without a second copy | 163 |
+| and slots that grow by a quarter, and free pages given back while over budget | 155 |
+
+We blamed the cut's copies, wrongly. The heap was 130 MiB while the footprint was about 85, and we take most of the difference to be
+gaps that growing lists left behind. With those given back, the worker stays under 128 MiB between its peaks. The margin is thin,
+and nothing stops a worker that does pass the limit before the planner next measures it.
