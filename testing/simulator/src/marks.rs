@@ -48,6 +48,9 @@ pub enum Mark {
     OtherBuildInOffice,
     MachineJoined,
     WorkerTimedOut,
+    FellSick,
+    Evicted,
+    Cured,
     StallTracedToPartition,
     StallWithNoCause,
     FailedAudit,
@@ -98,7 +101,10 @@ pub enum Stop {
 }
 
 /// The words in a log line that show a path was taken.
-const PHRASES: [(&str, Mark); 8] = [
+const PHRASES: [(&str, Mark); 11] = [
+    ("machine is sick", Mark::FellSick),
+    ("is left out, because", Mark::Evicted),
+    ("is well again", Mark::Cured),
     ("no longer coordinating", Mark::CoordinatorDeposed),
     ("coordinating the cluster term", Mark::NewCoordinator),
     (" joins", Mark::MachineJoined),

@@ -106,6 +106,16 @@ pub enum Fault {
     Deletion,
     /// Somebody submits a run whose model ends the agent that builds it, and asks until that is refused.
     DeadlyRun,
+    /// Every worker that a machine starts dies.
+    DyingWorkers,
+    /// Writes never finish, though reads do.
+    HungDisk,
+    /// One process runs for 2% of the time.
+    StarvedWorker,
+    /// So do a machine's agent and all its workers, old and new.
+    StarvedMachine,
+    /// No fault at all: one of the model's events takes seconds.
+    LongEvent,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -119,6 +129,9 @@ pub enum Disks {
 impl Fault {
     /// Drawn apart from [`Self::ALL`] and last, so that a seed keeps the faults that it had before there were these.
     pub const OF_UPGRADES: [Self; 2] = [Self::OtherBuild, Self::UnknownRecord];
+
+    pub const OF_SICKNESS: [Self; 5] =
+        [Self::DyingWorkers, Self::HungDisk, Self::StarvedWorker, Self::StarvedMachine, Self::LongEvent];
 
     #[rustfmt::skip]
     pub const ALL: [Self; 30] = {
@@ -155,6 +168,10 @@ impl Plan {
             _ => 0,
         };
         plan.share(rng);
+        for _ in 0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 2]) {
+            let place = rng.below(plan.faults.len().min(2) + 1);
+            plan.faults.insert(place, draw_fault(rng, &Fault::OF_SICKNESS));
+        }
         plan
     }
 

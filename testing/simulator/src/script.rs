@@ -1,5 +1,7 @@
 //! A test's hand on the wires between workers, for cases that are too exact to leave to chance.
 
+use std::time::Duration;
+
 use tidewarp_balance::Move;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Frame, Poll};
@@ -25,6 +27,11 @@ pub trait Script {
     /// Whether a frame may arrive now. If not, it waits, and so does all that is behind it.
     fn admits(&mut self, _hop: Hop, _frame: &Frame) -> bool {
         true
+    }
+
+    /// The machine that a fault strikes and how long it lasts, if those are not left to chance.
+    fn aim(&mut self, _coordinator: usize) -> Option<(usize, Duration)> {
+        None
     }
 
     /// Whether it has tampered with events, so that an audit may fail.

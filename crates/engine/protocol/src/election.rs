@@ -35,6 +35,8 @@ pub struct Election {
     is_outnumbered: bool,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
+    /// Whether its machine is too sick to coordinate well.
+    is_feeble: bool,
     /// Since when it has let pass a chance to take office.
     deferring_since: Option<Duration>,
 }
@@ -93,6 +95,7 @@ impl Election {
             next_request: Duration::ZERO,
             is_outnumbered: false,
             patience: None,
+            is_feeble: false,
             deferring_since: None,
         }
     }
@@ -125,6 +128,14 @@ impl Election {
     pub fn set_outnumbered(&mut self, is_outnumbered: bool, outbox: &mut Outbox) {
         self.is_outnumbered = is_outnumbered;
         if is_outnumbered && self.coordinator().is_some() {
+            self.resign(outbox);
+        }
+    }
+
+    /// It gives up office on falling sick, but takes it again if nobody else will.
+    pub fn set_feeble(&mut self, is_feeble: bool, outbox: &mut Outbox) {
+        let was_feeble = std::mem::replace(&mut self.is_feeble, is_feeble);
+        if is_feeble && !was_feeble && self.coordinator().is_some_and(Coordinator::can_spare_its_machine) {
             self.resign(outbox);
         }
     }
@@ -329,9 +340,12 @@ impl Election {
     }
 
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
-        let defers =
-            self.config.is_voter && now < *self.deferring_since.get_or_insert(now) + timing::DEFERENCE;
-        if self.is_outnumbered || defers {
+        let deference = match () {
+            () if self.is_feeble => timing::ABDICATION,
+            () if self.config.is_voter => timing::DEFERENCE,
+            () => Duration::ZERO,
+        };
+        if self.is_outnumbered || now < *self.deferring_since.get_or_insert(now) + deference {
             return;
         }
         let claim = Record {

@@ -8,9 +8,11 @@ mod agent;
 mod command;
 mod config;
 mod coordinator;
+mod debt;
 mod election;
 #[cfg(test)]
 mod fixtures;
+mod laggard;
 mod message;
 mod model_info;
 mod neighbours;
@@ -24,13 +26,14 @@ mod tree;
 mod validation;
 mod worker;
 
-pub use agent::{Agent, AgentInput, RunList};
+pub use agent::{Agent, AgentInput, RunList, Usage};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
 pub use election::Swapped;
+pub use laggard::Laggard;
 pub use message::{
-    AgentHeartbeat, Broadcast, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut, Message, PartOrder,
-    Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
+    AgentHeartbeat, Ailment, Broadcast, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut, Message,
+    PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
@@ -38,7 +41,7 @@ pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, Unusa
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
-pub use timing::{MACHINE_SILENCE, MEMBER_SILENCE};
+pub use timing::{LONGEST_TRIAL, MACHINE_SILENCE, MEMBER_SILENCE, TRIAL};
 pub use worker::{Assignment, Frame, Host, Notice, Order, Rest, Worker, WorkerCut, WorkerOutput};
 
 /// The bytes of anything that goes on a wire.

@@ -81,6 +81,21 @@ pub struct AgentHeartbeat {
     pub epochs: Vec<(EpochId, Option<String>)>,
     /// Why its disk takes no writes.
     pub disk_fault: Option<String>,
+    pub ailment: Option<Ailment>,
+}
+
+/// Why a machine that is alive would be a drag on a run, from the mildest to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Ailment {
+    /// Its trials pass, so the fault may be the model's.
+    #[error("its workers keep failing")]
+    Suspect,
+    #[error("its workers get almost no time on a core")]
+    Starved,
+    #[error("writes to its disk hang")]
+    DiskHangs,
+    #[error("its workers die even with no model")]
+    WorkersDie,
 }
 
 impl AgentHeartbeat {
@@ -126,6 +141,8 @@ pub enum ToAgent {
     Broadcast(Broadcast),
     /// The sum of a subtree's answers to a poll.
     Report(Report),
+    /// The receiver has been holding up the rounds, and is to find out whether that is its own fault.
+    Examine,
     SendManifest(CheckpointId),
     SendScenario(PieceId),
     /// Send a piece from the disk to another machine, to keep.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceId, RunId, StopReason};
 
+use crate::agent::Writes;
 use crate::{Assignment, BlockingTask, Broadcast, Message, Order, Refusal, ToAgent};
 
 /// An agent that spreads a piece has about this much on its way at once.
@@ -24,6 +25,10 @@ pub enum AgentOutput {
     Order(EpochId, Order),
     /// Kill every worker of the epoch.
     StopWorkers(EpochId),
+    /// Start a worker process that has no model and only keeps a core busy. Each needs exactly one answer.
+    TryWorker,
+    /// Tell what the system knows of each worker of the epoch.
+    LookAtWorkers(EpochId),
     /// Run it on another thread, in any order with others, and bring back the result.
     BlockingTask(BlockingTask),
     /// Each request to the register needs exactly one answer, and no other is made until that comes.
@@ -52,14 +57,20 @@ pub(crate) struct Outbox {
     pub outputs: VecDeque<AgentOutput>,
     /// Messages from the agent to itself, as when it is both coordinator and member.
     pub loopback: VecDeque<Message>,
+    pub writes: Writes,
 }
 
 impl Outbox {
     pub fn new(address: Address) -> Self {
-        Self { address, outputs: VecDeque::new(), loopback: VecDeque::new() }
+        Self { address, outputs: VecDeque::new(), loopback: VecDeque::new(), writes: Writes::default() }
     }
 
     pub fn push(&mut self, output: AgentOutput) {
+        if let AgentOutput::BlockingTask(task) = &output
+            && let Some(bytes) = task.bytes_to_write()
+        {
+            self.writes.begin(bytes);
+        }
         self.outputs.push_back(output);
     }
 

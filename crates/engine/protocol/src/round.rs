@@ -7,6 +7,8 @@ use tidewarp_balance::{Move, WorkerLoad};
 use tidewarp_checkpoint::Counters;
 use tidewarp_model::Time;
 
+use crate::Laggard;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Poll {
     /// From 1. A frame is coloured with the last round that its sender has seen.
@@ -47,6 +49,8 @@ pub struct Report {
     pub wants_cut: bool,
     pub counters: Counters,
     pub measurements: Vec<Measurement>,
+    /// It is not summed, but set by each agent that passes the report up.
+    pub laggard: Option<Laggard>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +76,7 @@ impl Report {
             wants_cut: false,
             counters: Counters::default(),
             measurements: Vec::new(),
+            laggard: None,
         }
     }
 

@@ -30,9 +30,11 @@ pub struct BlockingTask {
 pub struct TaskResult {
     pub(crate) epoch: EpochId,
     pub(crate) output: TaskOutput,
+    pub(crate) bytes_written: Option<usize>,
 }
 
 pub(crate) enum Task {
+    KeepEpoch,
     TakeInventory(HistoryId),
     Plan(PlanRequest),
     BuildModel {
@@ -80,6 +82,7 @@ pub(crate) enum Task {
 #[derive(Clone)]
 pub(crate) enum TaskOutput {
     Nothing,
+    EpochKept(Result<(), String>),
     Inventory {
         run: RunId,
         inventory: Inventory,
@@ -130,10 +133,22 @@ impl Task {
 }
 
 impl BlockingTask {
+    /// Roughly. `None` if it does not change the disk.
+    pub fn bytes_to_write(&self) -> Option<usize> {
+        match &self.task {
+            Task::Keep { bytes, .. } => Some(bytes.len()),
+            Task::TrySpace { bytes } => Some(2 * bytes),
+            Task::KeepEpoch | Task::KeepManifest(_) | Task::Tidy { .. } | Task::Delete(_) => Some(0),
+            _ => None,
+        }
+    }
+
     pub fn run(self, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
+        let bytes_written = self.bytes_to_write();
         let output = perform(self.task, self.epoch, PieceStore(disk), catalog);
         TaskResult {
             epoch: self.epoch,
+            bytes_written,
             output: output.unwrap_or_else(|error| TaskOutput::Trouble(error.to_string())),
         }
     }
@@ -146,7 +161,8 @@ fn perform(
     catalog: &Catalog,
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
     Ok(match task {
-        Task::TakeInventory(history) => take_inventory(store, epoch, history),
+        Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
+        Task::TakeInventory(history) => take_inventory(store, history),
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel { scenario, budget_bytes } => {
             TaskOutput::ModelInfo(ModelInfo::build(&scenario, catalog, budget_bytes))
@@ -214,11 +230,8 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 }
 
 /// Reads every file of the run. A damaged one is left out, so that the coordinator has it copied again.
-fn take_inventory(store: PieceStore, epoch: EpochId, history: HistoryId) -> TaskOutput {
-    let mut inventory = Inventory {
-        disk_fault: store.keep_epoch(epoch).err().map(|error| error.to_string()),
-        ..Inventory::default()
-    };
+fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
+    let mut inventory = Inventory::default();
     let contents = store.contents().unwrap_or_else(|error| {
         inventory.disk_fault = Some(error.to_string());
         Default::default()

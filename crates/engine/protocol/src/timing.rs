@@ -53,12 +53,37 @@ pub const BRIEF_GRACE: Duration = ms(1000);
 /// The same, if they may have something to add to a new record or to a new run.
 pub const LONG_GRACE: Duration = ms(6000);
 
+// Sickness.
+
+/// A machine that reports less than this long after its fellows has held nothing up.
+pub const LEAST_HOLD_UP: Duration = ms(30);
+/// A machine is examined once its hold-ups exceed what is forgiven by this much.
+pub const GREATEST_DEBT: Duration = ms(400);
+pub const EXAMINATION_GAP: Duration = ms(3000);
+/// How long a trial worker keeps a core busy, and after how long it is taken to have had none.
+pub const TRIAL: Duration = ms(250);
+pub const LONGEST_TRIAL: Duration = ms(800);
+/// After a worker has been silent for this long, its agent watches whether it runs, for the length of a vigil.
+pub const WORKER_SILENCE: Duration = ms(200);
+pub const VIGIL: Duration = ms(600);
+/// A disk that has finished none of its writes for this long is taken to hang.
+pub const DISK_HANG: Duration = ms(2000);
+/// One that goes on by itself within this time is only slow, and is allowed longer from then on.
+pub const LONGEST_SLOW_WRITE: Duration = ms(8000);
+/// One that hangs for this long is as bad as one that refuses writes, however many others do the same.
+pub const DISK_DEATH: Duration = ms(15_000);
+/// A sick machine tests itself again after this long, and then after twice as long each time, up to a limit.
+pub const FIRST_RETEST: Duration = ms(5000);
+pub const LONGEST_RETEST: Duration = ms(80_000);
+
 // Recovery.
 
 /// A machine is left out of an epoch if it has not joined this long after the probe's timeout.
 pub const JOINING: Duration = ms(1500);
 /// A machine that has joined is left out if it takes longer than this to read its files.
 pub const INVENTORY: Duration = ms(120_000);
+/// The same for one that is sick, unless the run has been found to need it.
+pub const SICK_INVENTORY: Duration = ms(200);
 /// For a manifest or a scenario to come from the machine that has it.
 pub const FETCH: Duration = ms(20_000);
 /// Before the next epoch, for each one that has failed in a row after the first.

@@ -115,6 +115,7 @@ fn check_report(report: &Report) -> Verdict {
             | host.machine_stolen_ns
             | host.run_queue_ns
     };
+    require(report.laggard.is_none_or(|it| it.margin <= LONGEST_WORKER_TIMEOUT), "a delay is too long")?;
     let frames = report.received.iter().map(|&(_, frames)| frames).chain([report.sent]);
     let mut amounts = frames.chain(report.measurements.iter().map(amounts_of));
     require(amounts.all(|amount| amount < GREATEST_AMOUNT), "a report is out of all proportion")

@@ -38,8 +38,14 @@ impl World<'_> {
     /// Does any one of the agent's tasks, since a pool of threads keeps no order.
     pub(super) fn do_task(&mut self, life: Life) {
         let choice = self.rng.word() as usize;
+        let hang = self.machines[life.machine].writes_hang_until.saturating_sub(self.now);
         let Some(agent) = self.agent(life) else { return };
-        let task = agent.tasks.swap_remove(choice % agent.tasks.len());
+        let can_run = |&position: &usize| hang.is_zero() || agent.tasks[position].bytes_to_write().is_none();
+        let ready: Vec<_> = (0..agent.tasks.len()).filter(can_run).collect();
+        if ready.is_empty() {
+            return self.after(hang, Event::BlockingTask(life));
+        }
+        let task = agent.tasks.swap_remove(ready[choice % ready.len()]);
         let result = self.run_task(life.machine, task);
         if self.deadly_run.take_strike() {
             return self.die_of_deadly_run(life.machine);
@@ -71,6 +77,8 @@ impl World<'_> {
                 AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
                 AgentOutput::Order(epoch, order) => self.order_workers(life.machine, epoch, order),
                 AgentOutput::StopWorkers(epoch) => self.stop_workers(life.machine, Some(epoch), true),
+                AgentOutput::TryWorker => self.try_worker(life),
+                AgentOutput::LookAtWorkers(epoch) => self.look_at_workers(life, epoch),
                 AgentOutput::BlockingTask(task) => self.queue_task(life, task),
                 AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
                 AgentOutput::SwapRegister { expected, new } => {

@@ -137,6 +137,9 @@ impl World<'_> {
         assert!(entry.outcome != Outcome::Finished || manifest.is_final(), "finished early");
         self.check_prefix(&manifest);
         self.check_stop(entry, record);
+        if entry.outcome == Outcome::Finished {
+            self.story.finished_at.get_or_insert(self.now);
+        }
         if self.check_named_gvt(entry) {
             self.check_copies(&manifest, self.confirms_a_finish());
         }

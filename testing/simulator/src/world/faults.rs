@@ -65,9 +65,15 @@ impl World<'_> {
         let lengths = self.rng.pick(match fault {
             Fault::LongAbsence | Fault::DeadlyRun => &[(60_000, 70_000)],
             Fault::Blackout(_) => &[(2000, 8000), (8000, 20_000), (8000, 70_000)],
+            Fault::DyingWorkers | Fault::HungDisk | Fault::StarvedWorker | Fault::StarvedMachine => {
+                &[(300, 4000), (2000, 20_000), (45_000, 70_000)]
+            }
             _ => &[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)],
         });
         let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
+        let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
+        let aim = coordinator.and_then(|coordinator| self.script.aim(coordinator));
+        let (length, victim) = aim.map_or((length, victim), |(victim, length)| (length, Some(victim)));
         (self.injector.next, self.injector.awaited) = (number + 1, None);
         self.injector.struck_at = self.now;
         self.mark_circumstances();
@@ -76,7 +82,9 @@ impl World<'_> {
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
         self.mark(Mark::Struck(fault));
 
-        let until = self.now + length + if fault == Fault::FullDisk { DISK_DISTRUST } else { Duration::ZERO };
+        let until = self.now
+            + length
+            + if matches!(fault, Fault::FullDisk | Fault::HungDisk) { DISK_DISTRUST } else { Duration::ZERO };
         self.injector.calm_at = self.injector.calm_at.max(until);
         touched.into_iter().for_each(|machine| extend(&mut self.machines[machine].disturbed_until, until));
         self.arm_next_fault();
@@ -150,8 +158,21 @@ impl World<'_> {
                     extend(&mut self.workers[pid].paused_until, until);
                 }
             }
-            Fault::KilledWorker => {
-                if until > self.now + LONG_FAULT {
+            Fault::HungDisk => extend(&mut machine.writes_hang_until, until),
+            Fault::StarvedWorker => {
+                worker.into_iter().for_each(|pid| extend(&mut self.workers[pid].starved_until, until))
+            }
+            Fault::StarvedMachine => {
+                extend(&mut machine.starved_until, until);
+                machine.workers.values().for_each(|&pid| extend(&mut self.workers[pid].starved_until, until));
+            }
+            Fault::LongEvent => {
+                let time = (until - self.now).min(self.plan.settings.worker_timeout * 3 / 4);
+                worker.into_iter().for_each(|pid| self.workers[pid].compute(self.now, time));
+                return Vec::new();
+            }
+            Fault::KilledWorker | Fault::DyingWorkers => {
+                if fault == Fault::DyingWorkers || until > self.now + LONG_FAULT {
                     extend(&mut machine.workers_crash_until, until);
                 }
                 worker.into_iter().for_each(|pid| self.kill_worker(pid));

@@ -36,6 +36,8 @@ pub struct Machine {
     pub is_destroyed: bool,
     pub down_until: Duration,
     pub workers_crash_until: Duration,
+    pub starved_until: Duration,
+    pub writes_hang_until: Duration,
     pub other_build_until: Duration,
     pub full_until: Duration,
     pub slow_disk_until: Duration,

@@ -15,6 +15,7 @@ mod operator;
 mod quiet;
 mod register;
 mod removals;
+mod sickness;
 mod stops;
 mod workers;
 
@@ -52,6 +53,8 @@ pub struct Story {
     pub marks: BTreeMap<Mark, u64>,
     pub steps: u64,
     pub lasted: Duration,
+    /// When the register first said so.
+    pub finished_at: Option<Duration>,
     /// A hash of the time of every step.
     pub fingerprint: u64,
 }
@@ -201,13 +204,18 @@ impl<'a> World<'a> {
             Event::Link(link) => link.to,
             Event::Notices(pid) => self.workers[*pid].machine,
             Event::Read(question) | Event::Answer(question) => question.agent.machine,
-            Event::Orders(pid) | Event::Work(pid) => return self.workers[*pid].paused_until,
+            Event::Orders(pid) | Event::Work(pid) => return self.worker_wakes_at(*pid),
             Event::Channel(channel) => {
-                return self.listener(*channel).map_or(Duration::ZERO, |pid| self.workers[pid].paused_until);
+                return self.listener(*channel).map_or(Duration::ZERO, |pid| self.worker_wakes_at(pid));
             }
             _ => return Duration::ZERO,
         };
-        self.machines[machine].agent.as_ref().map_or(Duration::ZERO, |agent| agent.paused_until)
+        let Machine { agent, starved_until, .. } = &self.machines[machine];
+        agent.as_ref().map_or(Duration::ZERO, |agent| agent.paused_until.max(self.next_slice(*starved_until)))
+    }
+
+    fn worker_wakes_at(&self, pid: Pid) -> Duration {
+        self.workers[pid].paused_until.max(self.next_slice(self.workers[pid].starved_until))
     }
 
     fn after(&mut self, delay: Duration, event: Event) {

@@ -54,7 +54,7 @@ impl World<'_> {
                 let crashes = |it: &Machine| {
                     !it.workers_crash_until.is_zero() && self.now < it.workers_crash_until + SETTLING
                 };
-                (Stop::RepeatedFailures, self.machines.iter().any(crashes))
+                (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on())
             }
             StopReason::OtherBuild => (
                 Stop::OtherBuild,
@@ -88,9 +88,7 @@ impl World<'_> {
 
     /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
     pub(super) fn can_go_on(&self) -> bool {
-        // A machine whose agent answers is kept, however often its workers die.
-        self.machines.iter().all(|machine| self.now > machine.workers_crash_until)
-            && self.now > self.register.troubled_until()
+        self.now > self.register.troubled_until()
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()
             && !self.is_short_of_memory()

@@ -9,7 +9,7 @@ use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{
-    AgentInput, Assignment, Frame, Host, Notice, Order, Poll, Rest, Worker, WorkerOutput, encode,
+    AgentInput, Assignment, Frame, Host, Notice, Order, Poll, Rest, Usage, Worker, WorkerOutput, encode,
 };
 
 use super::machine::{Life, MachineId, machine_at};
@@ -37,6 +37,7 @@ pub struct WorkerProcess {
     pub epoch: EpochId,
     pub id: WorkerId,
     pub paused_until: Duration,
+    pub starved_until: Duration,
     /// Peers that it can send nothing more to.
     pub broken: BTreeSet<WorkerId>,
     agent: Life,
@@ -53,12 +54,34 @@ struct Clock {
     cores: u32,
     sampled_at: Duration,
     busy: Duration,
+    busy_in_all: Duration,
+}
+
+impl WorkerProcess {
+    pub fn usage(&self, now: Duration) -> Usage {
+        let still_to_come = self.clock.now.saturating_sub(now);
+        Usage {
+            cpu: self.clock.busy_in_all.saturating_sub(still_to_come),
+            is_asleep: still_to_come.is_zero() && now >= self.paused_until.max(self.starved_until),
+        }
+    }
+
+    pub fn compute(&mut self, now: Duration, time: Duration) {
+        self.clock.now = self.clock.now.max(now);
+        self.clock.spend(time);
+    }
+}
+
+impl Clock {
+    fn spend(&mut self, time: Duration) {
+        (self.busy, self.busy_in_all, self.now) =
+            (self.busy + time, self.busy_in_all + time, self.now + time);
+    }
 }
 
 impl Host for Clock {
     fn now(&mut self) -> Duration {
-        self.busy += self.work_time;
-        self.now += self.work_time;
+        self.spend(self.work_time);
         self.now
     }
 
@@ -122,6 +145,7 @@ impl World<'_> {
             epoch,
             id,
             paused_until: Duration::ZERO,
+            starved_until: machine.starved_until,
             broken: BTreeSet::new(),
             agent,
             channels: BTreeMap::new(),
@@ -132,6 +156,7 @@ impl World<'_> {
                 cores: self.plan.cluster.cores,
                 sampled_at: now,
                 busy: Duration::ZERO,
+                busy_in_all: Duration::ZERO,
             },
             work_at: Duration::MAX,
         });

@@ -2,6 +2,7 @@
 
 mod audit;
 mod blackouts;
+mod costs;
 mod migration;
 mod regressions;
 mod seeds;

@@ -36,6 +36,8 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         WentBack,
         ReusedIdRefused,
         Rested,
+        Evicted,
+        Cured,
     ];
     let sharing = [Queued, RunsOverlap, Deleted, DeletedLate, DeadlyRunStopped];
     for mark in

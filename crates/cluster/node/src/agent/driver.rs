@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
-use super::workers::Workers;
+use super::workers::{Workers, trial};
 use crate::os::SharedStorage;
 use crate::os::host_sample::thread_cpu_ns;
 
@@ -109,6 +109,13 @@ impl Driver {
                 AgentOutput::StartWorker(assignment) => io.workers.start(assignment),
                 AgentOutput::Order(epoch, order) => io.workers.order(epoch, &order),
                 AgentOutput::StopWorkers(epoch) => io.workers.stop(epoch),
+                AgentOutput::TryWorker => {
+                    io.tell_when_done(async { AgentInput::WorkerTried(trial::try_worker().await) })
+                }
+                AgentOutput::LookAtWorkers(epoch) => self.agent.handle(
+                    self.began.elapsed(),
+                    AgentInput::WorkersSeen { epoch, usages: io.workers.usages(epoch) },
+                ),
                 AgentOutput::BlockingTask(task) => {
                     let (disk, catalog) = (io.disk.clone(), io.catalog.clone());
                     let done = io.tasks.spawn_blocking(move || task.run(&*disk, &catalog));

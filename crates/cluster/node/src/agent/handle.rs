@@ -1,10 +1,11 @@
 //! How the rest of the process reaches the agent's state machine.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use prometheus_client::metrics::counter::Counter;
-use tidewarp_checkpoint::Manifest;
+use tidewarp_checkpoint::{EpochId, Manifest};
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Agent, AgentInput, Command, Refusal};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -80,17 +81,17 @@ impl Handle {
     }
 }
 
-/// The ids of the workers that are running.
+/// The process ids of the workers that are running.
 #[derive(Clone, Default)]
-pub(crate) struct Pids(Arc<Mutex<BTreeSet<u32>>>);
+pub(crate) struct Pids(Arc<Mutex<BTreeMap<u32, (EpochId, WorkerId)>>>);
 
 impl Pids {
-    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeMap<u32, (EpochId, WorkerId)>> {
         self.0.lock().expect("nothing panics while holding the lock")
     }
 
-    pub(crate) fn list(&self, pid: u32) -> ListedPid {
-        self.lock().insert(pid);
+    pub(crate) fn list(&self, pid: u32, epoch: EpochId, worker: WorkerId) -> ListedPid {
+        self.lock().insert(pid, (epoch, worker));
         ListedPid { list: self.clone(), pid }
     }
 }

@@ -8,6 +8,8 @@ mod options;
 mod recent_parts;
 mod workers;
 
+pub(crate) use workers::trial::stand_trial;
+
 pub(crate) use coordination::Coordination;
 pub(crate) use driver::{Driver, Io};
 pub(crate) use handle::Handle;

@@ -30,7 +30,7 @@ pub(super) async fn agent(State(api): Shared) -> Json<AgentStatus> {
     Json(AgentStatus {
         address: api.context.identity.address.clone(),
         pid: std::process::id(),
-        worker_pids: api.context.agent.worker_pids.lock().iter().copied().collect(),
+        worker_pids: api.context.agent.worker_pids.lock().keys().copied().collect(),
         etcd_pid: api.context.coordination.etcd_pid(),
         open_streams: api.open_streams.get(),
         coordinator,

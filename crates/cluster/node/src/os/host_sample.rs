@@ -3,12 +3,13 @@
 use std::fs;
 use std::hint::black_box;
 use std::os::unix::process::parent_id;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use tidewarp_balance::HostSample;
 use tidewarp_model::hash::mix;
+use tidewarp_protocol::Usage;
 
 /// The unit of times in `/proc`, which Linux keeps at a hundredth of a second for all programs.
 const TICK_NS: u64 = 10_000_000;
@@ -56,6 +57,14 @@ impl HostSampler {
             ..now
         }
     }
+}
+
+/// Of another process.
+pub fn usage_of(pid: u32) -> Option<Usage> {
+    let stat = read(&format!("/proc/{pid}/stat"));
+    let fields = stat.rsplit_once(')')?.1;
+    let cpu = Duration::from_nanos((number(fields, 11)? + number(fields, 12)?) * TICK_NS);
+    Some(Usage { cpu, is_asleep: fields.trim_start().starts_with('S') })
 }
 
 fn read(path: &str) -> String {

@@ -48,10 +48,19 @@ pub(crate) struct Setup {
 /// `catalog` is given the agent's URL and the folder of credentials, with which a model can read earlier runs.
 pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
     let began = Instant::now();
+    if crate::agent::stand_trial() {
+        return Ok(());
+    }
     // Models may panic while speculating, and the kernel catches that. Any other panic is reported below.
     std::panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
     let serve = std::panic::AssertUnwindSafe(|| Ok(Process::start(catalog, began)?.serve()?));
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
+}
+
+pub(crate) fn take_role() {
+    tidewarp_process::lower_priority(Priority::Simulation);
+    // Otherwise `top` would show the name of the link that it was started through.
+    rustix::thread::set_name(c"tidewarp-worker").ok();
 }
 
 thread_local! {
@@ -77,9 +86,7 @@ impl Process {
         let setup: Setup = agent.wait_for()?;
         // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
         tidewarp_process::die_with_parent(setup.agent_pid)?;
-        tidewarp_process::lower_priority(Priority::Simulation);
-        // Otherwise `top` would show the name of the link that it was started through.
-        rustix::thread::set_name(c"tidewarp-worker")?;
+        take_role();
         let mut assignment: Assignment = agent.wait_for()?;
         let files = ScenarioFiles { memory, ranges: agent.wait_for()? }.map()?;
         assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);

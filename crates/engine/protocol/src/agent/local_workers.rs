@@ -9,9 +9,10 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Address, EpochId, PieceId};
 use tidewarp_model::{Scenario, TileId, WorkerId};
 
+use super::vigil::{Concern, Usage, Vigil};
 use crate::outbox::Outbox;
 use crate::task::Task;
-use crate::timing::TIMEOUTS_FOR_LOADING;
+use crate::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
 use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
@@ -29,7 +30,10 @@ pub struct LocalWorkers {
     ports: Option<BTreeMap<WorkerId, u16>>,
     cuts: Option<BTreeMap<WorkerId, WorkerCut>>,
     silent: BTreeSet<WorkerId>,
+    asked_at: Duration,
     deadline: Duration,
+    vigil: Option<Vigil>,
+    pub has_lost_one: bool,
 }
 
 enum ScenarioStep {
@@ -73,7 +77,10 @@ impl LocalWorkers {
             ports: Some(BTreeMap::new()),
             cuts: None,
             silent: BTreeSet::new(),
+            asked_at: now,
             deadline: now,
+            vigil: None,
+            has_lost_one: false,
         }
     }
 
@@ -132,14 +139,14 @@ impl LocalWorkers {
             })));
         }
         self.scenario = ScenarioStep::HandedOver;
-        self.await_answers(now + TIMEOUTS_FOR_LOADING * settings.worker_timeout);
+        self.await_answers(now, TIMEOUTS_FOR_LOADING * settings.worker_timeout);
     }
 
     pub fn poll(&mut self, now: Duration, poll: Arc<Poll>, outbox: &mut Outbox) {
         if poll.cut.is_some() {
             self.cuts = Some(BTreeMap::new());
         }
-        self.await_answers(now + self.work.settings.worker_timeout);
+        self.await_answers(now, self.work.settings.worker_timeout);
         outbox.push(AgentOutput::Order(self.epoch, Order::Poll(poll)));
     }
 
@@ -147,12 +154,44 @@ impl LocalWorkers {
         self.silent.first().copied().filter(|_| now > self.deadline)
     }
 
-    pub fn take_answer(&mut self, worker: WorkerId) {
-        self.silent.remove(&worker);
+    /// Looks at the workers' processes if there is cause. What passes while the agent itself is paused proves nothing.
+    pub fn keep_vigil(&mut self, now: Duration, was_paused: bool, outbox: &mut Outbox) {
+        if was_paused {
+            self.vigil = None;
+        } else if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
+            self.vigil.get_or_insert_with(|| Vigil::new(Concern::Silence));
+        }
+        if self.vigil.as_ref().is_some_and(|vigil| vigil.is_look_due(now)) {
+            outbox.push(AgentOutput::LookAtWorkers(self.epoch));
+        }
     }
 
-    pub fn take_port(&mut self, worker: WorkerId, port: u16) {
-        self.take_answer(worker);
+    pub fn note_lagging(&mut self) {
+        self.vigil.get_or_insert_with(|| Vigil::new(Concern::Lagging)).concern = Concern::Lagging;
+    }
+
+    /// Gives a worker that has been found to be hardly running.
+    pub fn look(
+        &mut self,
+        now: Duration,
+        usages: BTreeMap<WorkerId, Usage>,
+        crowding: f32,
+    ) -> Option<WorkerId> {
+        let vigil = self.vigil.as_mut()?;
+        self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
+        let verdict = vigil.look(now, usages, crowding)?;
+        self.vigil = None;
+        verdict
+    }
+
+    /// Says whether it was the last.
+    pub fn take_answer(&mut self, now: Duration, worker: WorkerId) -> bool {
+        self.vigil.iter_mut().for_each(|vigil| vigil.note_wait(worker, self.asked_at, now));
+        self.silent.remove(&worker) && self.silent.is_empty()
+    }
+
+    pub fn take_port(&mut self, now: Duration, worker: WorkerId, port: u16) {
+        self.take_answer(now, worker);
         self.ports.as_mut().map(|ports| ports.insert(worker, port));
     }
 
@@ -170,7 +209,7 @@ impl LocalWorkers {
         Some(self.cuts.take_if(|cuts| cuts.len() == self.workers.len())?.into_values().collect())
     }
 
-    fn await_answers(&mut self, deadline: Duration) {
-        (self.silent, self.deadline) = (self.workers.clone().collect(), deadline);
+    fn await_answers(&mut self, now: Duration, timeout: Duration) {
+        (self.silent, self.asked_at, self.deadline) = (self.workers.clone().collect(), now, now + timeout);
     }
 }

@@ -8,6 +8,7 @@ use tidewarp_model::WorkerId;
 
 use super::local_workers::LocalWorkers;
 use super::parts::Parts;
+use crate::laggard::Arrivals;
 use crate::outbox::Outbox;
 use crate::round::Tally;
 use crate::task::{Task, TaskOutput};
@@ -26,8 +27,9 @@ pub struct Member {
     place: Option<(Tree, usize)>,
     /// The run's scenario, as far as it is known to be on the disk. Two builds may each have encoded it.
     scenarios: Vec<PieceId>,
-    local_workers: Option<LocalWorkers>,
+    pub local_workers: Option<LocalWorkers>,
     tally: Option<Tally>,
+    arrivals: Arrivals,
     /// The checkpoint being made.
     parts: Option<Parts>,
     manifest: Option<Arc<Manifest>>,
@@ -57,15 +59,18 @@ impl Member {
             scenarios: Vec::new(),
             local_workers: None,
             tally: None,
+            arrivals: Arrivals::default(),
             parts: None,
             manifest: None,
         }
     }
 
-    pub fn start_inventory(&mut self, outbox: &mut Outbox) {
+    /// A machine whose disk takes no writes can be no member, and so need not keep the epoch.
+    pub fn start_inventory(&mut self, has_disk_fault: bool, outbox: &mut Outbox) {
         if matches!(self.state, State::Enrolled) {
             self.state = State::Active;
-            outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch));
+            let task = if has_disk_fault { Task::TakeInventory(self.history) } else { Task::KeepEpoch };
+            outbox.push(task.for_epoch(self.epoch));
         }
     }
 
@@ -78,6 +83,10 @@ impl Member {
 
     pub fn has_workers(&self) -> bool {
         self.local_workers.is_some()
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.has_workers() && matches!(self.state, State::Active)
     }
 
     pub fn has_untold_trouble(&self) -> bool {
@@ -132,9 +141,11 @@ impl Member {
             }
             ToAgent::Broadcast(broadcast) => return self.follow(now, broadcast, outbox),
             ToAgent::Report(report) => {
+                self.arrivals.note(now, self.place.as_ref()?.0.rank(from)?, report.laggard);
                 self.tally.as_mut()?.add(report);
                 self.pass_up(outbox);
             }
+            ToAgent::Examine => self.local_workers.as_mut()?.note_lagging(),
             ToAgent::Tiles(tiles) => {
                 if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {
                     self.complain(format!("{rule}, from {from}"));
@@ -145,12 +156,16 @@ impl Member {
         None
     }
 
-    pub fn hear_worker(&mut self, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
+    pub fn hear_worker(&mut self, now: Duration, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
         let Some(local_workers) = &mut self.local_workers else { return };
         match notice {
-            Notice::Ready { port } => local_workers.take_port(worker, port),
+            Notice::Ready { port } => local_workers.take_port(now, worker, port),
             Notice::Report(report) => {
-                local_workers.take_answer(worker);
+                if let Some((_, rank)) =
+                    self.place.as_ref().filter(|_| local_workers.take_answer(now, worker))
+                {
+                    self.arrivals.note(now, *rank, None);
+                }
                 if let Some(tally) = &mut self.tally {
                     tally.add(report);
                 }
@@ -179,6 +194,7 @@ impl Member {
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}
+            TaskOutput::EpochKept(_) => outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch)),
             TaskOutput::Inventory { inventory, .. } => {
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }
@@ -287,6 +303,7 @@ impl Member {
         let mut report = Tally::take_if_complete(&mut self.tally);
         if let Some(report) = &mut report {
             report.counters.agent_cpu_ns += std::mem::take(&mut self.cpu_ns);
+            report.laggard = self.arrivals.take_laggard();
         }
         if let Some(parent) = tree.parent(*rank)
             && let Some(report) = report.take()
@@ -302,7 +319,7 @@ impl Member {
         outbox.send(&self.coordinator, Message::ToCoordinator { epoch: self.epoch, body });
     }
 
-    fn complain(&mut self, reason: String) {
+    pub fn complain(&mut self, reason: String) {
         if matches!(self.state, State::Enrolled | State::Active) {
             self.state = State::Troubled { reason, is_told: false };
         }

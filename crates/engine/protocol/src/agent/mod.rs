@@ -3,14 +3,20 @@
 mod builds;
 mod deleter;
 mod disk_health;
+mod health;
 mod heartbeat_timer;
 mod holdings;
 mod local_workers;
 mod member;
 mod parts;
 mod prober;
+mod self_care;
+mod vigil;
+mod writes;
 
 pub(crate) use parts::Merge;
+pub use vigil::Usage;
+pub(crate) use writes::Writes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +25,7 @@ use builds::Builds;
 use bytes::Bytes;
 use deleter::Deleter;
 use disk_health::DiskHealth;
+use health::Health;
 use heartbeat_timer::HeartbeatTimer;
 use holdings::Holdings;
 use member::Member;
@@ -30,8 +37,8 @@ use crate::election::Election;
 use crate::outbox::Outbox;
 use crate::task::{Task, TaskOutput};
 use crate::{
-    AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Command, Entry, LeaderHeartbeat, Message,
-    NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
+    AgentConfig, AgentHeartbeat, AgentOutput, Ailment, Broadcast, Census, Command, Entry, LeaderHeartbeat,
+    Message, NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
     ToCoordinator, UnusableRecord, timing, validation,
 };
 
@@ -59,6 +66,12 @@ pub enum AgentInput {
         epoch: EpochId,
         worker: WorkerId,
         reason: String,
+    },
+    /// The share of a core that a trial worker got, or why it died.
+    WorkerTried(Result<f32, String>),
+    WorkersSeen {
+        epoch: EpochId,
+        usages: BTreeMap<WorkerId, Usage>,
     },
     TaskDone(TaskResult),
     RegisterRead(Result<Option<Bytes>, String>),
@@ -102,6 +115,9 @@ pub struct Agent {
     holdings: Holdings,
     deleter: Deleter,
     disk: DiskHealth,
+    health: Health,
+    /// What the last heartbeat said of that.
+    ailment_told: Option<Ailment>,
     /// A run for each tidying that is under way.
     tidying: Vec<RunId>,
     /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
@@ -124,6 +140,8 @@ impl Agent {
             holdings: Holdings::new(disk.manifests, disk.tombstones),
             deleter: Deleter::default(),
             disk: DiskHealth::default(),
+            health: Health::default(),
+            ailment_told: None,
             tidying: Vec::new(),
             addressee: None,
             holdings_told: 0,
@@ -144,12 +162,10 @@ impl Agent {
 
     pub fn tick(&mut self, now: Duration) {
         if now >= self.next_tick {
-            self.next_tick = now + timing::TICK;
+            let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
+            self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
             self.members.values_mut().for_each(|member| member.tick(now));
-            if let Some(test) = self.disk.test_due(now) {
-                self.outbox.push(test.for_epoch(self.epoch));
-            }
             self.builds.tick(now, &mut self.outbox);
             self.election.set_outnumbered(self.builds.is_outnumbered(), &mut self.outbox);
             self.election.tick(now, &mut self.outbox);
@@ -181,14 +197,14 @@ impl Agent {
             }
             AgentInput::Notice { epoch, worker, notice } => {
                 if let Some(member) = member_in(&mut self.members, epoch) {
-                    member.hear_worker(worker, notice, outbox);
+                    member.hear_worker(now, worker, notice, outbox);
                 }
             }
             AgentInput::WorkerExited { epoch, worker, reason } => {
-                if let Some(member) = member_in(&mut self.members, epoch) {
-                    member.hear_worker(worker, Notice::Trouble(format!("it exited: {reason}")), outbox);
-                }
+                self.note_death(now, epoch, worker, &reason)
             }
+            AgentInput::WorkerTried(result) => self.health.take_trial(now, result),
+            AgentInput::WorkersSeen { epoch, usages } => self.look_at_workers(now, epoch, usages),
             AgentInput::TaskDone(result) => self.take_result(now, result),
             AgentInput::RegisterRead(result) => self.election.take_read(now, result, outbox),
             AgentInput::RegisterSwapped(result) => self.election.take_swap(now, result, outbox),
@@ -295,9 +311,12 @@ impl Agent {
             (self.addressee, self.holdings_told) = (Some((leader.clone(), term)), 0);
             self.heartbeat.bring_forward(now);
         }
-        if now < self.heartbeat.due() && !self.members.values().any(Member::has_untold_trouble) {
+        let has_news = self.ailment_told != self.health.ailment()
+            || self.members.values().any(Member::has_untold_trouble);
+        if now < self.heartbeat.due() && !has_news {
             return;
         }
+        self.ailment_told = self.health.ailment();
         let heartbeat = AgentHeartbeat {
             incarnation: self.config.incarnation,
             cores: self.config.cores,
@@ -305,6 +324,7 @@ impl Agent {
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
+            ailment: self.ailment_told,
         };
         self.heartbeat.note_sent(now, &heartbeat);
         let holdings = self.holdings.since(self.holdings_told);
@@ -369,6 +389,9 @@ impl Agent {
     }
 
     fn pass_to_member(&mut self, now: Duration, from: &Address, epoch: EpochId, body: ToAgent) {
+        if matches!(body, ToAgent::Examine) {
+            self.health.examine(now, self.crowding(), &mut self.outbox);
+        }
         let Some(member) = member_in(&mut self.members, epoch) else { return };
         let (run, outbox) = (member.history.run, &mut self.outbox);
         if matches!(body, ToAgent::Broadcast(Broadcast::Poll(_))) {
@@ -390,17 +413,19 @@ impl Agent {
     /// An inventory must not list a file that a tidying still under way is about to delete.
     fn take_inventory_when_tidy(&mut self, run: RunId) {
         if let Some(member) = self.members.get_mut(&run).filter(|_| !self.tidying.contains(&run)) {
-            member.start_inventory(&mut self.outbox);
+            member.start_inventory(self.disk.fault().is_some(), &mut self.outbox);
         }
     }
 
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
-    fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output }: TaskResult) {
+    fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output, bytes_written }: TaskResult) {
+        bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes));
         // A write that was under way when its run was deleted may have outlasted the deletion.
         if let Some(tombstone) = output.run_written().and_then(|run| self.tombstone(run)) {
             return self.deleter.add(tombstone);
         }
         match &mut output {
+            TaskOutput::EpochKept(Err(reason)) => self.disk.note_fault(now, reason.clone(), 0),
             TaskOutput::Inventory { run, inventory, unreadable } => {
                 self.holdings.log_unreadable(*run, std::mem::take(unreadable));
                 if member_in(&mut self.members, epoch).is_some() {
@@ -426,7 +451,10 @@ impl Agent {
                 self.take_inventory_when_tidy(*run);
             }
             TaskOutput::DiskFault { reason, bytes } => self.disk.note_fault(now, reason.clone(), *bytes),
-            TaskOutput::SpaceFound => self.disk.note_recovery(),
+            TaskOutput::SpaceFound => {
+                self.disk.note_recovery();
+                self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);
+            }
             TaskOutput::Deleted(tombstones) => {
                 self.deleter.note_done();
                 for tombstone in tombstones {

@@ -57,10 +57,19 @@ enum Saving {
 
 impl Epoch {
     pub fn begin(plan: EpochPlan, context: &mut JobContext) -> Self {
-        let EpochPlan { manifest, standing, ahead, tree, incarnations, holders, scenario_piece, start } =
-            plan;
+        let EpochPlan {
+            manifest,
+            standing,
+            ahead,
+            tree,
+            incarnations,
+            least_members,
+            holders,
+            scenario_piece,
+            start,
+        } = plan;
         let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
-        let members = Members::new(id, tree.clone(), incarnations, context);
+        let members = Members::new(id, tree.clone(), incarnations, least_members, context);
         let (mut phase, mut work) = (Phase::RepairOnly, None);
         let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
         let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure);
@@ -132,7 +141,10 @@ impl Epoch {
             self.heard_at = now;
         }
         match (body, &mut self.phase, &mut self.saving) {
-            (ToCoordinator::Report(report), Phase::Running(rounds), _) => rounds.take_report(report),
+            (ToCoordinator::Report(report), Phase::Running(rounds), _) => {
+                self.members.arrivals.note(now, rank, report.laggard);
+                rounds.take_report(report);
+            }
             (ToCoordinator::Ready { ports }, Phase::Loading { ports: all, .. }, _) => {
                 _ = all.insert(rank, ports)
             }
@@ -229,8 +241,7 @@ impl Epoch {
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
         let poll = rounds.poll(now, gvt, cut, !is_due, self.members.tree.children(None).len());
-        self.members.polled_at = now;
-        self.members.broadcast(&Broadcast::Poll(Arc::new(poll)), context);
+        self.members.poll(poll, context);
         Ok(())
     }
 

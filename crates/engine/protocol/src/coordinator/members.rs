@@ -1,14 +1,17 @@
 //! Watches an epoch's members: for any that has failed or been cut off, and for machines that could join them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId};
 
 use super::context::{EpochEnd, JobContext};
 use super::recovery::probe_number;
+use crate::debt::Debt;
+use crate::laggard::Arrivals;
 use crate::tree::Tree;
-use crate::{Broadcast, Message, neighbours, timing};
+use crate::{Broadcast, Laggard, Message, Poll, ToAgent, neighbours, timing};
 
 pub struct Members {
     pub epoch: EpochId,
@@ -17,6 +20,12 @@ pub struct Members {
     incarnations: Vec<u64>,
     /// A poll goes out only once every member has answered the last.
     pub polled_at: Duration,
+    /// The reports of the round under way.
+    pub arrivals: Arrivals,
+    /// For holding up rounds, by rank.
+    debts: BTreeMap<u32, Debt>,
+    /// How many members must stay, however sick.
+    least: usize,
     probes: u64,
     /// How many of them in a row have found the members stalled.
     probes_in_stall: u32,
@@ -29,13 +38,22 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(epoch: EpochId, tree: Tree, incarnations: Vec<u64>, context: &JobContext) -> Self {
+    pub fn new(
+        epoch: EpochId,
+        tree: Tree,
+        incarnations: Vec<u64>,
+        least: usize,
+        context: &JobContext,
+    ) -> Self {
         let next_probe = context.now + context.roster.timeout() + timing::PROBE_GAP;
         Self {
             epoch,
             tree,
             incarnations,
             polled_at: Duration::ZERO,
+            arrivals: Arrivals::default(),
+            debts: BTreeMap::new(),
+            least,
             probes: 0,
             probes_in_stall: 0,
             next_probe,
@@ -47,6 +65,18 @@ impl Members {
 
     pub fn broadcast(&self, broadcast: &Broadcast, context: &mut JobContext) {
         context.outbox.broadcast(self.tree.children(None), self.epoch, broadcast);
+    }
+
+    /// Begins a round, and has a machine examined if it has held up too many.
+    pub fn poll(&mut self, poll: Poll, context: &mut JobContext) {
+        self.polled_at = context.now;
+        self.broadcast(&Broadcast::Poll(Arc::new(poll)), context);
+        if let Some(Laggard { rank, margin }) = self.arrivals.take_laggard()
+            && let Some(machine) = self.tree.members.get(rank as usize)
+            && self.debts.entry(rank).or_default().add(context.now, margin)
+        {
+            context.outbox.tell(machine, self.epoch, ToAgent::Examine);
+        }
     }
 
     pub fn accuse(&mut self, machine: &Address, reason: String) {
@@ -72,7 +102,14 @@ impl Members {
         let mut failures = members.filter_map(|(machine, &incarnation)| {
             context.roster.failure_of(machine, incarnation, self.epoch)
         });
-        self.failure.take().or_else(|| failures.next()).map(EpochEnd::Failure).map_or(Ok(()), Err)
+        let failure = self.failure.take().or_else(|| failures.next()).or_else(|| self.sickness(context));
+        failure.map(EpochEnd::Failure).map_or(Ok(()), Err)
+    }
+
+    fn sickness(&self, context: &JobContext) -> Option<String> {
+        let members = self.tree.members.iter().filter(|_| context.is_review_due);
+        let machine = &self.tree.members[*context.roster.unwanted(members, self.least).first()?];
+        Some(format!("{machine} is left out, because {}", context.roster.ailment_of(machine)?))
     }
 
     /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
@@ -89,7 +126,8 @@ impl Members {
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
         for (machine, heartbeat) in context.roster.alive() {
             let is_member = self.tree.rank(machine).is_some();
-            if if is_member { is_stalled } else { are_others_welcome && heartbeat.disk_fault.is_none() } {
+            let is_fit = heartbeat.disk_fault.is_none() && heartbeat.ailment.is_none();
+            if if is_member { is_stalled } else { are_others_welcome && is_fit } {
                 let (probe, rank) = (probe_number(self.epoch, self.probes), self.tree.rank(machine));
                 let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });

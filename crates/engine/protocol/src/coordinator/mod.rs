@@ -33,6 +33,7 @@ mod rounds;
 mod run_job;
 mod stage;
 mod telemetry;
+mod triage;
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -126,6 +127,13 @@ impl Coordinator {
     /// How often it must read the record, to answer in time the challenges of agents that are in a hurry.
     pub fn reading_interval(&self) -> Duration {
         if self.jobs.is_empty() { timing::HEARTBEAT } else { timing::HURRIED_HEARTBEAT }
+    }
+
+    /// Whether most of the others are well, so that one of them could do its work.
+    pub fn can_spare_its_machine(&self) -> bool {
+        let alive = self.roster.alive();
+        alive.len() > 2
+            && 2 * alive.iter().filter(|(_, heartbeat)| heartbeat.ailment.is_some()).count() < alive.len()
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
@@ -379,6 +387,7 @@ impl Coordinator {
             }
             JobEvent::Advanced => {
                 self.roster.failures = 0;
+                self.roster.forget_suspects();
                 self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::Failed => self.roster.failures += 1,

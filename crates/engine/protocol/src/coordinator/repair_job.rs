@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{HistoryId, Outcome, RunId, Settings, StopReason};
 
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
-use super::recovery::{Goal, plan_epoch};
+use super::recovery::{Goal, Needs, plan_epoch};
 use super::stage::Stage;
 use crate::{AgentOutput, Entry, Refusal, timing};
 
@@ -67,7 +67,10 @@ impl RepairJob {
 
     fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
         match &mut self.stage {
-            Stage::Waiting { .. } => self.stage.recover_if_due(self.history, timing::BRIEF_GRACE, context),
+            Stage::Waiting { .. } => {
+                let needs = Needs { least_members: Settings::default().copies as usize, their_pieces: true };
+                self.stage.recover_if_due(self.history, needs, timing::BRIEF_GRACE, context);
+            }
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
                 self.patience = findings.settings().map_or(self.patience, |settings| settings.patience);

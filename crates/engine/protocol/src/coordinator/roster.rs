@@ -6,8 +6,9 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId, Tombstone};
 
 use super::lateness::Lateness;
+use super::triage;
 use crate::timing::{self, MACHINE_SILENCE};
-use crate::{AgentConfig, AgentHeartbeat, HoldingsUpdate, RunHoldings};
+use crate::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, RunHoldings};
 
 pub struct Roster {
     pub build: u64,
@@ -27,6 +28,8 @@ pub struct Roster {
     changed_runs: BTreeSet<RunId>,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
+    /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
+    suspects: BTreeSet<Address>,
     machine_timeout: Duration,
     /// Of the coordinator's own ticks.
     own_lateness: Lateness,
@@ -73,6 +76,7 @@ impl Roster {
             recheck_at: None,
             changed_runs: BTreeSet::new(),
             failures: 0,
+            suspects: BTreeSet::new(),
             machine_timeout: config.machine_timeout,
             own_lateness: Lateness::default(),
             usual_lateness: Duration::ZERO,
@@ -89,6 +93,7 @@ impl Roster {
         update: HoldingsUpdate,
     ) -> Vec<RunId> {
         self.other_builds.remove(from);
+        self.suspects.extend((heartbeat.ailment == Some(Ailment::Suspect)).then(|| from.clone()));
         let old = self.machines.remove(from);
         if old.is_none() {
             self.last_arrival = now;
@@ -97,7 +102,9 @@ impl Roster {
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         let lateness = same.as_ref().map_or_else(Lateness::default, |old| old.lateness_if_heard(now));
         let is_as_before = |old: &Machine| {
-            old.is_alive && old.heartbeat.disk_fault.is_none() == heartbeat.disk_fault.is_none()
+            old.is_alive
+                && old.heartbeat.ailment == heartbeat.ailment
+                && old.heartbeat.disk_fault.is_none() == heartbeat.disk_fault.is_none()
         };
         self.has_changed |= !same.as_ref().is_some_and(is_as_before);
 
@@ -230,6 +237,26 @@ impl Roster {
         }
     }
 
+    /// If a second machine has become a suspect, the fault has followed the tiles, and is the model's.
+    pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
+        self.heartbeat(machine)?
+            .ailment
+            .filter(|&ailment| ailment != Ailment::Suspect || self.suspects.len() < 2)
+    }
+
+    pub fn forget_suspects(&mut self) {
+        self.suspects.clear();
+    }
+
+    /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
+    pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
+        triage::to_leave_out(&machines.map(|machine| self.ailment_of(machine)).collect::<Vec<_>>(), least)
+    }
+
+    pub fn has_disk_fault(&self, machine: &Address) -> bool {
+        self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.disk_fault.is_some())
+    }
+
     pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
         self.heartbeat(machine)
             .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
@@ -248,8 +275,10 @@ impl Roster {
                 Some(format!("{address} (a different build)").into())
             }
             None => Some(address.clone()),
-            Some(machine) => {
-                machine.heartbeat.disk_fault.as_ref().map(|fault| format!("{address} (disk: {fault})").into())
+            Some(Machine { heartbeat, .. }) => {
+                let fault = heartbeat.disk_fault.as_ref().map(|fault| format!("disk: {fault}"));
+                let ailment = self.ailment_of(address).map(|ailment| ailment.to_string());
+                fault.or(ailment).map(|why| format!("{address} ({why})").into())
             }
         };
         Absent(self.known().filter_map(describe).collect())

@@ -9,7 +9,7 @@ use super::attempts;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::planning::Plan;
-use super::recovery::{Base, Goal, Launch, Model, plan_epoch};
+use super::recovery::{Base, Goal, Launch, Model, Needs, plan_epoch};
 use super::stage::Stage;
 use crate::model_info::ModelInfo;
 use crate::{AgentOutput, Entry, Refusal, Standing, Turn, timing};
@@ -54,6 +54,8 @@ pub struct RunJob {
     setbacks: Setbacks,
     /// Whether the next epoch follows a failure, and so counts as a recovery.
     follows_failure: bool,
+    /// Whether it has been found to need the memory of every machine, sick or not.
+    is_cramped: bool,
 }
 
 /// Since the run last saved a checkpoint.
@@ -87,6 +89,7 @@ impl RunJob {
             setbacks: Setbacks::none(now),
             follows_failure: false,
             intent,
+            is_cramped: false,
         }
     }
 
@@ -137,7 +140,7 @@ impl RunJob {
             Stage::Waiting { .. } => {
                 let grace =
                     if self.intent == Intent::Continue { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
-                self.stage.recover_if_due(self.history, grace, context);
+                self.stage.recover_if_due(self.history, self.needs(), grace, context);
                 if self.stage.epoch().is_some() {
                     attempts::check(context.record, self.run(), context.roster).map_err(EpochEnd::Fatal)?;
                     context.events.push(JobEvent::Attempt);
@@ -198,6 +201,12 @@ impl RunJob {
         Ok(())
     }
 
+    fn needs(&self) -> Needs {
+        let copies = self.settings.as_ref().map_or(Settings::default().copies, |settings| settings.copies);
+        let least_members = if self.is_cramped { usize::MAX } else { copies as usize };
+        Needs { least_members, their_pieces: self.setbacks.short_since.is_some() }
+    }
+
     /// How long to wait before the next epoch, or why there is to be none.
     fn rest_after(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<Duration, StopReason> {
         let (now, setbacks) = (context.now, &mut self.setbacks);
@@ -227,6 +236,7 @@ impl RunJob {
                 Err(reason)
             }
             EpochEnd::Shortage(reason) => {
+                self.is_cramped |= matches!(reason, StopReason::NoRoom(_));
                 let may_wait = now < *setbacks.short_since.get_or_insert(now) + patience;
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
             }

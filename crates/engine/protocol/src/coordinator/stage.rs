@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{EpochId, HistoryId};
 
 use super::context::JobContext;
 use super::epoch::Epoch;
-use super::recovery::Recovery;
+use super::recovery::{Needs, Recovery};
 
 #[expect(clippy::large_enum_variant, reason = "there are only a few")]
 pub enum Stage {
@@ -25,10 +25,16 @@ impl Stage {
     }
 
     /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.
-    pub fn recover_if_due(&mut self, history: HistoryId, grace: Duration, context: &mut JobContext) {
+    pub fn recover_if_due(
+        &mut self,
+        history: HistoryId,
+        needs: Needs,
+        grace: Duration,
+        context: &mut JobContext,
+    ) {
         let is_due = matches!(*self, Self::Waiting { until } if context.now >= until);
         if is_due && context.may_claim && context.roster.is_complete(context.now, grace) {
-            *self = Self::Recovering(Recovery::begin(history, context));
+            *self = Self::Recovering(Recovery::begin(history, needs, context));
         }
     }
 }

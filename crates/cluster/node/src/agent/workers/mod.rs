@@ -1,6 +1,7 @@
 //! The agent's worker processes, with the shared memory and the relay that join them to others.
 
 mod process;
+pub(crate) mod trial;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,11 +13,13 @@ use bytes::Bytes;
 use process::{Spawner, WorkerProcess};
 use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
-use tidewarp_protocol::{AgentInput, Assignment, Notice, Order};
+use tidewarp_model::WorkerId;
+use tidewarp_protocol::{AgentInput, Assignment, Notice, Order, Usage};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
 
 use super::handle::Handle;
+use crate::os::host_sample::usage_of;
 use crate::transport::relay::{Plan, Relay};
 use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Layout, Segment, Signal};
@@ -115,6 +118,11 @@ impl Workers {
         for orders in &group.orders {
             orders.send(frame.clone()).ok();
         }
+    }
+
+    pub(crate) fn usages(&self, epoch: EpochId) -> BTreeMap<WorkerId, Usage> {
+        let pids = self.agent.worker_pids.lock().clone().into_iter().filter(|&(_, (of, _))| of == epoch);
+        pids.filter_map(|(pid, (_, worker))| Some((worker, usage_of(pid)?))).collect()
     }
 
     pub(crate) fn stop(&mut self, epoch: EpochId) {

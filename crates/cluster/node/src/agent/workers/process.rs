@@ -102,7 +102,7 @@ impl WorkerProcess {
         let share = async || tokio::task::spawn_blocking(move || ScenarioFiles::share(&files)).await?;
         let files = self.files.get_or_try_init(share).await?;
         let (mut child, socket) = spawner.spawn(assignment.settings.memory).await?;
-        let _listed = child.id().map(|pid| self.agent.worker_pids.list(pid));
+        let _listed = child.id().map(|pid| self.agent.worker_pids.list(pid, epoch, worker));
         let [frames, bell] = self.segment.descriptors();
         descriptors::send(&socket, [frames, bell, files.memory.as_fd()])?;
         let errors = child.stderr.take();

@@ -32,6 +32,7 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
             highest_epoch: epoch(0),
             epochs: Vec::new(),
             disk_fault: None,
+            ailment: None,
         };
         let runs =
             vec![(manifest.run(), RunHoldings { manifests: vec![manifest.summary()], ..Default::default() })];

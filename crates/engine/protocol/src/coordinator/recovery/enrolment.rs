@@ -9,7 +9,16 @@ use tidewarp_model::hash::mix;
 use super::findings::Machine;
 use super::probe_number;
 use crate::coordinator::context::{JobContext, JobEvent};
+use crate::coordinator::roster::Roster;
 use crate::{Inventory, Message, neighbours, timing};
+
+/// How far a job can do without sick machines.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    pub least_members: usize,
+    /// Whether to wait for their inventories, because they may hold what no other machine does.
+    pub their_pieces: bool,
+}
 
 pub struct Enrolment {
     epoch: EpochId,
@@ -78,16 +87,22 @@ impl Enrolment {
     }
 
     /// Leaves out machines that do not answer, and gives the rest once they all have.
-    pub fn advance(&mut self, context: &mut JobContext) -> Option<Vec<Machine>> {
+    pub fn advance(&mut self, needs: Needs, context: &mut JobContext) -> Option<Vec<Machine>> {
         let (roster, waited) = (context.roster, context.now - self.began);
         if !context.is_review_due && !self.candidates.iter().all(Candidate::has_answered) {
             return None;
         }
         let before = self.candidates.len();
+        let unwanted = self.unwanted(needs, roster);
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
-            let allowance = if has_joined { timing::INVENTORY } else { self.probe_timeout + timing::JOINING };
+            let is_sick = unwanted.contains(address) || roster.has_disk_fault(address);
+            let allowance = match (is_sick, has_joined) {
+                (true, _) if !needs.their_pieces => timing::SICK_INVENTORY,
+                (false, true) => timing::INVENTORY,
+                _ => self.probe_timeout + timing::JOINING,
+            };
             roster.failure_of(address, *incarnation, self.epoch).is_none()
                 && (candidate.has_answered() || waited < allowance)
         });
@@ -104,10 +119,20 @@ impl Enrolment {
         if self.candidates.len() < roster.alive().len() {
             context.events.push(JobEvent::LeftOutMachine);
         }
+        let unwanted = self.unwanted(needs, roster);
         let machine = |Candidate { address, incarnation, cores, memory_bytes, inventory, .. }| {
-            Some(Machine { address, incarnation, cores, memory_bytes, inventory: inventory? })
+            let inventory = inventory?;
+            let is_member = inventory.disk_fault.is_none() && !unwanted.contains(&address);
+            Some(Machine { address, incarnation, cores, memory_bytes, inventory, is_member })
         };
         self.candidates.drain(..).map(machine).collect()
+    }
+
+    fn unwanted(&self, needs: Needs, roster: &Roster) -> Vec<Address> {
+        let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
+        let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| &it.address).collect();
+        let positions = roster.unwanted(usable.iter().copied(), needs.least_members);
+        positions.into_iter().map(|position| usable[position].clone()).collect()
     }
 
     fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {

@@ -7,6 +7,7 @@ use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, Manifest, P
 use tidewarp_model::Scenario;
 
 use super::base::{self, Base, Goal};
+use super::enrolment::Needs;
 use crate::coordinator::context::EpochEnd;
 use crate::coordinator::roster::Roster;
 use crate::{Entry, Inventory};
@@ -14,7 +15,8 @@ use crate::{Entry, Inventory};
 pub struct Findings {
     pub epoch: EpochId,
     pub history: HistoryId,
-    /// They can all reach each other.
+    pub needs: Needs,
+    /// They can all reach each other. The members come first.
     pub machines: Vec<Machine>,
     /// The members that hold each piece, or failing that one other machine.
     pub holders: BTreeMap<PieceId, Vec<Address>>,
@@ -29,29 +31,24 @@ pub struct Machine {
     pub cores: u32,
     pub memory_bytes: u64,
     pub inventory: Inventory,
-}
-
-impl Machine {
-    /// A machine whose disk takes no writes is not a member, but still hands over what it holds.
-    pub fn is_member(&self) -> bool {
-        self.inventory.disk_fault.is_none()
-    }
+    /// A machine that is sick, or whose disk takes no writes, is not a member, but still hands over what it holds.
+    pub is_member: bool,
 }
 
 impl Findings {
-    pub fn new(epoch: EpochId, history: HistoryId, machines: Vec<Machine>) -> Self {
+    pub fn new(epoch: EpochId, history: HistoryId, needs: Needs, mut machines: Vec<Machine>) -> Self {
+        machines.sort_by_key(|machine| !machine.is_member);
         let mut holders = BTreeMap::<_, Vec<_>>::new();
-        let (members, others): (Vec<_>, Vec<_>) = machines.iter().partition(|machine| machine.is_member());
-        for machine in members.into_iter().chain(others) {
+        for machine in &machines {
             for &piece in &machine.inventory.pieces {
                 // Nobody watches a machine that is not a member, so it is asked only for pieces that no member has.
                 let known = holders.entry(piece).or_default();
-                if machine.is_member() || known.is_empty() {
+                if machine.is_member || known.is_empty() {
                     known.push(machine.address.clone());
                 }
             }
         }
-        Self { epoch, history, machines, holders, manifests: Vec::new(), scenario: None }
+        Self { epoch, history, needs, machines, holders, manifests: Vec::new(), scenario: None }
     }
 
     /// A machine to ask for each manifest of the history.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 pub use base::{Base, Goal};
 use enrolment::Enrolment;
+pub use enrolment::Needs;
 use findings::Findings;
 pub use model::Model;
 pub use plan::{EpochPlan, Launch, plan_epoch};
@@ -24,6 +25,7 @@ use crate::{ToAgent, ToCoordinator, timing};
 pub struct Recovery {
     pub epoch: EpochId,
     history: HistoryId,
+    needs: Needs,
     step: Step,
 }
 
@@ -42,11 +44,11 @@ enum Step {
 }
 
 impl Recovery {
-    pub fn begin(history: HistoryId, context: &mut JobContext) -> Self {
+    pub fn begin(history: HistoryId, needs: Needs, context: &mut JobContext) -> Self {
         let number = context.record.epoch.max(context.roster.highest_epoch()).number.saturating_add(1);
         let epoch = EpochId { number, lineage: context.record.lineage() };
         context.events.push(JobEvent::Claim(epoch));
-        Self { epoch, history, step: Step::Claiming }
+        Self { epoch, history, needs, step: Step::Claiming }
     }
 
     pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
@@ -86,9 +88,9 @@ impl Recovery {
             self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
         }
         if let Step::Enrolling(enrolment) = &mut self.step
-            && let Some(machines) = enrolment.advance(context)
+            && let Some(machines) = enrolment.advance(self.needs, context)
         {
-            let findings = Box::new(Findings::new(self.epoch, self.history, machines));
+            let findings = Box::new(Findings::new(self.epoch, self.history, self.needs, machines));
             let sources = findings.manifest_sources();
             for (&id, holder) in &sources {
                 context.outbox.tell(holder, self.epoch, ToAgent::SendManifest(id));

@@ -40,6 +40,7 @@ pub struct EpochPlan {
     pub tree: Tree,
     /// By rank.
     pub incarnations: Vec<u64>,
+    pub least_members: usize,
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// The scenario, if the run begins at its start and nobody holds that yet.
     pub scenario_piece: Option<Bytes>,
@@ -67,7 +68,7 @@ pub fn plan_epoch(
     launch: Option<Launch>,
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
-    let members: Vec<&Machine> = findings.machines.iter().filter(|machine| machine.is_member()).collect();
+    let members: Vec<&Machine> = findings.machines.iter().filter(|machine| machine.is_member).collect();
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
         (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
             // Another build may lay the model out otherwise, which matters only once something has been computed.
@@ -100,15 +101,25 @@ pub fn plan_epoch(
     let (present, copies) = (members.len() as u32, manifest.settings.copies);
     if present < copies {
         let absent = context.roster.absent();
-        return Err(EpochEnd::Shortage(if findings.machines.len() >= copies as usize {
-            StopReason::DisksFull { present, copies, absent }
-        } else {
-            StopReason::TooFewMachines { present, copies, absent }
-        }));
+        return Err(EpochEnd::Shortage(
+            if present as usize
+                + findings.machines.iter().filter(|it| it.inventory.disk_fault.is_some()).count()
+                >= copies as usize
+            {
+                StopReason::DisksFull { present, copies, absent }
+            } else {
+                StopReason::TooFewMachines { present, copies, absent }
+            },
+        ));
     }
     let start = launch.map(|launch| (launch, workers_per_machine(&manifest, &members, context.queue)));
     if let Some((launch, workers)) = &start {
-        check_fit(launch, &members, workers).map_err(|reason| EpochEnd::Fatal(StopReason::NoRoom(reason)))?;
+        check_fit(launch, &members, workers).map_err(|reason| {
+            // Sick machines may make up the room.
+            let alive = context.roster.alive().into_iter().map(|(machine, _)| machine);
+            let is_final = context.roster.unwanted(alive, findings.needs.least_members).is_empty();
+            (if is_final { EpochEnd::Fatal } else { EpochEnd::Shortage })(StopReason::NoRoom(reason))
+        })?;
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     Ok(EpochPlan {
@@ -119,6 +130,7 @@ pub fn plan_epoch(
         ahead: base.ahead,
         tree: Tree::new(members.iter().map(|member| member.address.clone()).collect(), copies as usize),
         incarnations: members.iter().map(|member| member.incarnation).collect(),
+        least_members: findings.needs.least_members.max(copies as usize),
         holders: findings.holders.clone(),
         scenario_piece,
     })

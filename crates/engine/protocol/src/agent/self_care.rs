@@ -1,0 +1,91 @@
+//! Brings what an agent sees of its own workers, disk and clock to bear on its health.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewarp_checkpoint::EpochId;
+use tidewarp_model::WorkerId;
+
+use super::health::Symptom;
+use super::{Agent, Usage, member_in};
+use crate::task::Task;
+use crate::{Ailment, Notice, timing};
+
+impl Agent {
+    /// For a tick that has come this late.
+    pub(super) fn look_after_itself(&mut self, now: Duration, late_by: Duration) {
+        // A pause may have begun at any time since the last tick.
+        let pause = if late_by < timing::LEAST_HOLD_UP { Duration::ZERO } else { late_by + timing::TICK };
+        if self.health.note_pause(now, pause) {
+            self.health.examine(now, self.crowding(), &mut self.outbox);
+        }
+        // A machine that is known to be sick is at work only because it is needed, and restarts would not cure it.
+        let workers = self.members.values_mut().filter_map(|member| member.local_workers.as_mut());
+        for workers in workers.filter(|_| self.health.ailment().is_none()) {
+            workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
+        }
+        self.look_after_disk(now, late_by);
+
+        let ailment = self.health.ailment();
+        self.election
+            .set_feeble(matches!(ailment, Some(Ailment::Starved | Ailment::DiskHangs)), &mut self.outbox);
+    }
+
+    fn look_after_disk(&mut self, now: Duration, late_by: Duration) {
+        self.outbox.writes.tick(now, late_by);
+        let is_test_due = self.health.test_if_due(now, &mut self.outbox);
+        match self.outbox.writes.overdue(now) {
+            // Another write would only tie up another thread.
+            Some(overdue) => {
+                self.health.fall_sick(now, Ailment::DiskHangs);
+                if overdue > timing::DISK_DEATH && self.disk.fault().is_none() {
+                    self.disk.note_fault(now, "a write never finished".into(), 0);
+                    let members = self.members.values_mut();
+                    members.for_each(|member| member.complain("a write to its disk never finished".into()));
+                }
+            }
+            None => {
+                let for_hang =
+                    (is_test_due && self.disk.fault().is_none()).then_some(Task::TrySpace { bytes: 0 });
+                if let Some(test) = self.disk.test_due(now).or(for_hang) {
+                    self.outbox.push(test.for_epoch(self.epoch));
+                }
+            }
+        }
+    }
+
+    pub(super) fn note_death(&mut self, now: Duration, epoch: EpochId, worker: WorkerId, reason: &str) {
+        let crowding = self.crowding();
+        let Some(member) = member_in(&mut self.members, epoch) else { return };
+        if member
+            .local_workers
+            .as_mut()
+            .is_some_and(|workers| !std::mem::replace(&mut workers.has_lost_one, true))
+        {
+            self.health.note_symptom(now, Symptom::Death, crowding, &mut self.outbox);
+        }
+        member.hear_worker(now, worker, Notice::Trouble(format!("it exited: {reason}")), &mut self.outbox);
+    }
+
+    pub(super) fn look_at_workers(
+        &mut self,
+        now: Duration,
+        epoch: EpochId,
+        usages: BTreeMap<WorkerId, Usage>,
+    ) {
+        let crowding = self.crowding();
+        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.is_at_work()) else {
+            return;
+        };
+        if let Some(worker) = member.local_workers.as_mut().and_then(|it| it.look(now, usages, crowding)) {
+            member.complain(format!("worker {worker} does not answer, and is hardly running"));
+            self.health.note_symptom(now, Symptom::Idleness, crowding, &mut self.outbox);
+        }
+    }
+
+    /// Workers for each core.
+    pub(super) fn crowding(&self) -> f32 {
+        let workers = self.members.values().filter_map(|member| member.local_workers.as_ref());
+        workers.map(|workers| workers.workers()).sum::<usize>() as f32 / self.config.cores.max(1) as f32
+    }
+}
