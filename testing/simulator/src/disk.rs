@@ -14,9 +14,13 @@ struct File {
     bytes: Bytes,
     is_synced: bool,
     is_damaged: bool,
+    is_sealed: bool,
     /// The cluster's epoch when it came to be here.
     since: u64,
 }
+
+/// Stands for the epoch of a loss that nothing has yet read.
+const UNNOTICED: u64 = u64::MAX;
 
 type Files = BTreeMap<String, File>;
 
@@ -52,7 +56,11 @@ impl FakeDisk {
 
     /// Whether it held the file until a fault struck, in this epoch or a later one.
     pub fn has_lost(&self, name: &str, epoch: u64) -> bool {
-        self.0.borrow().lost.get(name).is_some_and(|&then| then >= epoch)
+        self.0
+            .borrow()
+            .lost
+            .get(name)
+            .is_some_and(|&then| then >= epoch && (then != UNNOTICED || self.has_unnoticed_rot(name)))
     }
 
     pub fn take_removed(&mut self) -> Vec<String> {
@@ -113,14 +121,33 @@ impl FakeDisk {
             1 => bytes.truncate(position),
             _ => return self.replace(files, epoch),
         }
-        files.insert(name.into(), File { bytes: bytes.into(), is_damaged: true, ..file });
+        files.insert(name.into(), File { bytes: bytes.into(), is_damaged: true, is_sealed: false, ..file });
         self.replace(files, epoch);
+    }
+
+    /// Flips a bit in a sealed file, and leaves the seal. The loss counts from when the file is next read.
+    pub fn rot(&mut self, name: &str, rng: &mut Rng) {
+        let State { files, lost, .. } = self.0.get_mut();
+        let Some(file) = files.get_mut(name).filter(|file| file.is_sealed && file.is_durable()) else {
+            return;
+        };
+        let (mut bytes, position) = (file.bytes.to_vec(), rng.below(file.bytes.len()));
+        bytes[position] ^= 1;
+        (file.bytes, file.is_damaged) = (bytes.into(), true);
+        lost.insert(name.into(), UNNOTICED);
+    }
+
+    pub fn has_unnoticed_rot(&self, name: &str) -> bool {
+        self.0.borrow().files.get(name).is_some_and(File::has_unnoticed_rot)
     }
 
     fn replace(&mut self, files: Files, epoch: u64) {
         let state = self.0.get_mut();
         for (name, old) in std::mem::replace(&mut state.files, files) {
-            if old.is_durable() && !state.files.get(&name).is_some_and(File::is_durable) {
+            if (old.is_durable() || old.has_unnoticed_rot())
+                && !state.files.get(&name).is_some_and(File::has_unnoticed_rot)
+                && !state.files.get(&name).is_some_and(File::is_durable)
+            {
                 state.lost.insert(name, epoch);
             }
         }
@@ -137,6 +164,10 @@ impl FakeDisk {
 }
 
 impl File {
+    fn has_unnoticed_rot(&self) -> bool {
+        self.is_damaged && self.is_sealed
+    }
+
     fn is_durable(&self) -> bool {
         self.is_synced && !self.is_damaged
     }
@@ -151,6 +182,7 @@ impl Disk for FakeDisk {
                 bytes: Bytes::copy_from_slice(written),
                 is_synced: false,
                 is_damaged,
+                is_sealed: false,
                 since: state.epoch,
             };
             state.files.insert(name.into(), file);
@@ -185,6 +217,19 @@ impl Disk for FakeDisk {
             state.half_removed.insert(name.into(), file);
             Ok(())
         })
+    }
+
+    fn seal(&self, name: &str, is_intact: bool) {
+        let State { files, lost, epoch, .. } = &mut *self.0.borrow_mut();
+        let Some(file) = files.get_mut(name) else { return };
+        if file.has_unnoticed_rot() {
+            lost.insert(name.into(), *epoch);
+        }
+        file.is_sealed = is_intact;
+    }
+
+    fn is_sealed(&self, name: &str) -> bool {
+        self.0.borrow().files.get(name).is_some_and(|file| file.is_sealed)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

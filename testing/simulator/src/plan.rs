@@ -29,6 +29,8 @@ pub struct Plan {
     pub faults: Vec<PlannedFault>,
     /// Runs that are submitted and cancelled before the one that is watched, and before any fault.
     pub earlier_runs: u64,
+    /// 0 if the agents name none.
+    pub zones: usize,
 }
 
 /// The durations are usual ones. Machines differ, and each use varies.
@@ -116,6 +118,14 @@ pub enum Fault {
     StarvedMachine,
     /// No fault at all: one of the model's events takes seconds.
     LongEvent,
+    /// A power cut on every machine in one zone.
+    ZoneOutage,
+    /// Pieces are damaged behind the file system's back, so that only reading them shows it.
+    BitRot,
+    /// Between all machines, 20 ms of delay, and one packet in a hundred is lost and sent again.
+    LossyNetwork,
+    /// No fault either: other tenants take a quarter of a machine's time, in pauses of up to a fifth of a second.
+    StolenTime,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -172,7 +182,22 @@ impl Plan {
             let place = rng.below(plan.faults.len().min(2) + 1);
             plan.faults.insert(place, draw_fault(rng, &Fault::OF_SICKNESS));
         }
+        if rng.one_in(8) {
+            plan.zones = rng.pick(&[2, 3]);
+            plan.faults.push(draw_fault(rng, &[Fault::ZoneOutage]));
+        }
+        if rng.one_in(5) {
+            plan.faults.insert(
+                rng.below(plan.faults.len() + 1),
+                draw_fault(rng, &[Fault::BitRot, Fault::LossyNetwork, Fault::StolenTime]),
+            );
+        }
         plan
+    }
+
+    /// Neighbours in the list share one, and so do all the machines that join later.
+    pub fn zone_of(&self, machine: usize) -> Option<usize> {
+        Some((machine * self.zones / self.cluster.machines).min(self.zones.checked_sub(1)?))
     }
 
     /// Other runs come, wait their turn or overlap, and are deleted.
@@ -224,7 +249,7 @@ impl Plan {
         let mut faults: Vec<_> =
             (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_fault(rng, &kinds)).collect();
         faults.extend((0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 2])).map(|_| draw_fault(rng, &Fault::OF_UPGRADES)));
-        Self { seed, subject, settings, cluster, faults, earlier_runs: 0 }
+        Self { seed, subject, settings, cluster, faults, earlier_runs: 0, zones: 0 }
     }
 
     /// The default planner has ways of its own on a map, among many machines whose workers share cores.
@@ -303,7 +328,7 @@ fn draw_fault(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         writeln!(formatter, "{}\n{:?}\n{:?}", self.subject.scenario.text, self.cluster, self.settings)?;
-        writeln!(formatter, "{} earlier runs", self.earlier_runs)?;
+        writeln!(formatter, "{} earlier runs, {} zones", self.earlier_runs, self.zones)?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "{fault:?}"))
     }
 }

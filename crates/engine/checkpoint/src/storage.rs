@@ -20,6 +20,13 @@ pub trait Storage {
     fn list(&self) -> io::Result<Vec<String>>;
     fn delete(&self, name: &str) -> io::Result<()>;
 
+    /// Marks a file as known to be intact, or takes the mark away. Changing the file takes it away too, but decay does
+    /// not. It is a hint that saves reading the file, and may be lost.
+    fn seal(&self, _name: &str, _is_intact: bool) {}
+    fn is_sealed(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Finds out whether this many bytes can be written.
     fn try_space(&self, bytes: usize) -> io::Result<()> {
         let name = draft_name("space");
@@ -46,6 +53,14 @@ impl<D: Disk> Storage for D {
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.remove(name)
+    }
+
+    fn seal(&self, name: &str, is_intact: bool) {
+        Disk::seal(self, name, is_intact)
+    }
+
+    fn is_sealed(&self, name: &str) -> bool {
+        Disk::is_sealed(self, name)
     }
 
     fn try_space(&self, bytes: usize) -> io::Result<()> {

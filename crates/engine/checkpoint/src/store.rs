@@ -90,12 +90,22 @@ impl PieceStore<'_> {
     }
 
     pub fn keep_piece(self, id: PieceId, bytes: &[u8]) -> io::Result<()> {
-        self.0.put(&id.to_string(), bytes)
+        let name = id.to_string();
+        self.0.put(&name, bytes).inspect(|()| self.0.seal(&name, true))
     }
 
     pub fn piece(self, id: PieceId) -> Result<Bytes, StoreError> {
-        let bytes = self.0.get(&id.to_string())?;
-        if id.matches(&bytes) { Ok(bytes) } else { Err(StoreError::Damaged(id.to_string())) }
+        let name = id.to_string();
+        let check = |bytes: Bytes| {
+            if id.matches(&bytes) { Ok(bytes) } else { Err(StoreError::Damaged(name.clone())) }
+        };
+        self.0.get(&name).map_err(Into::into).and_then(check).inspect_err(|_| self.0.seal(&name, false))
+    }
+
+    /// Reads a piece only if something has touched it, or found it damaged, since it was last known to be intact.
+    pub fn vouch_for(self, id: PieceId) -> Result<(), StoreError> {
+        let name = id.to_string();
+        if self.0.is_sealed(&name) { Ok(()) } else { self.piece(id).map(|_| self.0.seal(&name, true)) }
     }
 
     pub fn keep_manifest(self, manifest: &Manifest) -> io::Result<()> {

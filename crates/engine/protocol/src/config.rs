@@ -1,5 +1,6 @@
 //! What an agent is told when it starts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
@@ -14,6 +15,8 @@ pub struct AgentConfig {
     /// A hash of the program.
     pub build: u64,
     pub cores: u32,
+    /// Machines that may fail together share one.
+    pub zone: Option<Arc<str>>,
     /// The least silence for which it takes a machine in an epoch for lost, when it coordinates.
     pub machine_timeout: Duration,
     /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.

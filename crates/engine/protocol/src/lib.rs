@@ -8,6 +8,7 @@ mod agent;
 mod command;
 mod config;
 mod coordinator;
+mod copysets;
 mod debt;
 mod election;
 #[cfg(test)]

@@ -74,6 +74,7 @@ impl Message {
 pub struct AgentHeartbeat {
     pub incarnation: u64,
     pub cores: u32,
+    pub zone: Option<Arc<str>>,
     pub memory_bytes: u64,
     pub highest_epoch: EpochId,
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
@@ -176,7 +177,7 @@ pub enum Broadcast {
     /// Names the epoch's members, and so its tree. There is no work if a run is only being repaired.
     Begin {
         members: Arc<[Address]>,
-        copies: u32,
+        copysets: Arc<[Vec<u32>]>,
         work: Option<Arc<Work>>,
     },
     /// The port of every worker.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CutId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    PieceKind, PieceStore, RunId, StopReason, Storage, Tombstone,
+    PieceKind, PieceStore, RunId, StopReason, Storage, StoreError, Tombstone,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -35,6 +35,8 @@ pub struct TaskResult {
 
 pub(crate) enum Task {
     KeepEpoch,
+    ListPieces,
+    CheckPiece(PieceId),
     TakeInventory(HistoryId),
     Plan(PlanRequest),
     BuildModel {
@@ -82,6 +84,11 @@ pub(crate) enum Task {
 #[derive(Clone)]
 pub(crate) enum TaskOutput {
     Nothing,
+    Listed(Vec<PieceId>),
+    Checked {
+        bytes: usize,
+        damaged: Option<PieceId>,
+    },
     EpochKept(Result<(), String>),
     Inventory {
         run: RunId,
@@ -163,6 +170,17 @@ fn perform(
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
         Task::TakeInventory(history) => take_inventory(store, history),
+        Task::ListPieces => {
+            TaskOutput::Listed(store.contents().unwrap_or_default().pieces.into_iter().collect())
+        }
+        Task::CheckPiece(piece) => match store.piece(piece) {
+            Ok(bytes) => TaskOutput::Checked { bytes: bytes.len(), damaged: None },
+            // It may have been replaced since it was listed.
+            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                TaskOutput::Checked { bytes: 0, damaged: None }
+            }
+            Err(_) => TaskOutput::Checked { bytes: 0, damaged: Some(piece) },
+        },
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel { scenario, budget_bytes } => {
             TaskOutput::ModelInfo(ModelInfo::build(&scenario, catalog, budget_bytes))
@@ -229,7 +247,7 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
     result.map_or_else(|error| TaskOutput::DiskFault { reason: error.to_string(), bytes }, |()| success)
 }
 
-/// Reads every file of the run. A damaged one is left out, so that the coordinator has it copied again.
+/// Reads the run's manifests, and any of its pieces that are in doubt. A damaged file is left out, so that the coordinator has it copied again.
 fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
     let mut inventory = Inventory::default();
     let contents = store.contents().unwrap_or_else(|error| {
@@ -244,8 +262,8 @@ fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
         }
     }
     for piece in contents.pieces.into_iter().filter(|piece| piece.history == history) {
-        match store.piece(piece) {
-            Ok(_) => inventory.pieces.push(piece),
+        match store.vouch_for(piece) {
+            Ok(()) => inventory.pieces.push(piece),
             Err(error) => _ = unreadable.insert(error.to_string()),
         }
     }

@@ -99,6 +99,12 @@ pub const DISK_RETRY: Duration = ms(5000);
 /// How long a deletion waits for enough disks to have it, before the client is told to ask again.
 pub const DELETION: Duration = ms(4000);
 
+/// While a run is at work, the next saved run is looked over no sooner than this after the last, or after a machine
+/// has come or gone.
+pub const REPAIR_GAP: Duration = ms(1000);
+/// Before each round of a disk's patrol.
+pub const PATROL_REST: Duration = ms(100_000);
+
 // A running epoch.
 
 /// After a stall this long, the members check that they can reach each other.

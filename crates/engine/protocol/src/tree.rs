@@ -12,13 +12,14 @@ const GREATEST_FAN_OUT: usize = 16;
 #[derive(Clone)]
 pub(crate) struct Tree {
     pub members: Arc<[Address]>,
-    pub copies: usize,
+    /// By rank.
+    pub copysets: Arc<[Vec<u32>]>,
     ranks: Arc<BTreeMap<Address, usize>>,
 }
 
 impl Tree {
-    pub fn new(members: Arc<[Address]>, copies: usize) -> Self {
-        Self { ranks: Arc::new(members.iter().cloned().zip(0..).collect()), members, copies }
+    pub fn new(members: Arc<[Address]>, copysets: Arc<[Vec<u32>]>) -> Self {
+        Self { ranks: Arc::new(members.iter().cloned().zip(0..).collect()), members, copysets }
     }
 
     pub fn rank(&self, machine: &Address) -> Option<usize> {
@@ -36,11 +37,13 @@ impl Tree {
         (rank / self.fan_out()).checked_sub(1).map(|parent| &self.members[parent])
     }
 
-    /// The machines that keep a member's pieces, itself among them. With fixed groups, losing two machines is
-    /// fatal only if they are in the same one.
-    pub fn copyset(&self, rank: usize) -> &[Address] {
-        let first = (rank - rank % self.copies).min(self.members.len().saturating_sub(self.copies));
-        self.slice(first..first + self.copies)
+    /// The machines that keep a member's pieces, itself among them.
+    pub fn copyset(&self, rank: usize) -> impl Iterator<Item = &Address> {
+        self.copysets[rank].iter().map(|&holder| &self.members[holder as usize])
+    }
+
+    pub fn copies(&self) -> usize {
+        self.copysets[0].len()
     }
 
     /// The narrowest tree of two levels, if there is one, so that no agent has more children than it need.

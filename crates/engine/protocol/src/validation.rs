@@ -35,7 +35,14 @@ pub fn check(message: &Message) -> Verdict {
         Message::ToAgent { body: ToAgent::Report(report), .. }
         | Message::ToCoordinator { body: ToCoordinator::Report(report), .. } => check_report(report),
         Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
-            Broadcast::Begin { members, work, .. } => check_beginning(members, work.as_deref()),
+            Broadcast::Begin { members, copysets, work } => {
+                let are_members = copysets.iter().flatten().all(|&rank| (rank as usize) < members.len());
+                require(
+                    copysets.len() == members.len() && are_members,
+                    "the copysets do not match the members",
+                )?;
+                check_beginning(members, work.as_deref())
+            }
             Broadcast::Assemble { tables, orders } => {
                 require(
                     orders.iter().all(|order| (order.table as usize) < tables.len()),

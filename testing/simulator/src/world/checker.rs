@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, RunId, StopReason, manifest_name,
+    CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason, manifest_name,
 };
 use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
@@ -272,6 +272,12 @@ impl World<'_> {
                 "{name} was listed with too few durable copies"
             );
         }
+        let zones = |piece: &PieceRef| {
+            BTreeSet::from_iter(piece.holders.iter().map(|it| self.plan.zone_of(machine_at(it)))).len()
+        };
+        let wanted = zones(&manifest.scenario).min(manifest.settings.copies as usize);
+        let is_spread = manifest.state.iter().all(|state| zones(&state.piece) >= wanted);
+        assert!(is_spread, "the copies of some state share a zone");
     }
 
     /// The system cannot know of a fault that struck after the epoch took its inventory, so such a copy still counts.

@@ -131,6 +131,7 @@ impl World<'_> {
         piece: &PieceRef,
     ) -> Option<bytes::Bytes> {
         let life = self.machines[holder].life()?;
+        self.machines[holder].disk.set_epoch(self.checker.epochs());
         let bytes = PieceStore(&self.machines[holder].disk).piece(piece.id).ok();
         let reported_at = &mut self.clients[client].reported_at;
         // A tail may have been replaced since the client heard of it.

@@ -187,6 +187,27 @@ impl World<'_> {
                 return Vec::new();
             }
             Fault::PowerCut => self.bring_down(victim, until, false),
+            Fault::ZoneOutage => {
+                let is_fellow = |&it: &MachineId| self.plan.zone_of(it) == self.plan.zone_of(victim);
+                let zone: Vec<_> = everyone.into_iter().filter(is_fellow).collect();
+                zone.iter().for_each(|&machine| self.bring_down(machine, until, false));
+                return zone;
+            }
+            Fault::LossyNetwork => {
+                extend(&mut self.network.lossy_until, until);
+                return everyone;
+            }
+            Fault::StolenTime => {
+                self.steal_time(victim, until);
+                return Vec::new();
+            }
+            Fault::BitRot => {
+                for name in machine.disk.list().unwrap_or_default() {
+                    if self.rng.one_in(3) {
+                        machine.disk.rot(&name, &mut self.rng);
+                    }
+                }
+            }
             Fault::PowerCutOnAll => {
                 for &machine in &everyone {
                     let outage = self.rng.up_to(until - self.now);

@@ -105,6 +105,7 @@ impl World<'_> {
             incarnation: self.rng.word(),
             build,
             cores: self.plan.cluster.cores,
+            zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
             memory_bytes: 8 << 30,

@@ -90,6 +90,8 @@ enum Event {
     Answer(Question),
     /// The plan's fault of this number.
     Strike(usize),
+    /// Until this time.
+    Steal(MachineId, Duration),
     Review,
 }
 
@@ -193,6 +195,7 @@ impl<'a> World<'a> {
             Event::Read(question) => self.read_for(question),
             Event::Answer(question) => self.answer(question),
             Event::Strike(number) => self.strike(number),
+            Event::Steal(machine, until) => self.steal_time(machine, until),
             Event::Review => self.review(),
         }
     }

@@ -17,6 +17,7 @@ use crate::{Hop, Mark};
 
 const LOOPBACK: Duration = Duration::from_micros(50);
 const SLOW_LATENCY: Duration = Duration::from_millis(250);
+const LOSSY_LATENCY: Duration = Duration::from_millis(20);
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +47,7 @@ pub struct Network {
     channels: Streams<Channel, Option<Vec<u8>>>,
     cut_until: BTreeMap<(MachineId, MachineId), Duration>,
     pub slow_until: BTreeMap<MachineId, Duration>,
+    pub lossy_until: Duration,
     /// How long a link and a channel outlast a partition.
     link_patience: Duration,
     channel_patience: Duration,
@@ -60,6 +62,7 @@ impl Network {
             channels: Streams::new(),
             cut_until: BTreeMap::new(),
             slow_until: BTreeMap::new(),
+            lossy_until: Duration::ZERO,
             link_patience: Duration::from_millis(rng.pick(&[300, 3000, 3000, 60_000])),
             channel_patience: Duration::from_millis(rng.pick(&[300, 8000, 60_000])),
             encodes: rng.one_in(10),
@@ -79,11 +82,17 @@ impl Network {
 impl World<'_> {
     pub(super) fn latency(&mut self, from: MachineId, to: MachineId) -> Duration {
         let is_slow = |machine| self.network.slow_until.get(&machine).is_some_and(|&until| self.now < until);
-        self.rng.around(match () {
-            () if from == to => LOOPBACK,
-            () if is_slow(from) || is_slow(to) => SLOW_LATENCY,
-            () => self.plan.cluster.latency,
-        })
+        let mut extra = Duration::ZERO;
+        if from != to && self.now < self.network.lossy_until {
+            let losses = (0..).take_while(|_| self.rng.one_in(100)).count();
+            extra = LOSSY_LATENCY + (RETRANSMISSION + 2 * LOSSY_LATENCY) * ((1 << losses) - 1);
+        }
+        extra
+            + self.rng.around(match () {
+                () if from == to => LOOPBACK,
+                () if is_slow(from) || is_slow(to) => SLOW_LATENCY,
+                () => self.plan.cluster.latency,
+            })
     }
 
     fn is_cut(&self, from: MachineId, to: MachineId) -> bool {

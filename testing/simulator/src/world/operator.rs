@@ -334,14 +334,16 @@ impl World<'_> {
         self.end_at_rest(Ending::NothingLeft);
     }
 
-    /// Reads every copy, as a scrub would, and waits until none is missing and the clients have all the rows.
+    /// Reads every copy but those that the patrol must find, and waits until none is missing and the clients have all the rows.
     fn await_repair(&mut self, manifest: &Manifest) {
         let mut is_repaired = true;
         for piece in manifest.pieces() {
-            for holder in &piece.holders {
-                self.read_piece(0, machine_at(holder), piece);
-            }
             let name = piece.id.to_string();
+            for holder in piece.holders.iter().map(|holder| machine_at(holder)) {
+                if !self.machines[holder].disk.has_unnoticed_rot(&name) {
+                    self.read_piece(0, holder, piece);
+                }
+            }
             let holders = self.machines.iter().filter(|machine: &&Machine| machine.disk.holds(&name));
             is_repaired &= holders.count() >= manifest.settings.copies as usize;
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_protocol::{AgentInput, LONGEST_TRIAL, TRIAL};
 
-use super::World;
-use super::machine::Life;
+use super::machine::{Life, MachineId};
+use super::{Event, World};
 
 /// A starved process runs for one slice in each period.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -17,6 +17,19 @@ impl World<'_> {
     pub(super) fn next_slice(&self, starved_until: Duration) -> Duration {
         let phase = Duration::from_nanos((self.now.as_nanos() % PERIOD.as_nanos()) as u64);
         if phase <= SLICE { Duration::ZERO } else { starved_until.min(self.now - phase + PERIOD) }
+    }
+
+    pub(super) fn steal_time(&mut self, id: MachineId, until: Duration) {
+        let longest = if self.rng.one_in(20) { 200 } else { 60 };
+        let pause = self.rng.millis(10..longest);
+        let (machine, wake) = (&mut self.machines[id], self.now + pause);
+        machine.agent.iter_mut().for_each(|agent| agent.paused_until = agent.paused_until.max(wake));
+        for &pid in machine.workers.values() {
+            self.workers[pid].paused_until = self.workers[pid].paused_until.max(wake);
+        }
+        if self.now + 5 * pause < until {
+            self.after(4 * pause, Event::Steal(id, until));
+        }
     }
 
     pub(super) fn try_worker(&mut self, agent: Life) {

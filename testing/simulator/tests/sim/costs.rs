@@ -91,3 +91,19 @@ fn a_long_event_ends_no_epoch_and_makes_nobody_sick() {
         );
     }
 }
+
+#[test]
+fn other_tenants_raise_no_false_alarm() {
+    for (_, Story { marks, .. }) in [0, 3].into_iter().flat_map(|offset| stories(Fault::StolenTime, offset)) {
+        assert!(marks[&Mark::Enrolment] == 1 && !marks.contains_key(&Mark::FellSick), "{marks:?}");
+    }
+}
+
+#[test]
+fn timeouts_soon_follow_a_network_that_turns_bad() {
+    let epochs: Vec<_> =
+        stories(Fault::LossyNetwork, 0).map(|(_, story)| story.marks[&Mark::Enrolment]).collect();
+    println!("epochs in 40 s of a lossy network: {epochs:?}");
+    // A false alarm takes one epoch to drop the machine, and one to let it back.
+    assert!(epochs.iter().all(|&epochs| epochs <= 3), "{epochs:?}");
+}

@@ -40,12 +40,13 @@ impl Coordination {
         };
         let me = identity.hosts.iter().position(|host| *host == identity.address);
         let etcd = match find_etcd() {
-            Err(_) if me.is_none_or(|me| me >= FIRST_VOTERS) => "etcd".into(),
+            Err(_) if me.is_none_or(|me| me >= FIRST_VOTERS && options.zone.is_none()) => "etcd".into(),
             found => found?,
         };
         let supervision = Supervision::start(SupervisionSettings {
             hosts: identity.hosts.iter().map(|address| host(address)).collect::<anyhow::Result<_>>()?,
             me,
+            zone: options.zone.clone(),
             listen: identity.listen.ip(),
             folder: options.data.join("etcd"),
             credentials: credentials.clone(),

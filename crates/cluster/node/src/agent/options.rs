@@ -33,6 +33,9 @@ pub struct AgentOptions {
     /// This machine's name [default: the host that resolves to this machine]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub address: Option<String>,
+    /// Machines that may fail together, such as a rack, share a zone. Copies and etcd's members are spread over zones
+    #[arg(long, env = "TIDEWARP_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
     /// The interface to listen on [default: all, unless the hosts are on loopback]
     #[arg(long, value_name = "IP")]
     pub listen: Option<IpAddr>,

@@ -1,7 +1,8 @@
 //! An object store in place of an agent's disk.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -23,6 +24,8 @@ pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     folder: Path,
     runtime: Arc<Runtime>,
+    /// A store tells nothing cheaply of each object, so seals last only as long as this process.
+    sealed: Arc<Mutex<BTreeSet<Path>>>,
 }
 
 impl Bucket {
@@ -41,7 +44,12 @@ impl Bucket {
         };
         let runtime =
             Builder::new_multi_thread().thread_name("bucket").worker_threads(1).enable_all().build()?;
-        Ok(Self { store, folder: Path::from_url_path(url.path())?, runtime: runtime.into() })
+        Ok(Self {
+            store,
+            folder: Path::from_url_path(url.path())?,
+            runtime: runtime.into(),
+            sealed: Arc::default(),
+        })
     }
 
     /// Each agent has a folder of its own inside this one, since it deletes files without asking the others.
@@ -57,6 +65,10 @@ impl Bucket {
 
     fn path(&self, name: &str) -> Path {
         self.folder.clone().join(name)
+    }
+
+    fn sealed(&self) -> MutexGuard<'_, BTreeSet<Path>> {
+        self.sealed.lock().expect("nothing panics while holding the lock")
     }
 
     fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
@@ -83,6 +95,20 @@ impl Storage for Bucket {
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
+        self.seal(name, false);
         self.wait(self.store.delete(&self.path(name)))
+    }
+
+    fn seal(&self, name: &str, is_intact: bool) {
+        let path = self.path(name);
+        if is_intact {
+            self.sealed().insert(path)
+        } else {
+            self.sealed().remove(&path)
+        };
+    }
+
+    fn is_sealed(&self, name: &str) -> bool {
+        self.sealed().contains(&self.path(name))
     }
 }

@@ -48,6 +48,7 @@ async fn main() {
                 listen: hosts[me].parse().unwrap(),
                 hosts: hosts.into_iter().map(|name| Host { name, port: PORT }).collect(),
                 me: Some(me),
+                zone: None,
                 folder,
                 credentials: Credentials::load(&credentials).unwrap(),
                 etcd: find_etcd().unwrap(),

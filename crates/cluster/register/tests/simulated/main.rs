@@ -133,3 +133,21 @@ fn true_declarations_are_safe_whoever_they_name_and_the_dead_may_return() {
         declare_and_return(world);
     });
 }
+
+#[test]
+fn with_three_zones_etcd_outlives_any_one() {
+    for_each_seed(|world| {
+        let everyone = hosts(world);
+        if everyone.len() < 3 {
+            return;
+        }
+        world.zones = everyone.iter().map(|host| (3 * host / everyone.len()).to_string()).collect();
+        storm(world, &everyone, true);
+        mend(world, &everyone);
+        let (reigns, zone) = (world.reigns.len(), world.random.usize(..3).to_string());
+        let (lost, living): (Vec<_>, Vec<_>) = everyone.iter().partition(|&&host| world.zones[host] == zone);
+        lost.iter().for_each(|&host| world.crash(host));
+        mend(world, &living);
+        assert_eq!(world.reigns.len(), reigns);
+    });
+}

@@ -48,6 +48,8 @@ pub struct World {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Whether some messages take seconds, far past any time-out.
     pub stragglers: bool,
+    /// By host, or empty.
+    pub zones: Vec<String>,
     pub etcds: Vec<Etcd>,
     /// The etcds that have had a quorum, in order.
     pub reigns: Vec<usize>,
@@ -63,6 +65,7 @@ impl World {
             machines: (0..hosts).map(|_| Machine::default()).collect(),
             cuts: BTreeSet::new(),
             stragglers: false,
+            zones: Vec::new(),
             etcds: Vec::new(),
             reigns: Vec::new(),
             replacements: 0,
@@ -75,9 +78,10 @@ impl World {
         let (hosts, machine) = (self.machines.len(), &mut self.machines[host]);
         machine.paused = false;
         let voter_set = machine.disk.clone().unwrap_or_else(|| VoterSet::first(hosts));
-        machine
-            .supervisor
-            .get_or_insert_with(|| Supervisor::new(self.now, host, hosts, voter_set, self.random.u64(..)));
+        machine.supervisor.get_or_insert_with(|| {
+            Supervisor::new(self.now, host, hosts, voter_set, self.random.u64(..))
+                .in_zone(self.zones.get(host).cloned())
+        });
     }
 
     pub fn crash(&mut self, host: HostId) {

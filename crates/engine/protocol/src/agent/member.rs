@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind};
 use tidewarp_model::WorkerId;
 
+use super::copier::Copier;
 use super::local_workers::LocalWorkers;
 use super::parts::Parts;
 use crate::laggard::Arrivals;
@@ -30,6 +31,7 @@ pub struct Member {
     pub local_workers: Option<LocalWorkers>,
     tally: Option<Tally>,
     arrivals: Arrivals,
+    copier: Copier,
     /// The checkpoint being made.
     parts: Option<Parts>,
     manifest: Option<Arc<Manifest>>,
@@ -60,6 +62,7 @@ impl Member {
             local_workers: None,
             tally: None,
             arrivals: Arrivals::default(),
+            copier: Copier::default(),
             parts: None,
             manifest: None,
         }
@@ -76,6 +79,7 @@ impl Member {
 
     pub fn leave(&mut self, outbox: &mut Outbox) {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
+        self.copier = Copier::default();
         if self.local_workers.take().is_some() {
             outbox.push(AgentOutput::StopWorkers(self.epoch));
         }
@@ -112,6 +116,13 @@ impl Member {
         }
     }
 
+    pub fn copy(&mut self, now: Duration, machine_has_workers: bool, outbox: &mut Outbox) {
+        let is_beside_another_run = machine_has_workers && !self.has_workers();
+        while let Some(task) = self.copier.next(now, is_beside_another_run) {
+            outbox.push(task.for_epoch(self.epoch));
+        }
+    }
+
     pub fn link_broke(&mut self, peer: &Address) {
         if *peer == self.coordinator || self.place.as_ref().is_some_and(|(tree, _)| tree.rank(peer).is_some())
         {
@@ -132,7 +143,7 @@ impl Member {
         match body {
             ToAgent::SendManifest(id) => start(Task::ReadManifest { run: self.history.run, id }),
             ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
-            ToAgent::Copy { piece, to } => start(Task::ReadPiece { piece, to }),
+            ToAgent::Copy { piece, to } => self.copier.order(piece, to),
             ToAgent::SendTiles { piece, tiles } => start(Task::ReadTiles { piece, tiles, to: from.clone() }),
             ToAgent::Keep { piece, bytes } => start(Task::Keep { piece, bytes }),
             ToAgent::Spread { piece, bytes, onward } => {
@@ -190,6 +201,8 @@ impl Member {
             }
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
+            | TaskOutput::Listed(_)
+            | TaskOutput::Checked { .. }
             | TaskOutput::Deleted(_)
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
@@ -199,7 +212,12 @@ impl Member {
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
-            TaskOutput::ForAgent(to, body) => outbox.tell(&to, self.epoch, body),
+            TaskOutput::ForAgent(to, body) => {
+                if let ToAgent::Keep { bytes, .. } = &body {
+                    self.copier.note_read(bytes.len());
+                }
+                outbox.tell(&to, self.epoch, body);
+            }
             TaskOutput::Made { piece, bytes, news } => {
                 for holder in self.place.iter().flat_map(|(tree, rank)| tree.copyset(*rank)) {
                     outbox.tell(holder, self.epoch, ToAgent::Keep { piece, bytes: bytes.clone() });
@@ -233,8 +251,8 @@ impl Member {
             self.complain(rule.into());
             return None;
         }
-        if let Broadcast::Begin { members, copies, .. } = &broadcast {
-            let tree = Tree::new(members.clone(), (*copies).max(1) as usize);
+        if let Broadcast::Begin { members, copysets, .. } = &broadcast {
+            let tree = Tree::new(members.clone(), copysets.clone());
             self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
         }
         let (tree, rank) = self.place.clone()?;

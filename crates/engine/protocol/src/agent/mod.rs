@@ -1,6 +1,7 @@
 //! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
 
 mod builds;
+mod copier;
 mod deleter;
 mod disk_health;
 mod health;
@@ -9,6 +10,7 @@ mod holdings;
 mod local_workers;
 mod member;
 mod parts;
+mod patrol;
 mod prober;
 mod self_care;
 mod vigil;
@@ -29,6 +31,7 @@ use health::Health;
 use heartbeat_timer::HeartbeatTimer;
 use holdings::Holdings;
 use member::Member;
+use patrol::Patrol;
 use prober::Prober;
 use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, PieceKind, RunId, Tombstone};
 use tidewarp_model::WorkerId;
@@ -115,6 +118,7 @@ pub struct Agent {
     holdings: Holdings,
     deleter: Deleter,
     disk: DiskHealth,
+    patrol: Patrol,
     health: Health,
     /// What the last heartbeat said of that.
     ailment_told: Option<Ailment>,
@@ -140,6 +144,7 @@ impl Agent {
             holdings: Holdings::new(disk.manifests, disk.tombstones),
             deleter: Deleter::default(),
             disk: DiskHealth::default(),
+            patrol: Patrol::new(now),
             health: Health::default(),
             ailment_told: None,
             tidying: Vec::new(),
@@ -166,6 +171,9 @@ impl Agent {
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
             self.members.values_mut().for_each(|member| member.tick(now));
+            if let Some(step) = self.patrol.step_if_due(now) {
+                self.outbox.push(step.for_epoch(self.epoch));
+            }
             self.builds.tick(now, &mut self.outbox);
             self.election.set_outnumbered(self.builds.is_outnumbered(), &mut self.outbox);
             self.election.tick(now, &mut self.outbox);
@@ -299,9 +307,11 @@ impl Agent {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
             self.election.advance(now, &mut self.outbox);
-            let Some(message) = self.outbox.loopback.pop_front() else { return };
+            let Some(message) = self.outbox.loopback.pop_front() else { break };
             self.receive(now, &address, message);
         }
+        let has_workers = self.members.values().any(Member::has_workers);
+        self.members.values_mut().for_each(|member| member.copy(now, has_workers, &mut self.outbox));
     }
 
     /// A new coordinator, or new trouble, brings the heartbeat forward.
@@ -320,6 +330,7 @@ impl Agent {
         let heartbeat = AgentHeartbeat {
             incarnation: self.config.incarnation,
             cores: self.config.cores,
+            zone: self.config.zone.clone(),
             memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
@@ -441,6 +452,11 @@ impl Agent {
                 if piece.kind == PieceKind::Part {
                     self.outbox.push(AgentOutput::PartKept(*piece));
                 }
+            }
+            TaskOutput::Listed(pieces) => self.patrol.take_list(now, std::mem::take(pieces)),
+            TaskOutput::Checked { bytes, damaged } => {
+                self.patrol.note_read(now, *bytes);
+                damaged.iter().for_each(|&piece| self.holdings.note_damage(piece));
             }
             TaskOutput::ManifestKept(manifest) => self.holdings.add_manifest(manifest.clone()),
             TaskOutput::Tidied { run, removed } => {

@@ -89,7 +89,7 @@ impl Epoch {
             work = Some(Arc::new(start.work));
         }
         members.broadcast(
-            &Broadcast::Begin { members: tree.members.clone(), copies: tree.copies as u32, work },
+            &Broadcast::Begin { members: tree.members.clone(), copysets: tree.copysets.clone(), work },
             context,
         );
 

@@ -271,6 +271,8 @@ impl Coordinator {
             self.repairs.add(now, run);
         }
         if self.roster.take_change() {
+            // The run that is at work recovers first.
+            self.repairs.keep_quiet(now);
             self.record.runs.iter().for_each(|entry| self.repairs.add(now, entry.run()));
         }
         self.serve_queue(now);

@@ -50,8 +50,7 @@ impl Copies {
             let rank =
                 holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
             let mut taken = holders.clone();
-            let choices =
-                tree.copyset(rank).iter().chain(&*tree.members).filter(|&it| taken.insert(it.clone()));
+            let choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| taken.insert(it.clone()));
             for (to, source) in
                 choices.take(wanted(piece, tree).saturating_sub(holders.len())).zip(sources.iter().cycle())
             {
@@ -76,7 +75,7 @@ impl Copies {
 
 /// The scenario cannot be computed again, so it goes wherever the manifest does.
 fn wanted(piece: PieceId, tree: &Tree) -> usize {
-    if piece.kind == PieceKind::Scenario { tree.members.len() } else { tree.copies }
+    if piece.kind == PieceKind::Scenario { tree.members.len() } else { tree.copies() }
 }
 
 pub struct Publication {

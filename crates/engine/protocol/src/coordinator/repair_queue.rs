@@ -16,6 +16,8 @@ const GREATEST_BACKOFF: u32 = 30;
 pub struct RepairQueue {
     due: BTreeMap<RunId, Duration>,
     setbacks: BTreeMap<RunId, Setbacks>,
+    /// Looking over a saved run takes an epoch on every machine, which a run at work must not suffer too often.
+    quiet_until: Duration,
 }
 
 /// Since a run's last repair that succeeded.
@@ -31,10 +33,17 @@ impl RepairQueue {
     }
 
     /// The newest run that is due. One that should be running is left to its own job.
-    pub fn next(&self, now: Duration, record: &Record, has_job: impl Fn(RunId) -> bool) -> Option<RepairJob> {
+    pub fn next(
+        &mut self,
+        now: Duration,
+        record: &Record,
+        has_job: impl Fn(RunId) -> bool,
+    ) -> Option<RepairJob> {
+        let is_quiet = now < self.quiet_until && record.unfinished().next().is_some();
         let is_due = |run| self.due.get(&run).is_some_and(|&due| now >= due) && !has_job(run);
         let mut resting = record.runs.iter().filter(|entry| entry.outcome != Outcome::Running);
-        let entry = resting.rfind(|entry| is_due(entry.run()))?;
+        let entry = resting.rfind(|entry| (!is_quiet || entry.is_unconfirmed()) && is_due(entry.run()))?;
+        self.keep_quiet(now);
         Some(RepairJob::new(now, entry.history, self.lost_since(entry.run())))
     }
 
@@ -42,6 +51,10 @@ impl RepairQueue {
     pub fn next_queued(&self, now: Duration, record: &Record) -> Option<HistoryId> {
         let is_due = |run| self.due.get(&run).is_some_and(|&due| now >= due);
         Some(record.runs.iter().find(|entry| entry.is_queued() && is_due(entry.run()))?.history)
+    }
+
+    pub fn keep_quiet(&mut self, now: Duration) {
+        self.quiet_until = now + timing::REPAIR_GAP;
     }
 
     /// For a client that is waiting. Its tries, however frequent, do not start one epoch after another.

@@ -253,6 +253,10 @@ impl Roster {
         triage::to_leave_out(&machines.map(|machine| self.ailment_of(machine)).collect::<Vec<_>>(), least)
     }
 
+    pub fn zone_of(&self, machine: &Address) -> Option<&str> {
+        self.machines.get(machine)?.heartbeat.zone.as_deref()
+    }
+
     pub fn has_disk_fault(&self, machine: &Address) -> bool {
         self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.disk_fault.is_some())
     }

@@ -56,7 +56,8 @@ impl EventLoop {
         let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
         let me = settings.me.unwrap_or(hosts);
         let event_loop = Self {
-            supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..)),
+            supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..))
+                .in_zone(settings.zone.clone()),
             origin: Instant::now(),
             port: Arc::new(Port::new(&settings.credentials, fingerprint, private_folder)),
             settings,

@@ -35,6 +35,7 @@ pub struct SupervisionSettings {
     pub hosts: Vec<Host>,
     /// This machine's position in it. A machine that is not listed uses etcd, but never runs it.
     pub me: Option<usize>,
+    pub zone: Option<String>,
     pub listen: IpAddr,
     /// For the supervisor alone: it deletes what it finds there.
     pub folder: PathBuf,

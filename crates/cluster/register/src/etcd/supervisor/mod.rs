@@ -18,6 +18,7 @@
 mod replacement;
 mod report;
 mod voters;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -26,6 +27,7 @@ use replacement::Step;
 pub use replacement::{Change, Claim, Member, MemberList};
 pub use report::{HostId, Identity, Report, Standing};
 pub use voters::VoterSet;
+use zones::Zones;
 
 /// How often to call [`Supervisor::handle_tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -84,6 +86,7 @@ pub struct Supervisor {
     me: HostId,
     hosts: usize,
     voter_set: VoterSet,
+    zones: Zones,
     phase: Phase,
     /// The latest from each other voter, while it is fresh.
     heard: BTreeMap<HostId, (Duration, Standing)>,
@@ -107,12 +110,21 @@ impl Supervisor {
             actions: others.clone().map(Action::Ask).collect(),
             voter_set,
             phase: Phase::Introducing { unheard: others.collect(), until: now + INTRODUCTION },
+            zones: Zones::default(),
             heard: BTreeMap::new(),
             false_starts: 0,
             next_gossip: now,
             gossip_turn: me,
             random: fastrand::Rng::with_seed(seed),
         }
+    }
+
+    /// Once every host has named a zone, the voters are spread over them.
+    pub fn in_zone(mut self, zone: Option<String>) -> Self {
+        if let Some(zone) = zone.filter(|_| self.me < self.hosts) {
+            self.zones.note(Duration::ZERO, self.me, zone);
+        }
+        self
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -134,7 +146,12 @@ impl Supervisor {
                 Standing::Member { serving: self.is_serving(now), founders: member.founders.clone() }
             }
         };
-        Report { from: self.me, voter_set: self.voter_set.clone(), standing }
+        Report {
+            from: self.me,
+            zone: self.zones.of(self.me).cloned(),
+            voter_set: self.voter_set.clone(),
+            standing,
+        }
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
@@ -146,6 +163,12 @@ impl Supervisor {
             member.doubted_since = None;
         }
         if now >= self.next_gossip {
+            if self.zones.of(self.me).is_some()
+                && self.voter_set.voters().contains(&self.me)
+                && self.voter_set.rank().0 == 0
+            {
+                self.ask(self.zones.whom_to_ask(self.hosts, &self.voter_set));
+            }
             self.next_gossip = now + GOSSIP;
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
             let undecided = !self.voter_set.awaited().is_empty();
@@ -164,6 +187,13 @@ impl Supervisor {
             if self.voter_set.awaited().is_empty() {
                 self.actions.push_back(Action::Remember(self.voter_set.clone()));
             }
+        }
+        if let Some(zone) = report.zone.filter(|_| report.from < self.hosts) {
+            self.zones.note(now, report.from, zone);
+        }
+        if let Some(spread) = self.zones.proposal(now, self.me, self.hosts, &self.voter_set) {
+            self.adopt(now, spread);
+            return self.ask((0..self.hosts).collect());
         }
         if let (Phase::Offering { identity, .. }, Standing::Member { founders, .. }) =
             (&self.phase, &report.standing)

@@ -18,6 +18,8 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub from: HostId,
+    #[serde(default)]
+    pub zone: Option<String>,
     pub voter_set: VoterSet,
     pub standing: Standing,
 }

@@ -1,6 +1,6 @@
 //! Which hosts run members of etcd, and how the operator's word changes that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use super::HostId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterSet {
-    /// How many declarations led here. The highest wins.
+    /// How many changes led here. The highest wins.
     serial: u64,
     voters: BTreeSet<HostId>,
     /// Hosts that were not declared dead, and may still run a member for an earlier voter set.
@@ -22,6 +22,25 @@ impl VoterSet {
 
     pub(super) fn successor(&self, living: BTreeSet<HostId>) -> Self {
         Self { serial: self.serial.saturating_add(1), voters: choose_voters(&living), awaited: living }
+    }
+
+    /// A successor to the first voters that would outlive any one zone, if they would not and others would.
+    pub(super) fn spread_over(&self, zones: &BTreeMap<HostId, String>) -> Option<Self> {
+        let outlives_any_zone = |voters: &BTreeSet<HostId>| {
+            let fellows = |voter| voters.iter().filter(|other| zones[other] == zones[voter]).count();
+            voters.iter().all(|voter| 2 * fellows(voter) < voters.len())
+        };
+        if self.serial > 0 || outlives_any_zone(&self.voters) {
+            return None;
+        }
+        // Each zone's first host, then each zone's second, and so on.
+        let mut hosts: Vec<HostId> = zones.keys().copied().collect();
+        hosts
+            .sort_by_cached_key(|host| zones.range(..host).filter(|(_, zone)| **zone == zones[host]).count());
+        let choices =
+            [5, 3].into_iter().filter_map(|count| Some(hosts.get(..count)?.iter().copied().collect()));
+        let voters = choices.into_iter().find(outlives_any_zone)?;
+        Some(Self { serial: 1, voters, awaited: hosts.into_iter().collect() })
     }
 
     pub fn voters(&self) -> &BTreeSet<HostId> {

@@ -18,6 +18,7 @@ fn config() -> AgentConfig {
         incarnation: 1,
         build: BUILD,
         cores: 1,
+        zone: None,
     }
 }
 
@@ -29,6 +30,7 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
             memory_bytes: 0,
             incarnation: 1,
             cores: 1,
+            zone: None,
             highest_epoch: epoch(0),
             epochs: Vec::new(),
             disk_fault: None,

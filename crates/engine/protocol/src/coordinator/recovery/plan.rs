@@ -16,7 +16,7 @@ use super::workers::{check_fit, workers_per_machine};
 use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
 use crate::model_info::ModelInfo;
 use crate::tree::Tree;
-use crate::{Source, Standing, Turn, Work};
+use crate::{Source, Standing, Turn, Work, copysets};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
@@ -122,13 +122,14 @@ pub fn plan_epoch(
         })?;
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
+    let zones: Vec<_> = members.iter().map(|member| context.roster.zone_of(&member.address)).collect();
     Ok(EpochPlan {
         start: start
             .map(|(launch, workers)| share_out(launch, &manifest, &members, workers, &findings.holders)),
         manifest,
         standing: base.standing,
         ahead: base.ahead,
-        tree: Tree::new(members.iter().map(|member| member.address.clone()).collect(), copies as usize),
+        tree: Tree::new(members.iter().map(|member| member.address.clone()).collect(), copysets::choose(&zones, copies as usize)),
         incarnations: members.iter().map(|member| member.incarnation).collect(),
         least_members: findings.needs.least_members.max(copies as usize),
         holders: findings.holders.clone(),
