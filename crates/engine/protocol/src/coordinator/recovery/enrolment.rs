@@ -26,6 +26,8 @@ pub struct Enrolment {
     began: Duration,
     /// In the roster's order.
     candidates: Vec<Candidate>,
+    /// Those that were candidates at first.
+    invited: BTreeSet<Address>,
 }
 
 struct Candidate {
@@ -52,8 +54,9 @@ impl Enrolment {
                 unreachable: None,
             });
         }
+        let invited = candidates.iter().map(|candidate| candidate.address.clone()).collect();
         let enrolment =
-            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates };
+            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates, invited };
         enrolment.probe(context);
         enrolment
     }
@@ -84,6 +87,17 @@ impl Enrolment {
         {
             candidate.unreachable = Some(unreachable.iter().cloned().collect());
         }
+    }
+
+    /// A machine that has turned up while a sick one is being waited for, and may make that needless.
+    pub fn stand_in(&self, context: &JobContext) -> Option<Address> {
+        let roster = context.roster;
+        let is_awaited = |it: &Candidate| !it.has_answered() && roster.ailment_of(&it.address).is_some();
+        if !context.is_review_due || !self.candidates.iter().any(is_awaited) {
+            return None;
+        }
+        let mut alive = roster.alive().into_iter().map(|(machine, _)| machine);
+        alive.find(|&machine| !self.invited.contains(machine)).cloned()
     }
 
     /// Leaves out machines that do not answer, and gives the rest once they all have.

@@ -87,6 +87,11 @@ impl Recovery {
             context.events.push(JobEvent::Enrolling);
             self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
         }
+        if let Step::Enrolling(enrolment) = &self.step
+            && let Some(machine) = enrolment.stand_in(context)
+        {
+            return Err(EpochEnd::Join(machine));
+        }
         if let Step::Enrolling(enrolment) = &mut self.step
             && let Some(machines) = enrolment.advance(self.needs, context)
         {
