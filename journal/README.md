@@ -37,6 +37,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [copies](copies.md) | Which machines keep a piece? |
 | [client](client.md) | How does a client get every row once, and soon? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
+| [eviction](eviction.md) | When is a machine that is alive left out? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |

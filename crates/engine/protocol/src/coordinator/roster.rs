@@ -181,10 +181,10 @@ impl Roster {
     }
 
     /// One machine's pauses lengthen only its own timeout. A packet that is lost twice is three times as late as one that
-    /// is lost once, so what most machines have met is tripled.
+    /// is lost once, so four times what most machines have met is borne.
     fn hurried_timeout(&self, machine: &Machine) -> Option<Duration> {
         let pause = machine.lateness.worst().max(self.own_lateness.worst());
-        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(3 * self.usual_lateness);
+        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * self.usual_lateness);
         let timeout = self.after_failures(learnt.max(self.machine_timeout)).min(self.timeout());
         machine.heartbeat.is_hurried().then_some(timeout)
     }
