@@ -79,8 +79,8 @@ was back in 2.4 s later; the two epochs cost about 4 s. A longer timeout would a
 
 With 0.4 s, one timeout for all would let the worst machine slow the detection of every other. So each is allowed twice its own
 longest recent lateness, or the coordinator's, and four times that of the median machine, which tells of the network. Three times was
-tried first, as a packet that is lost twice is three times as late. With 20 ms of delay and 1% loss, that left up to two false
-alarms in 40 s. A machine that loses a quarter of its time, in pauses of up to 0.2 s, raises none in the simulator.
+tried first, as a packet that is lost twice is three times as late. With 20 ms of delay and 1% loss, that raised a false
+alarm in five simulated runs of ten, and four times does in one. A machine that loses a quarter of its time, in pauses of up to 0.2 s, raises none in the simulator.
 The first long pause of a machine that had been prompt is still a false alarm, and `--machine-timeout` is there for clusters where
 that is common.
 
