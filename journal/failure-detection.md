@@ -72,13 +72,18 @@ a second out.
 | Its disk hangs | 3.6, 4.0 | 2.4 | 3.5 | 5 |
 | A machine joins | 0.2, 0.4 | | not measured cleanly | 1 |
 
+On 100 two-core machines, with only the quicker detection, one machine was destroyed at the peak of the main job. It was given up
+within 0.4 s of its last receipt, and the next epoch began 0.3 s later. But loading then took 1.05 s, against 0.5 s at the start of the run, and the run went at half speed for 3 s, so the aim of 2 s was
+**missed**. Two causes have since been removed, and the gain is not measured: the repair of earlier runs began at the same moment, and the
+first cut came as soon as the tiles were loaded. In 20 other nights there, no machine was taken for lost.
+
 ## False alarms
 
 On one busy cluster, a healthy machine was silent for 1.5 s once in about six minutes of running. It was dropped, and
 was back in 2.4 s later; the two epochs cost about 4 s. A longer timeout would add to every real loss.
 
 With 0.4 s, one timeout for all would let the worst machine slow the detection of every other. So each is allowed twice its own
-longest recent lateness, or the coordinator's, and four times that of the median machine, which tells of the network. Three times was
+longest recent lateness, or the coordinator's, and four times that of the median machine, if that is long enough to suggest lost packets. Three times was
 tried first, as a packet that is lost twice is three times as late. With 20 ms of delay and 1% loss, that raised a false
 alarm in five simulated runs of ten, and four times does in one. A machine that loses a quarter of its time, in pauses of up to 0.2 s, raises none in the simulator.
 The first long pause of a machine that had been prompt is still a false alarm, and `--machine-timeout` is there for clusters where

@@ -44,6 +44,8 @@ pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
 /// A silence that proved harmless lengthens the timeout for between this long and twice as long.
 pub const SILENCE_MEMORY: Duration = ms(20_000);
 pub const LONGEST_HARMLESS_LATENESS: Duration = ms(2750);
+/// A lost packet is sent again after 200 ms at the soonest, which makes the next sign of life about this late or more.
+pub const LOST_PACKET: Duration = ms(130);
 /// A gap between ticks this long means that the coordinator itself was not listening.
 pub const OWN_PAUSE: Duration = ms(100);
 /// How long a new coordinator waits for hosts that it has not heard from, if a run is waiting to go on.

@@ -175,6 +175,8 @@ impl Epoch {
                 self.members
                     .broadcast(&Broadcast::Go { ports: ports.into_values().flatten().collect() }, context);
                 context.telemetry.note_ready(context.now);
+                // The tiles have just been loaded, so a cut now would save nothing new.
+                self.schedule.note_cut(context.now);
                 Phase::Running(rounds)
             }
             phase => phase,

@@ -181,10 +181,12 @@ impl Roster {
     }
 
     /// One machine's pauses lengthen only its own timeout. A packet that is lost twice is three times as late as one that
-    /// is lost once, so four times what most machines have met is borne.
+    /// is lost once, so if most machines seem to lose some, four times their lateness is borne.
     fn hurried_timeout(&self, machine: &Machine) -> Option<Duration> {
         let pause = machine.lateness.worst().max(self.own_lateness.worst());
-        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * self.usual_lateness);
+        let loss =
+            if self.usual_lateness < timing::LOST_PACKET { Duration::ZERO } else { self.usual_lateness };
+        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * loss);
         let timeout = self.after_failures(learnt.max(self.machine_timeout)).min(self.timeout());
         machine.heartbeat.is_hurried().then_some(timeout)
     }
