@@ -129,7 +129,10 @@ pub fn plan_epoch(
         manifest,
         standing: base.standing,
         ahead: base.ahead,
-        tree: Tree::new(members.iter().map(|member| member.address.clone()).collect(), copysets::choose(&zones, copies as usize)),
+        tree: Tree::new(
+            members.iter().map(|member| member.address.clone()).collect(),
+            copysets::choose(&zones, copies as usize),
+        ),
         incarnations: members.iter().map(|member| member.incarnation).collect(),
         least_members: findings.needs.least_members.max(copies as usize),
         holders: findings.holders.clone(),
