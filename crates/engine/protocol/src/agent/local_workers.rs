@@ -12,7 +12,7 @@ use tidewarp_model::{Scenario, TileId, WorkerId};
 use super::vigil::{Concern, Usage, Vigil};
 use crate::outbox::Outbox;
 use crate::task::Task;
-use crate::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
+use crate::timing::{PATIENT_WORKER_TIMEOUT, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
 use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
@@ -156,7 +156,7 @@ impl LocalWorkers {
 
     /// Looks at the workers' processes if there is cause. What passes while the agent itself is paused proves nothing.
     pub fn keep_vigil(&mut self, now: Duration, was_paused: bool, outbox: &mut Outbox) {
-        if was_paused {
+        if was_paused || self.work.settings.worker_timeout >= PATIENT_WORKER_TIMEOUT {
             self.vigil = None;
         } else if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
             self.vigil.get_or_insert_with(|| Vigil::new(Concern::Silence));
