@@ -50,5 +50,5 @@ run has been found short of something. A coordinator whose own machine is starve
   with them, and in one simulated run of ten it cost 31 s. The waits are now timed exactly.
 - Tests, like debuggers, stop workers on purpose and set a long `--worker-timeout`, and their workers were now replaced. So with a
   timeout of a minute or more, an agent does not look at `/proc`.
-- A recovery that needed a hung machine went on waiting for it after a healthy one had come back, and then stopped the run (seed 1823).
-  It now starts again when a machine turns up.
+- A recovery that needed a hung machine went on waiting for it after a healthy one had come back, and then stopped the run (seeds 1370 and 1823).
+  It now starts again when a healthy machine is to be had.

@@ -100,6 +100,10 @@ pub enum Ailment {
 }
 
 impl AgentHeartbeat {
+    pub fn is_fit(&self) -> bool {
+        self.disk_fault.is_none() && self.ailment.is_none()
+    }
+
     /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
     pub fn is_hurried(&self) -> bool {
         !self.epochs.is_empty()

@@ -80,7 +80,9 @@ fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
 
 #[test]
 fn a_recovery_does_not_wait_for_a_hung_disk_once_another_machine_is_back() {
-    simulate(Plan::draw(1823), &mut Unscripted, false);
+    for seed in [1370, 1823] {
+        simulate(Plan::draw(seed), &mut Unscripted, false);
+    }
 }
 
 /// `journal/failure-detection.md` tells of these.

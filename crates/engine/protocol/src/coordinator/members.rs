@@ -126,8 +126,7 @@ impl Members {
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
         for (machine, heartbeat) in context.roster.alive() {
             let is_member = self.tree.rank(machine).is_some();
-            let is_fit = heartbeat.disk_fault.is_none() && heartbeat.ailment.is_none();
-            if if is_member { is_stalled } else { are_others_welcome && is_fit } {
+            if if is_member { is_stalled } else { are_others_welcome && heartbeat.is_fit() } {
                 let (probe, rank) = (probe_number(self.epoch, self.probes), self.tree.rank(machine));
                 let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });

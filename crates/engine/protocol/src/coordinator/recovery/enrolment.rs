@@ -26,8 +26,6 @@ pub struct Enrolment {
     began: Duration,
     /// In the roster's order.
     candidates: Vec<Candidate>,
-    /// Those that were candidates at first.
-    invited: BTreeSet<Address>,
 }
 
 struct Candidate {
@@ -54,9 +52,8 @@ impl Enrolment {
                 unreachable: None,
             });
         }
-        let invited = candidates.iter().map(|candidate| candidate.address.clone()).collect();
         let enrolment =
-            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates, invited };
+            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates };
         enrolment.probe(context);
         enrolment
     }
@@ -89,15 +86,20 @@ impl Enrolment {
         }
     }
 
-    /// A machine that has turned up while a sick one is being waited for, and may make that needless.
-    pub fn stand_in(&self, context: &JobContext) -> Option<Address> {
+    /// A healthy machine that is no candidate, if a sick one is being waited for because there are too few others.
+    pub fn stand_in(&self, needs: Needs, context: &JobContext) -> Option<Address> {
         let roster = context.roster;
-        let is_awaited = |it: &Candidate| !it.has_answered() && roster.ailment_of(&it.address).is_some();
-        if !context.is_review_due || !self.candidates.iter().any(is_awaited) {
+        let is_needed = |it: &Candidate| {
+            roster.ailment_of(&it.address).is_some()
+                && !roster.has_disk_fault(&it.address)
+                && !self.unwanted(needs, roster).contains(&it.address)
+        };
+        if !context.is_review_due || !self.candidates.iter().any(|it| !it.has_answered() && is_needed(it)) {
             return None;
         }
-        let mut alive = roster.alive().into_iter().map(|(machine, _)| machine);
-        alive.find(|&machine| !self.invited.contains(machine)).cloned()
+        let is_candidate = |machine| self.candidates.iter().any(|it| it.address == machine);
+        let mut fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
+        fit.find(|&(machine, _)| !is_candidate(machine.clone())).map(|(machine, _)| machine.clone())
     }
 
     /// Leaves out machines that do not answer, and gives the rest once they all have.

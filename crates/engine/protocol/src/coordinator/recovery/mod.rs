@@ -88,7 +88,7 @@ impl Recovery {
             self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
         }
         if let Step::Enrolling(enrolment) = &self.step
-            && let Some(machine) = enrolment.stand_in(context)
+            && let Some(machine) = enrolment.stand_in(self.needs, context)
         {
             return Err(EpochEnd::Join(machine));
         }
