@@ -19,9 +19,10 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
 | [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
-| [slow-machines](slow-machines.md) | What can balancing do where workers share cores? |
+| [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
+| [borders](borders.md) | Which LPs share a tile? |
 | [planner](planner.md) | Where do tiles start, and which ones move? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
 

@@ -78,8 +78,24 @@ Where workers share cores they queue behind each other, so capacity is taken for
 idle time, plus a part of what other programs took. Without that last part a machine with outside load would never look
 idle, and each tile taken from it would lower its capacity further.
 
+## When the night is short
+
+The planner that moves tiles between machines ([planner](planner.md)) needs to know of a slow one within a few reports.
+
+- **Speed is the time of an event**, on a model with a map, where the torus gives every machine the same mix of events. The timed
+  loop meets no cache or memory, and is kept for other models. On 100 virtual machines, speeds in one report had a spread of 20%
+  (the standard deviation of their logarithm). Against the next three reports, the last report alone was out by 10.5%, and averages
+  that keep 0.5, 0.7, 0.85 and 0.95 of the past by 9.0, 8.7, 8.6 and 8.8%. So the memory is 0.8, and about 9% cannot be foreseen.
+- **Our wrong guess** was that a median of three reports would do for the cores that a machine can get. An agent that merges parts
+  takes a core for three reports, which looked like outside load: on even load, with three agents of one core each, half of all
+  LPs moved. The agent's own time now counts as ours and the median is of five, and the same case moved 15%. Its cores' speeds
+  still swing by 30% for half a second at a time, since other work shares the host.
+- **Stolen time is read from `/proc/stat`.** On the cluster the machine that lagged most often did not have the slowest events. Our
+  explanation, not checked, is that the kernel's timing leaves out long interruptions, while a thread's clock may count them as running.
+- **A machine with busy loops was credited with too much** once it had been relieved, so tiles came back to it. It is now
+  credited, for the time that its workers sleep, only with the rate that they get while awake. On paper that made 8.6 s into 7.4.
+
 ## Not tried
 
 Forecasting from the trend or from pending events. On the torus a drifting hot spot hardly changes a worker's load, so there
-was little to forecast. Messages are charged only through the time of the visit that sends them and a price for each
-neighbour; the count of remote messages is reported and not used.
+was little to forecast. Messages are charged only through the time of the visit that sends them.

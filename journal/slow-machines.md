@@ -1,5 +1,7 @@
 # Slow machines, and balancing where workers share cores
 
+The planners on this page have been replaced, and were last at commit 5d58133. [planner](planner.md) has their successor.
+
 ## The problem
 
 Three clusters of 100 virtual machines, on one day, ran the bare loop in 3.9, 15.1 and 6.7 s. On the second, a few machines

@@ -47,7 +47,7 @@ fn no_short_link_and_few_others_leave_their_tile() {
     let files = grid(64, |_| true);
     let text = String::from_utf8(files.contents("link.csv").into()).unwrap();
     let shorten = |(line, row): (&str, u64)| {
-        if mix(row) % 10 == 0 { line.replace(",0.1", ",0.01") } else { line.into() }
+        if mix(row).is_multiple_of(10) { line.replace(",0.1", ",0.01") } else { line.into() }
     };
     let links: Vec<String> = text.lines().zip(0..).map(shorten).collect();
     let import =
