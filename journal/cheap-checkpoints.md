@@ -58,5 +58,12 @@ The interval is 30 times what the mean worker took to copy out its state, but at
 next checkpoint. We thought of using the time from a cut to its publication instead, but most of that is rows and waiting, which a longer
 interval would not save.
 
+The mean alone was too hopeful. On 100 unequal machines, still with LZ4, the mean worker took 40 ms and the last machine answered after
+130 to 190. Checkpoints came every 1.2 s, and that night took 18.7 s against 16.0 s with one every 5 s (one run each, on a noisy
+cluster). So half the slowest machine's time now counts, if it is more than the mean. The same runs showed that aiming a checkpoint
+at the end was switched off just where it was needed, since we had allowed it only at the shortest interval. It now applies up to 5 s.
+
+On one machine of 32 cores the main job took 41 s with 16 checkpoints, and a worker spent 1.7 s in cuts and 0.5 s packing rows.
+
 Memory forces a cut too, when a worker's rows fill a third of its room. That was the other half of the script's special case, so a
 local run's workers now share half the machine's memory, up to 8 GiB, if that gives each more than the usual 512 MiB.

@@ -39,3 +39,22 @@ Generating the city takes about 7 core-seconds, which belong to the model and ar
 
 The agents' listeners already had a backlog of 4,096, and their links to each other are opened when they start. So the only connections
 outside the workers that were opened on first use were the client's. Those cannot hold up GVT, and so do not explain the stalls of one second.
+
+## Small runs
+
+Agents used to hash their whole program, 176 MB with its line tables, to know their build. They now take the linker's hash from it.
+
+The larger cost was a worker for every core. These are seconds from start to exit with `--no-report`, the median of three, on 30 cores of
+a shared host.
+
+| | LPs | events | `--sequential` | 1 worker | 2 | 3 | 4 | 6 | 8 | 16 | 30 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Lima | 2,232 | 0.7M | 0.27 | 0.37 | 0.41 | 0.41 | 0.58 | 0.39 | 0.40 | 0.43 | 0.68 |
+| Berlin | 11,566 | 2.0M | 0.83 | 1.37 | 0.99 | 0.93 | 0.81 | 0.88 | 1.02 | 0.95 | 1.07 |
+| Anaheim | 416 | 3.3M | 0.82 | 0.78 | 0.94 | 0.76 | 0.84 | 0.62 | 0.60 | 0.53 | 0.67 |
+| Chicago | 933 | 12.6M | 4.14 | 3.19 | 2.09 | 1.77 | 1.63 | 1.29 | 1.48 | 0.97 | 1.24 |
+
+Our first rule was a worker for every 256 LPs, and it had the order almost backwards: Berlin got 30 workers and was 0.38 s slower than
+`--sequential`, while Chicago got three. The best number follows the events. So a model may now say how many it expects, and
+gets a worker for every 250,000. Imported traffic reckons 30 for a trip, which gives these networks 3, 3, 12 and 30 workers. The
+rule by LPs remains for models that do not say.

@@ -106,6 +106,7 @@ impl Models {
 
 pub(crate) trait AnyModel {
     fn spec(&self) -> ModelSpec;
+    fn expected_events(&self) -> Option<u64>;
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
     fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation>;
 }
@@ -113,6 +114,10 @@ pub(crate) trait AnyModel {
 impl<M: Model> AnyModel for M {
     fn spec(&self) -> ModelSpec {
         Model::spec(self)
+    }
+
+    fn expected_events(&self) -> Option<u64> {
+        Model::expected_events(self)
     }
 
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault> {

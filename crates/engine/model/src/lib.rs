@@ -118,6 +118,12 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// The run's size, span and output.
     fn spec(&self) -> ModelSpec;
 
+    /// Roughly how many events the run has, if they are as light as road traffic's. A local run then starts only as many
+    /// workers as those can keep busy. Without it, their number follows from the LPs.
+    fn expected_events(&self) -> Option<u64> {
+        None
+    }
+
     /// The model's own tiles, which [`ModelSpec::own_tiles`] must count. Without them, tiles are ranges of LPs.
     #[inline(always)]
     fn tiling(&self) -> Option<&impl Tiling> {

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use tidewarp_checkpoint::{RunId, Settings};
-use tidewarp_model::{ModelSpec, Scenario};
+use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Writer};
 use tidewarp_web::report::Run;
 
@@ -12,6 +12,7 @@ use crate::distributed::{self, Start};
 use crate::exit::Exit;
 use crate::finish::Stopwatch;
 use crate::hooks::Reviewer;
+use crate::models::AnyModel;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
 use crate::{Chain, Models, sequential};
@@ -78,8 +79,7 @@ impl Launcher {
         out: &Path,
         models: &'a Models,
     ) -> anyhow::Result<Chain<'a>> {
-        let spec = models.build(&scenario)?.spec();
-        let request = Request { engine: self.engine(&spec)?, scenario };
+        let request = Request { engine: self.engine(&*models.build(&scenario)?)?, scenario };
         Chain::create(
             out,
             request,
@@ -99,7 +99,7 @@ impl Launcher {
     ) -> anyhow::Result<()> {
         let model = models.build(&scenario)?;
         let spec = model.spec();
-        let request = Request { engine: self.engine(&spec)?, scenario };
+        let request = Request { engine: self.engine(&*model)?, scenario };
         let folder = Writer::create(out, &spec.tables).map_err(Exit::BadInput.mark())?;
         request.save(&folder, models)?;
         let run =
@@ -114,7 +114,7 @@ impl Launcher {
         })
     }
 
-    fn engine(&self, spec: &ModelSpec) -> anyhow::Result<Engine> {
+    fn engine(&self, model: &dyn AnyModel) -> anyhow::Result<Engine> {
         let Self { engine, access, .. } = self;
         let mut job = Job {
             run: RunId(RandomState::new().hash_one(())),
@@ -123,7 +123,7 @@ impl Launcher {
         if self.sequential {
             Ok(Engine::Sequential)
         } else if access.cluster.is_empty() {
-            job.settings = engine.local_settings(spec)?;
+            job.settings = engine.local_settings(model)?;
             Ok(Engine::Local { machines: engine.machines(&job.settings, 0)?, job })
         } else {
             job.settings = engine.cluster_settings(&job.settings)?;

@@ -6,13 +6,14 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
 use tidewarp_checkpoint::{Pacing, Settings};
-use tidewarp_model::ModelSpec;
 use tidewarp_settings::{Metric, Placement, Planner, Tuning};
 
 use super::duration;
 use crate::exit::Exit;
+use crate::models::AnyModel;
 
-/// With fewer, workers spend more on their borders than they gain by sharing the work.
+/// With less than this, workers spend more on starting and on their borders than they gain by sharing the work.
+const FEWEST_EVENTS_FOR_A_WORKER: u64 = 250_000;
 const FEWEST_LPS_FOR_A_WORKER: u32 = 256;
 /// A few workers must hold as large a model as many do, so they get larger budgets, up to this in all.
 const MOST_BYTES_SHARED: u64 = 8 << 30;
@@ -101,9 +102,13 @@ impl EngineOptions {
     }
 
     /// For a new run on this machine, whose defaults suit the machine and the model.
-    pub fn local_settings(&self, spec: &ModelSpec) -> anyhow::Result<Settings> {
+    pub(crate) fn local_settings(&self, model: &dyn AnyModel) -> anyhow::Result<Settings> {
         let cores = std::thread::available_parallelism()?.get() as u32;
-        let workers = self.workers.unwrap_or((spec.lps / FEWEST_LPS_FOR_A_WORKER).max(2).min(cores));
+        let worthwhile = match model.expected_events() {
+            Some(events) => events / FEWEST_EVENTS_FOR_A_WORKER,
+            None => (model.spec().lps / FEWEST_LPS_FOR_A_WORKER).into(),
+        };
+        let workers = self.workers.unwrap_or(worthwhile.max(2).min(cores.into()) as u32);
         let share =
             (tidewarp_process::machine_bytes() / 2).min(MOST_BYTES_SHARED) / u64::from(workers.max(1));
         let usual = Settings::default();

@@ -91,10 +91,13 @@ impl Checkpoint {
         Ok(Some(manifest))
     }
 
-    /// How long the mean worker took to copy out its state.
+    /// How long a worker took to copy out its state: on the mean, or half as long as on the slowest machine if that is
+    /// more, since the others soon wait for that one.
     pub fn cost(&self) -> Duration {
-        let workers: usize = self.cuts.values().map(|cut| cut.tiles_by_worker.len()).sum();
-        self.cuts.values().map(|cut| cut.took).sum::<Duration>() / workers.max(1) as u32
+        let machines =
+            self.cuts.values().filter_map(|cut| cut.took.checked_div(cut.tiles_by_worker.len() as u32));
+        let mean = machines.clone().sum::<Duration>() / machines.clone().count().max(1) as u32;
+        mean.max(machines.max().unwrap_or_default() / 2)
     }
 
     fn audit(&self, last: &Manifest) -> Result<CutSums, EpochEnd> {

@@ -14,6 +14,8 @@ use crate::timing::{FIRST_CUT_AFTER_FAILURE, LONGEST_CUT_INTERVAL, SHORTEST_CUT_
 
 /// Workers spend at most one part in this many on copying out their state.
 const INTERVAL_PER_COST: u32 = 30;
+/// Past this, one more cut costs about as much time as it could save at the end.
+const LONGEST_CHEAP_INTERVAL: Duration = Duration::from_secs(5);
 /// The end is foreseen from how far GVT has come in this time.
 const FORECAST_INTERVAL: Duration = Duration::from_millis(80);
 
@@ -51,7 +53,7 @@ impl CutSchedule {
         let (to_the_end, since, saving) =
             (self.forecast.time_left(now, left), now - self.last_cut, self.saving_took);
         let is_cheap =
-            matches!(self.policy, Policy::Adaptive { .. }) && self.interval == SHORTEST_CUT_INTERVAL;
+            matches!(self.policy, Policy::Adaptive { .. }) && self.interval <= LONGEST_CHEAP_INTERVAL;
         if is_cheap && to_the_end < saving {
             since >= self.interval + saving
         } else if is_cheap && to_the_end < 2 * saving {
@@ -65,7 +67,7 @@ impl CutSchedule {
         self.last_cut = now;
     }
 
-    /// `cost` is how long the mean worker took over the last cut.
+    /// `cost` is how long a worker took over the last cut.
     pub fn note_cost(&mut self, cost: Duration) {
         self.interval = match &mut self.policy {
             Policy::Fixed(interval) => *interval,

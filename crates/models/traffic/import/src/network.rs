@@ -67,6 +67,10 @@ impl Network for Imported {
         })
     }
 
+    fn trip_count(&self) -> Option<u32> {
+        Some(self.trips())
+    }
+
     fn intersections(&self) -> u32 {
         self.file.intersections()
     }

@@ -25,6 +25,11 @@ pub trait Network: Sized + Send + Sync + 'static {
 
     fn intersections(&self) -> u32;
 
+    /// How many trips there are, if that is known beforehand.
+    fn trip_count(&self) -> Option<u32> {
+        None
+    }
+
     /// Where an intersection lies, with y to the north, in units that are equal on both axes.
     fn location(&self, intersection: LpId) -> [f64; 2];
 

@@ -69,6 +69,12 @@ impl<N: Network> Model for Traffic<N> {
         }
     }
 
+    fn expected_events(&self) -> Option<u64> {
+        // Real networks have had from 10 to 60.
+        const EVENTS_IN_A_TRIP: u64 = 30;
+        self.network.trip_count().map(|trips| EVENTS_IN_A_TRIP * u64::from(trips))
+    }
+
     #[inline(always)]
     fn tiling(&self) -> Option<&impl Tiling> {
         self.network.tiling().map(|(tiling, _)| tiling)
