@@ -67,3 +67,8 @@ On one machine of 32 cores the main job took 41 s with 16 checkpoints, and a wor
 
 Memory forces a cut too, when a worker's rows fill a third of its room. That was the other half of the script's special case, so a
 local run's workers now share half the machine's memory, up to 8 GiB, if that gives each more than the usual 512 MiB.
+
+On two cores, with no options and still with LZ4, it finished with the right digests in 717 core-seconds, 13 checkpoints and 4.0 GB in
+the larger worker. Those cores were shared with builds, which lengthened the interval to its limit of a minute. Workers spent a tenth of
+their time in cuts and packing rows. Agents had an eighth of the core-seconds, but that includes carrying frames and polls. So saving took
+between 10% and 22%, and the aim of 15% is not shown. Most of the agents' share is for rows, which no interval changes.
