@@ -3,6 +3,7 @@
 mod audit;
 mod blackouts;
 mod costs;
+mod large;
 mod migration;
 mod regressions;
 mod seeds;
