@@ -29,6 +29,8 @@ pub struct Plan {
     pub faults: Vec<PlannedFault>,
     /// Runs that are submitted and cancelled before the one that is watched, and before any fault.
     pub earlier_runs: u64,
+    /// Whether the other runs must end too, before the seed does.
+    pub awaits_other_runs: bool,
     /// 0 if the agents name none.
     pub zones: usize,
 }
@@ -249,7 +251,7 @@ impl Plan {
         let mut faults: Vec<_> =
             (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_fault(rng, &kinds)).collect();
         faults.extend((0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 2])).map(|_| draw_fault(rng, &Fault::OF_UPGRADES)));
-        Self { seed, subject, settings, cluster, faults, earlier_runs: 0, zones: 0 }
+        Self { seed, subject, settings, cluster, faults, earlier_runs: 0, awaits_other_runs: true, zones: 0 }
     }
 
     /// The default planner has ways of its own on a map, among many machines whose workers share cores.

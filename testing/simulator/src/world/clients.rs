@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Manifest, PieceRef, PieceStore};
+use tidewarp_checkpoint::{Manifest, PieceRef, PieceStore, RunId};
 use tidewarp_model::{ModelSpec, Time};
 use tidewarp_protocol::{AgentInput, Record};
 
@@ -29,8 +29,8 @@ pub struct Question {
     least_gvt: Option<Time>,
     /// How many runs had been acknowledged by then.
     owed: usize,
-    /// And how many deletions.
-    deleted: usize,
+    /// And the disks that showed a deletion.
+    deleted: Vec<(RunId, MachineId)>,
     record: Option<Box<Record>>,
 }
 
@@ -54,7 +54,7 @@ impl World<'_> {
                 agent,
                 least_gvt,
                 owed,
-                deleted: self.deletions.acknowledged.len(),
+                deleted: self.tombstones(),
                 record: None,
             }),
         );
@@ -72,7 +72,7 @@ impl World<'_> {
         let (answer, list) = (agent.state.published(&record, RUN), agent.state.all_published(&record));
         let owed = &self.checker.acknowledged[..owed];
         list.iter().for_each(|list| self.check_list(list, &record, owed));
-        list.iter().for_each(|list| self.check_deleted_stay_away(list, &record, deleted));
+        list.iter().for_each(|list| self.check_deleted_stay_away(list, &record, &deleted));
         let is_owed = least_gvt.is_some() || owed.contains(&RUN);
         match answer {
             Err(why) => {

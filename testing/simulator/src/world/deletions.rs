@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Disk, RunId, Tombstone};
 use tidewarp_protocol::{AgentInput, Command, Record, Refusal, RunList};
 
-use super::machine::Machine;
+use super::machine::{Machine, MachineId};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -71,14 +71,33 @@ impl World<'_> {
         self.deletions.unanswered.remove(&run);
     }
 
-    /// The first `deleted` deletions were acknowledged before the question was asked.
-    pub(super) fn check_deleted_stay_away(&self, list: &RunList, record: &Record, deleted: usize) {
-        let is_listed = |run: &&RunId| list.entries.iter().any(|entry| entry.run() == **run);
-        for &run in self.deletions.acknowledged[..deleted].iter().filter(is_listed) {
+    /// Each acknowledged deletion, with each machine that has its tombstone now.
+    pub(super) fn tombstones(&self) -> Vec<(RunId, MachineId)> {
+        let holders = |&run: &RunId| {
             let name = self.tombstone_name(run);
-            let mut witnesses = self.owed_a_hearing(record).filter(|machine| machine.disk.holds(&name));
+            (0..self.machines.len())
+                .filter(move |&id| self.machines[id].disk.holds(&name))
+                .map(move |id| (run, id))
+        };
+        self.deletions.acknowledged.iter().flat_map(holders).collect()
+    }
+
+    /// The `tombstones` are those of the moment when the question was asked. One written since then, by a second deletion
+    /// of a run that old disks had brought back, is not owed to this answer.
+    pub(super) fn check_deleted_stay_away(
+        &self,
+        list: &RunList,
+        record: &Record,
+        tombstones: &[(RunId, MachineId)],
+    ) {
+        for &(run, holder) in
+            tombstones.iter().filter(|(run, _)| list.entries.iter().any(|it| it.run() == *run))
+        {
+            let holder = &self.machines[holder];
+            let is_witness = holder.disk.holds(&self.tombstone_name(run))
+                && self.owed_a_hearing(record).any(|machine| machine.address == holder.address);
             assert!(
-                witnesses.all(|machine| list.unheard.contains(&machine.address)),
+                !is_witness || list.unheard.contains(&holder.address),
                 "run {run} was deleted, and has come back"
             );
         }

@@ -30,10 +30,11 @@ impl World<'_> {
     /// Ends the seed once every other run has ended and every deletion is complete, or first waits for the register to be left alone.
     pub(super) fn end_at_rest(&mut self, ending: Ending) {
         let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
-        if runs.any(|entry| entry.outcome == Outcome::Running) || !self.are_deletions_complete() {
+        let has_other_runs = runs.any(|entry| entry.outcome == Outcome::Running);
+        if (has_other_runs && self.plan.awaits_other_runs) || !self.are_deletions_complete() {
             return;
         }
-        if !self.plan.seed.is_multiple_of(ONE_IN) {
+        if !self.plan.seed.is_multiple_of(ONE_IN) || has_other_runs {
             return self.end(ending);
         }
         let since = *self.checker.resting_since.get_or_insert(self.now);

@@ -59,7 +59,16 @@ pub fn quiet_plan(seed: u64) -> Plan {
         task_time: Duration::from_millis(2),
         work_time: Duration::from_micros(100),
     };
-    Plan { seed, subject, settings, cluster, faults: Vec::new(), earlier_runs: 0, zones: 0 }
+    Plan {
+        seed,
+        subject,
+        settings,
+        cluster,
+        faults: Vec::new(),
+        earlier_runs: 0,
+        awaits_other_runs: false,
+        zones: 0,
+    }
 }
 
 pub fn first_owners(plan: &Plan) -> Vec<WorkerId> {
