@@ -324,8 +324,9 @@ impl Roster {
         self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.incarnation == incarnation)
     }
 
+    /// One that has fallen silent since may come back with another disk, so what it said no longer counts.
     pub fn has_holdings_of(&self, machine: &Address) -> bool {
-        self.machines.get(machine).is_some_and(|machine| machine.holdings_version > 0)
+        self.machines.get(machine).is_some_and(|machine| machine.is_alive && machine.holdings_version > 0)
     }
 
     /// The machine's incarnation, and the version of its holdings.
