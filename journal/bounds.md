@@ -72,3 +72,14 @@ Three things still grow with the square of the cluster, or nearly. Every machine
 coordinator calls the roll of all the hosts. Every member keeps a manifest that names every member.
 
 A summary's `statistics` has `coordinator_cpu_ns` and `coordinator_messages`, which show how near the coordinator is to its limit.
+
+The simulator runs 600 machines with a loss, and 625 machines with 10,000 workers, each with the right answer. Real agents with one
+worker each ran `scenarios/small.toml` on three shared cores, which shows what the coordinator does and nothing about speed.
+
+| agents | result | the coordinator's thread | its messages a second | open files of one agent |
+|---:|---|---:|---:|---:|
+| 50 | The right digests | 3.6% of a core | 770 | 224 |
+| 140 | The right digests | 4.1% | 1,460 | 584 |
+| 200 | Stopped by hand after a minute. etcd was starved, and the run had recovered twice | 4.2% | 1,830 | 268 |
+
+The last column shows that the makers of parts still come to have links with nearly everyone.

@@ -31,6 +31,13 @@ overrules all the old ones. The deletion is acknowledged once as many disks have
 - A run that is running or queued is refused. `delete` could have cancelled it, but a mistyped id would then cost a colleague's night.
 - The id is never free again, since a client that repeats an old submission would otherwise bring the run back.
 
+## What the simulator found
+
+Three of 100,000 seeds reported a deleted run that had come back. In each, a power cut had left only old disks in reach, and the list
+named the holders of the tombstones as unheard, as it should. The user then deleted the run again, while an earlier question was
+still being answered. The check had counted those new tombstones against the old answer. It now takes the tombstones as they were when
+the question was asked.
+
 ## What it costs
 
 A tombstone takes about 20 bytes of the record and one empty file on each machine, for ever. The record has room for some 50,000.

@@ -50,6 +50,8 @@ We built the third. It costs a user the published GVT for the rest of one run af
 - **No run leaves the record.** Keeping only 32 had seemed harmless, but a new record entered them newest first, and so
   pushed out the newest. An entry takes about 60 bytes. Heartbeats carry only what has changed on a disk since the coordinator
   last acknowledged it.
+- **A machine counts as heard only if it is still alive when the census is taken.** In one seed of 100,000 a machine spoke, came
+  back with another disk, and could not find the coordinator because etcd was down. The list then neither had its run nor named it.
 - **A repeated submission can have had an earlier life.** A client whose answer was lost sends the same id again, perhaps
   to a new record whose machines know nothing of it. It would begin at GVT 0, after another client had been told more. So the
   client quotes the lineage under which it first tried, and a run submitted under another one also catches up in silence.
