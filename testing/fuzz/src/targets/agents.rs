@@ -29,7 +29,16 @@ fn plan(seed: u64) -> Plan {
         [Fault::KilledAgent, Fault::EmptyDisk, Fault::KilledWorker, Fault::FreshRegister][seed as usize % 4];
     let fault =
         PlannedFault { after: Some(Mark::Published), delay: 40 * latency, fault, may_follow_finish: false };
-    Plan { seed, subject, settings, cluster, faults: vec![fault], earlier_runs: 0, zones: 0 }
+    Plan {
+        seed,
+        subject,
+        settings,
+        cluster,
+        faults: vec![fault],
+        earlier_runs: 0,
+        awaits_other_runs: false,
+        zones: 0,
+    }
 }
 
 /// A sample is a recording's number, a position in it, and the message that was there.
