@@ -67,6 +67,17 @@ On the EPYC, one run each, with the pinned digests. 52e0711 also has the new til
 
 Workers now keep the memory that they free, up to a part of their budget. Clearing pages is 0.4% of that profile.
 
+In the end, with all the other changes of the time, the two builds ran alternately. Each cell is seconds (core-seconds).
+
+| | 49da2ab | c005707 |
+|---|---|---|
+| the main job, twice | 39.2 (1,038), 38.6 (1,026) | 33.7 (938), 32.7 (915) |
+| `phold-dense` on 16 cores, once | 3.4 (48) | 3.8 (49) |
+| `phold-sparse` on 16 cores, once | 4.5 (58) | 3.8 (52) |
+
+So the main job costs **0.90** of what it did, against an aim of 0.55. Dense PHOLD was slower in its one run, though the kernel alone
+is faster on it. It also saved five checkpoints in place of two, and sent a quarter more frames. The cause was not traced.
+
 ## Wrong guesses
 - **That the loop only waits for memory.** A city of 1,024 intersections, which fits in the cache, still took 122 ns an event
   against 142. An event is about a thousand instructions, twice what we would have said, and no line of code has 3% of them.
@@ -113,5 +124,6 @@ limit that we promise is 160. One run each, all with the same digests; the last 
 | and slots that grow by a quarter, and free pages given back while over budget | 155 |
 
 We blamed the cut's copies, wrongly. The heap was 130 MiB while the footprint was about 85, and we take most of the difference to be
-gaps that growing lists left behind. With those given back, the worker stays under 128 MiB between its peaks. The margin is thin,
+gaps that growing lists left behind. With those given back, the worker stays under 128 MiB between its peaks. With 2.2 million trips the peak was 158.
+The margin is thin,
 and nothing stops a worker that does pass the limit before the planner next measures it.

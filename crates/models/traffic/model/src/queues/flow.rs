@@ -14,6 +14,17 @@ use super::memory::{BOOKING_HORIZON_MS, Head, Outflow};
 use crate::Network;
 use crate::incident::next_opening;
 
+/// A vehicle's leaving of an approach.
+struct Leaving {
+    approach: u16,
+    exit: u16,
+    trip: u32,
+    waited_ms: u32,
+    /// It may lie ahead.
+    time: Time,
+    crowded: bool,
+}
+
 impl<N: Network> Intersection<'_, '_, N> {
     #[inline(always)]
     pub fn arrive(&mut self, approach: u16, crowded: bool, vehicle: &Vehicle<N::Route>) {
@@ -23,7 +34,10 @@ impl<N: Network> Intersection<'_, '_, N> {
             let ready = self.ready_time(approach, road, exit);
             if self.may_book(approach, exit, ready) {
                 let waited_ms = (ready - self.now()) as u32;
-                self.leave(approach, road, exit, vehicle.trip, waited_ms, ready, crowded);
+                self.leave(
+                    road,
+                    Leaving { approach, exit, trip: vehicle.trip, waited_ms, time: ready, crowded },
+                );
                 return self.send_on(after_link(road, Vehicle { route, ..*vehicle }, waited_ms), exit, ready);
             }
         }
@@ -80,18 +94,10 @@ impl<N: Network> Intersection<'_, '_, N> {
             && self.space(exit).taken < next.storage / 2
     }
 
-    /// Takes a vehicle off an approach at `time`, which may lie ahead.
+    /// Takes a vehicle off an approach.
     #[inline(always)]
-    fn leave(
-        &mut self,
-        approach: u16,
-        road: &Approach,
-        exit: u16,
-        trip: u32,
-        waited_ms: u32,
-        time: Time,
-        crowded: bool,
-    ) {
+    fn leave(&mut self, road: &Approach, leaving: Leaving) {
+        let Leaving { approach, exit, trip, waited_ms, time, crowded } = leaving;
         let now = self.now();
         let travel_ms = road.free_flow_ms.saturating_add(waited_ms);
         let counts_now = self.announce_leaving(approach, trip, travel_ms, time);
@@ -188,7 +194,10 @@ impl<N: Network> Intersection<'_, '_, N> {
             self.clear_refusal(approach);
             self.lp.pop_front(approach.into());
             let (Waiting { vehicle, exit, .. }, waited_ms) = (waiting, { waiting.since }.age_at(ready));
-            self.leave(approach, road, exit, vehicle.trip, waited_ms, ready, true);
+            self.leave(
+                road,
+                Leaving { approach, exit, trip: vehicle.trip, waited_ms, time: ready, crowded: true },
+            );
             self.send_on(after_link(road, vehicle, waited_ms), exit, ready);
         }
         self.outflow_mut(approach).owed = 0;
