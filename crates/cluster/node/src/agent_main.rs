@@ -24,7 +24,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
 use crate::agent::{
-    AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Site, Workers,
+    AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site, Workers,
 };
 use crate::http::{Context, Server};
 use crate::listener;
@@ -113,8 +113,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         ),
         credentials_folder: options.credentials,
         credentials: credentials.clone(),
-        listen: identity.listen.ip(),
-        first_port: options.local.is_none().then(|| identity.listen.port().saturating_add(1 + Host::PORTS)),
+        reach: match &options.local {
+            Some(folder) => Reach::Local(folder.clone()),
+            None => Reach::Relay(
+                (identity.listen.ip(), identity.listen.port().saturating_add(1 + Host::PORTS)).into(),
+            ),
+        },
     };
     let register = coordination.register.clone();
     tracing::info!(address = %identity.address, listen = %identity.listen, "agent started");

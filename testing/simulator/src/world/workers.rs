@@ -288,7 +288,7 @@ impl World<'_> {
         let mut tiles = 0;
         while let Some(output) = self.workers[pid].state.as_mut().and_then(|worker| worker.poll_output()) {
             match output {
-                WorkerOutput::Frame { to, bytes } => tiles += self.post_frame(pid, to, bytes),
+                WorkerOutput::Frame { to, bytes, .. } => tiles += self.post_frame(pid, to, bytes),
                 WorkerOutput::Notice(notice) => {
                     self.read_notice(self.workers[pid].epoch, &notice);
                     let WorkerProcess { epoch, id: worker, .. } = self.workers[pid];

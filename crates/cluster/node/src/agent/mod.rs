@@ -17,4 +17,4 @@ pub(crate) use links::{Greeting, Lane, Links};
 pub use options::AgentOptions;
 pub use options::USUAL_BUDGET;
 pub(crate) use options::{Identity, LogFormat};
-pub(crate) use workers::{Site, Workers};
+pub(crate) use workers::{Reach, Site, Workers};

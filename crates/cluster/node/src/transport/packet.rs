@@ -2,20 +2,23 @@
 
 use tidewarp_model::WorkerId;
 
-/// The frame's length, its sender and its receiver.
+/// The frame's length, its sender, and its receiver with [`URGENT`].
 type Header = [[u8; 4]; 3];
+const URGENT: u32 = 1 << 31;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Packet<'a> {
     pub from: WorkerId,
     pub to: WorkerId,
+    pub is_urgent: bool,
     pub frame: &'a [u8],
 }
 
 impl Packet<'_> {
     pub(crate) fn append_to(self, bytes: &mut Vec<u8>) {
         let length = u32::try_from(self.frame.len()).expect("a tile is smaller than 4 GiB");
-        let header: Header = [length, self.from, self.to].map(u32::to_le_bytes);
+        let header: Header =
+            [length, self.from, self.to | if self.is_urgent { URGENT } else { 0 }].map(u32::to_le_bytes);
         bytes.extend_from_slice(header.as_flattened());
         bytes.extend_from_slice(self.frame);
     }
@@ -26,7 +29,7 @@ pub(crate) fn split<'a>(mut bytes: &'a [u8], deliver: &mut impl FnMut(Packet)) -
     while let Some((header, rest)) = bytes.split_first_chunk::<{ size_of::<Header>() }>() {
         let [length, from, to] = std::array::from_fn(|field| u32::from_le_bytes(header.as_chunks().0[field]));
         let Some((frame, rest)) = rest.split_at_checked(length as usize) else { break };
-        deliver(Packet { from, to, frame });
+        deliver(Packet { from, to: to & !URGENT, is_urgent: to & URGENT != 0, frame });
         bytes = rest;
     }
     bytes

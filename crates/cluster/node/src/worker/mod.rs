@@ -4,7 +4,6 @@ mod agent_link;
 mod shared_frame;
 
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -71,8 +70,6 @@ struct Process {
     worker: Worker,
     id: WorkerId,
     slot: usize,
-    /// The workers on this machine.
-    local: Range<WorkerId>,
     agent: AgentLink,
     segment: Arc<Segment>,
     endpoint: Endpoint,
@@ -94,13 +91,12 @@ impl Process {
 
         let catalog = catalog(&setup.agent_url, &setup.credentials_folder);
         let segment = Arc::new(Segment::open(setup.layout, [frames, bell])?);
-        let (id, slot, local) = (assignment.worker, assignment.slot as usize, assignment.local_workers());
+        let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         Ok(Self {
             host: Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 },
             worker: Worker::new(assignment, &catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
             id,
             slot,
-            local,
             agent,
             endpoint: Endpoint::new(segment.clone(), slot),
             segment,
@@ -112,9 +108,7 @@ impl Process {
         loop {
             let signals = self.segment.bell(self.slot).take();
             // Frames come first, so that a report counts them.
-            if signals.has(Signal::Frames) {
-                self.endpoint.receive(|packet| self.worker.handle_frame(packet.from, packet.frame));
-            }
+            self.endpoint.receive(|packet| self.worker.handle_frame(packet.from, packet.frame));
             if signals.has(Signal::Orders) {
                 self.agent.receive(&mut buffer, |frame| {
                     self.worker.handle_order(framing::decode(frame)?, &mut self.host);
@@ -140,10 +134,9 @@ impl Process {
         while let Some(output) = self.worker.poll_output() {
             match output {
                 WorkerOutput::Notice(notice) => self.agent.queue(&notice),
-                WorkerOutput::Frame { to, bytes } => {
-                    let slot = self.local.contains(&to).then(|| (to - self.local.start) as usize);
-                    let receiver = slot.unwrap_or(self.segment.layout.relay());
-                    self.endpoint.queue(receiver, Packet { from: self.id, to, frame: &bytes });
+                WorkerOutput::Frame { to, bytes, is_urgent } => {
+                    let packet = Packet { from: self.id, to, is_urgent, frame: &bytes };
+                    self.endpoint.queue(self.segment.layout.endpoint_of(to), packet);
                 }
             }
         }
@@ -157,11 +150,11 @@ impl Process {
         let bell = self.segment.bell(self.slot);
         if !self.segment.layout.is_crowded {
             let began = Instant::now();
-            while !bell.is_raised() && began.elapsed() < SPIN {
+            while !bell.is_raised() && !self.endpoint.has_frames() && began.elapsed() < SPIN {
                 std::hint::spin_loop();
             }
         }
-        if bell.prepare_to_sleep() {
+        if self.endpoint.prepare_to_sleep(self.worker.awaited()) {
             Batching(&self.segment).wake_relay_if_ready();
             let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
             bell.sleep(timeout.into_iter().chain(retry).min());

@@ -18,13 +18,18 @@ const LEAST_WASTE: f64 = 0.02;
 const GREATEST_WASTE: f64 = 0.05;
 /// With fewer events than this for each worker, a step costs more in waiting than in work, and the cap gives way.
 const SPARSE_EVENTS: f64 = 200.0;
+/// The first step is short, since one that is too long takes far longer to find out than one that is too short.
+const FIRST_STEPS_IN_A_DELAY: Time = 8;
 /// In typical delays. The upper bound keeps quiet hours from inflating the step just before a rush.
 const SHORTEST_STEP: f64 = 1.0 / 64.0;
 const LONGEST_STEP: f64 = 8.0;
 /// The window is the lead, some spare steps, and this many rounds of GVT's progress, which is how stale GVT is.
-/// A wider one only lets more work be done that a chain of corrections will undo.
 const WINDOW_ROUNDS: f64 = 3.0;
 const SPARE_STEPS: f64 = 2.0;
+/// While little is undone, neighbours' clocks are holding the workers well enough, and the window widens by up to this
+/// factor, so that a slow round holds up nobody. Where it is the window that holds them, waste rises and it narrows again.
+const GREATEST_WIDENING: f64 = 5.0;
+const WASTE_THAT_STOPS_WIDENING: f64 = 0.12;
 const WIDEST_WINDOW: f64 = 128.0;
 /// Past this, wrong work may be breeding faster than it is cancelled, and the window is cut to the lead.
 const RUNAWAY_WASTE: f64 = 0.6;
@@ -37,6 +42,7 @@ pub struct PaceController {
     lead: f64,
     steps_per_round: f64,
     recent_waste: f64,
+    widening: f64,
     trial: Counters,
     trial_span: f64,
     trial_began: Duration,
@@ -46,13 +52,14 @@ impl PaceController {
     pub fn new(now: Duration, spec: &ModelSpec, settings: &Settings, workers: u32) -> Self {
         let fixed = settings.step.or((settings.pacing == Pacing::LockStep).then_some(spec.lookahead));
         Self {
-            step: fixed.unwrap_or(spec.typical_delay).max(1) as f64,
+            step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers.into(),
             lead: settings.lead.into(),
             steps_per_round: 0.0,
             recent_waste: 0.0,
+            widening: 1.0,
             trial: Counters::default(),
             trial_span: 0.0,
             trial_began: now,
@@ -60,7 +67,8 @@ impl PaceController {
     }
 
     pub fn pace(&self) -> Pace {
-        let slack = (SPARE_STEPS + WINDOW_ROUNDS * self.steps_per_round).min(WIDEST_WINDOW);
+        let slack = SPARE_STEPS + WINDOW_ROUNDS * self.steps_per_round;
+        let slack = (self.widening * slack).min(WIDEST_WINDOW);
         let window = self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { slack };
         Pace { step: self.step as Time, window: window as u32 }
     }
@@ -71,6 +79,8 @@ impl PaceController {
         self.steps_per_round += (steps - self.steps_per_round) / 8.0;
         let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;
         self.recent_waste += (waste.min(1.0) - self.recent_waste) / 16.0;
+        let change = if waste < WASTE_THAT_STOPS_WIDENING { 1.05 } else { 0.9 };
+        self.widening = (self.widening * change).clamp(1.0, GREATEST_WIDENING);
         self.trial += counters;
         self.trial_span += span as f64;
         let steps = self.trial_span / self.step;
@@ -84,8 +94,10 @@ impl PaceController {
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
         let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
         self.step *= match waste / allowed {
+            excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,
             excess if excess > 1.4 => 0.85,
+            excess if excess < 0.1 && self.step * 2.0 <= self.typical_delay => 2.0,
             _ if sparseness > 2.0 && waste < LEAST_WASTE => 1.5,
             _ if is_too_long => 0.85,
             excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,

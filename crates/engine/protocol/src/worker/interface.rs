@@ -74,6 +74,8 @@ pub enum WorkerOutput {
     Frame {
         to: WorkerId,
         bytes: Vec<u8>,
+        /// Whether it should wake a worker that is waiting for some other one.
+        is_urgent: bool,
     },
     Notice(Notice),
 }

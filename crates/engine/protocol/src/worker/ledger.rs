@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{EpochId, Pacing};
-use tidewarp_kernel::{Batch, Released};
+use tidewarp_kernel::{Batch, Released, Sweep};
 use tidewarp_model::{Time, WorkerId};
 
 use super::WorkerOutput;
@@ -15,6 +15,8 @@ const QUIET_FLUSHES: u32 = 16;
 /// At most this many workers wait on its clock. In a model with no locality it sends to all, and a few of them, chosen
 /// by chance, are enough to keep everyone in step.
 const MOST_NEIGHBOURS: usize = 16;
+/// Events that were sent this many steps before the horizon wake their receiver.
+const URGENT_STEPS: Time = 4;
 /// Larger batches are split, so that the receiver's buffer stays small.
 const FRAME_BYTES: usize = 1 << 20;
 
@@ -104,8 +106,12 @@ impl FrameLedger {
         std::mem::take(&mut self.early_tiles)
     }
 
+    pub fn slowest_neighbour(&self) -> Option<WorkerId> {
+        self.heard.iter().copied().min_by_key(|&from| self.channels[from as usize].clock_heard)
+    }
+
     pub fn slowest_clock(&self) -> Time {
-        self.heard.iter().map(|&from| self.channels[from as usize].clock_heard).min().unwrap_or(Time::MAX)
+        self.slowest_neighbour().map_or(Time::MAX, |from| self.channels[from as usize].clock_heard)
     }
 
     /// Whether some neighbour is being held back by a clock that is out of date.
@@ -135,10 +141,13 @@ impl FrameLedger {
         &mut self,
         batches: Vec<Batch>,
         clock: Time,
-        step: Time,
+        sweep: Sweep,
         outputs: &mut VecDeque<WorkerOutput>,
     ) {
+        let step = sweep.step;
         for batch in batches {
+            // Such events are links in a chain of corrections, and GVT waits for each.
+            let is_urgent = batch.earliest_sent < sweep.steps_back(URGENT_STEPS);
             let mut chunks = batch.events.chunks(FRAME_BYTES.next_multiple_of(batch.event_bytes)).peekable();
             self.account.earliest_sent = self.account.earliest_sent.min(batch.earliest_sent);
             let channel = &mut self.channels[batch.to as usize];
@@ -147,7 +156,7 @@ impl FrameLedger {
             let is_neighbour = channel.clock_told != Time::MAX || has_room;
             while let Some(events) = chunks.next() {
                 let clock = (is_neighbour && chunks.peek().is_none()).then_some(clock);
-                outputs.push_back(self.frame(batch.to, clock, events, Vec::new()));
+                outputs.push_back(self.frame(batch.to, clock, events, Vec::new(), is_urgent));
             }
         }
         let mut news = Vec::new();
@@ -160,7 +169,7 @@ impl FrameLedger {
             }
         }
         for (to, clock) in news {
-            outputs.push_back(self.frame(to, Some(clock), &[], Vec::new()));
+            outputs.push_back(self.frame(to, Some(clock), &[], Vec::new(), false));
         }
     }
 
@@ -174,12 +183,19 @@ impl FrameLedger {
                 bytes += tile.bytes.len();
                 load.push(&tile.bytes[..]);
             }
-            outputs.push_back(self.frame(to, None, &[], load));
+            outputs.push_back(self.frame(to, None, &[], load, true));
         }
     }
 
     /// With no `clock`, the last one is repeated.
-    fn frame(&mut self, to: WorkerId, clock: Option<Time>, events: &[u8], tiles: Vec<&[u8]>) -> WorkerOutput {
+    fn frame(
+        &mut self,
+        to: WorkerId,
+        clock: Option<Time>,
+        events: &[u8],
+        tiles: Vec<&[u8]>,
+        is_urgent: bool,
+    ) -> WorkerOutput {
         let (epoch, colour) = (self.epoch, self.round());
         let channel = &mut self.channels[to as usize];
         if let Some(clock) = clock {
@@ -197,7 +213,7 @@ impl FrameLedger {
         self.account.sent += 1;
         self.account.counters.frames += 1;
         self.account.counters.frame_bytes += bytes.len() as u64;
-        WorkerOutput::Frame { to, bytes }
+        WorkerOutput::Frame { to, bytes, is_urgent }
     }
 }
 

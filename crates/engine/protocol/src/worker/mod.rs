@@ -103,6 +103,12 @@ impl Worker {
         Some((self.machine_of_worker.get(peer as usize)?, *self.ports.get(peer as usize)?))
     }
 
+    /// The one worker whose frame this one must have before it can go on, if there is such a one. While it sleeps, other
+    /// frames need wake it only if they are urgent.
+    pub fn awaited(&self) -> Option<WorkerId> {
+        self.ledger.slowest_neighbour().filter(|_| matches!(self.waiting, Some((Hold::Neighbours, _))))
+    }
+
     pub fn poll_output(&mut self) -> Option<WorkerOutput> {
         self.outputs.pop_front()
     }
@@ -159,7 +165,7 @@ impl Worker {
         self.pacer.note_work(took, finished);
         if finished || (is_correction && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
-            self.ledger.flush(batches, clock, sweep.step, &mut self.outputs);
+            self.ledger.flush(batches, clock, sweep, &mut self.outputs);
         }
         self.sweep = (!finished).then_some(sweep);
         Rest::None

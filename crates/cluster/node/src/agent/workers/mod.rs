@@ -5,7 +5,8 @@ pub(crate) mod trial;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -22,7 +23,7 @@ use super::handle::Handle;
 use crate::os::host_sample::usage_of;
 use crate::transport::relay::{Plan, Relay};
 use crate::transport::scenario_files::ScenarioFiles;
-use crate::transport::shared::{Layout, Segment, Signal};
+use crate::transport::shared::{Layout, Rendezvous, Segment, Signal};
 use crate::transport::{framing, net};
 use crate::worker::Setup;
 
@@ -33,31 +34,23 @@ pub(crate) struct Site {
     pub agent_url: String,
     pub credentials_folder: PathBuf,
     pub credentials: Credentials,
-    pub listen: IpAddr,
-    /// Where the relays' ports begin, for firewalls to know. With `None` the system chooses, and all the agents are on
-    /// this machine.
-    pub first_port: Option<u16>,
+    pub reach: Reach,
 }
 
-impl Site {
-    /// Another run's relay may have the port, or the last epoch's may not yet have let go of it, and then a later one will do.
-    fn listener(&self) -> io::Result<TcpListener> {
-        let Some(first) = self.first_port else { return net::listen((self.listen, 0).into()) };
-        let mut attempts =
-            (first..=u16::MAX).take(MOST_PORTS_TRIED).map(|port| net::listen((self.listen, port).into()));
-        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
-    }
+/// How frames reach the workers of other agents.
+pub(crate) enum Reach {
+    /// All the agents are on this host, and share this folder. Their workers share one segment, and need no relay.
+    Local(PathBuf),
+    /// The relay listens on this port, so that firewalls can know it.
+    Relay(SocketAddr),
+}
 
-    fn layout(&self, assignment: &Assignment, has_other_runs: bool) -> io::Result<Layout> {
-        let workers = assignment.local_workers().len();
-        let in_all = || assignment.machines.iter().map(|&(_, workers)| workers as usize).sum();
-        let on_these_cores = if self.first_port.is_some() { workers } else { in_all() };
-        Ok(Layout {
-            workers,
-            is_crowded: has_other_runs || on_these_cores > std::thread::available_parallelism()?.get(),
-        })
-    }
+/// Another run's relay may have the port, or the last epoch's may not yet have let go of it, and then a later one will do.
+fn listen_from(first: SocketAddr) -> io::Result<TcpListener> {
+    let ports = (first.port()..=u16::MAX).take(MOST_PORTS_TRIED);
+    let mut attempts = ports.map(|port| net::listen((first.ip(), port).into()));
+    let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
 }
 
 pub(crate) struct Workers {
@@ -75,6 +68,8 @@ struct Group {
     ports: Arc<OnceLock<Arc<[u16]>>>,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     tasks: JoinSet<()>,
+    /// Needed until every agent has mapped the segment.
+    rendezvous: Option<Rendezvous>,
 }
 
 impl Drop for Group {
@@ -109,10 +104,11 @@ impl Workers {
     }
 
     /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
-    pub(crate) fn order(&self, epoch: EpochId, order: &Order) {
-        let Some(group) = self.groups.get(&epoch) else { return };
+    pub(crate) fn order(&mut self, epoch: EpochId, order: &Order) {
+        let Some(group) = self.groups.get_mut(&epoch) else { return };
         if let Order::Go { ports } = order {
             group.ports.set(ports.clone()).ok();
+            group.rendezvous = None;
         }
         let frame = Bytes::from(framing::encode(order));
         for orders in &group.orders {
@@ -129,21 +125,63 @@ impl Workers {
         self.groups.remove(&epoch);
     }
 
+    fn layout_for(&self, workers: Range<WorkerId>) -> io::Result<Layout> {
+        let has_other_runs = !self.groups.is_empty();
+        let is_crowded = has_other_runs || workers.len() > std::thread::available_parallelism()?.get();
+        Ok(Layout { first_worker: workers.start, workers: workers.len(), is_crowded })
+    }
+
     fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
-        let (epoch, worker) = (assignment.epoch, assignment.worker);
-        let (layout, listener) =
-            (self.site.layout(assignment, !self.groups.is_empty())?, self.site.listener()?);
+        let ports = Arc::new(OnceLock::new());
+        let (segment, relay_port, rendezvous) = match &self.site.reach {
+            Reach::Local(folder) => {
+                let layout =
+                    self.layout_for(0..assignment.machines.iter().map(|&(_, workers)| workers).sum())?;
+                let name = format!("frames-{}-{}", assignment.epoch.number, assignment.epoch.lineage);
+                let (rendezvous, segment) = Rendezvous::meet(folder, &name, layout)?;
+                (Arc::new(segment), 0, Some(rendezvous))
+            }
+            Reach::Relay(address) => {
+                let segment = Arc::new(Segment::create(self.layout_for(assignment.local_workers())?)?);
+                let listener = listen_from(*address)?;
+                let port = listener.local_addr()?.port();
+                self.start_relay(assignment, segment.clone(), listener, ports.clone())?;
+                (segment, port, None)
+            }
+        };
         let setup = Setup {
             agent_pid: std::process::id(),
             agent_url: self.site.agent_url.clone(),
             credentials_folder: self.site.credentials_folder.clone(),
-            layout,
-            relay_port: listener.local_addr()?.port(),
+            layout: segment.layout,
+            relay_port,
         };
-        let (segment, ports) = (Arc::new(Segment::create(layout)?), Arc::new(OnceLock::new()));
-        let (machines, own_workers) = (assignment.machines.clone(), assignment.local_workers());
-        let plan = Plan { epoch, machines, own_workers, ports: ports.clone() };
-        let relay = Relay::new(plan, segment.clone(), listener, &self.site.credentials)?;
+        Ok(Group {
+            setup,
+            segment,
+            files: Arc::default(),
+            ports,
+            orders: Vec::new(),
+            tasks: JoinSet::new(),
+            rendezvous,
+        })
+    }
+
+    fn start_relay(
+        &self,
+        assignment: &Assignment,
+        segment: Arc<Segment>,
+        listener: TcpListener,
+        ports: Arc<OnceLock<Arc<[u16]>>>,
+    ) -> io::Result<()> {
+        let (epoch, worker) = (assignment.epoch, assignment.worker);
+        let plan = Plan {
+            epoch,
+            machines: assignment.machines.clone(),
+            own_workers: assignment.local_workers(),
+            ports,
+        };
+        let relay = Relay::new(plan, segment, listener, &self.site.credentials)?;
         let (agent, runtime) = (self.agent.clone(), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("relay".into()).spawn(move || {
             if let Err(reason) = relay.run() {
@@ -151,6 +189,6 @@ impl Workers {
                 runtime.spawn(async move { agent.tell(input).await });
             }
         })?;
-        Ok(Group { setup, segment, files: Arc::default(), ports, orders: Vec::new(), tasks: JoinSet::new() })
+        Ok(())
     }
 }

@@ -131,7 +131,7 @@ impl WorkerProcess {
         files: &ScenarioFiles,
         mut orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<()> {
-        let slot = assignment.slot as usize;
+        let slot = self.segment.layout.endpoint_of(assignment.worker);
         writer.write_all(&framing::encode(&self.setup)).await?;
         writer.write_all(&framing::encode_without_blocking(assignment).await?).await?;
         writer.write_all(&framing::encode(&files.ranges)).await?;

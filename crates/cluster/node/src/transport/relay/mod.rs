@@ -50,7 +50,9 @@ pub(crate) struct Relay {
     sockets: PeerSockets,
     endpoint: Endpoint,
     routes: Routes,
-    batches: Batches,
+    /// By the machine that they are for, and by the link that they are to take.
+    collected: Batches,
+    outgoing: Batches,
     /// When the frames that are passing through must go on.
     forward_at: Option<Instant>,
 }
@@ -62,10 +64,25 @@ struct Batches {
 }
 
 impl Batches {
-    fn add(&mut self, machine: u32, packet: Packet) {
+    fn new(machines: usize) -> Self {
+        Self { bytes: vec![Vec::new(); machines], addressees: Vec::new() }
+    }
+
+    /// The caller must add something.
+    fn of(&mut self, machine: u32) -> &mut Vec<u8> {
         let bytes = &mut self.bytes[machine as usize];
         self.addressees.extend(bytes.is_empty().then_some(machine));
-        packet.append_to(bytes);
+        bytes
+    }
+
+    fn drain<E>(&mut self, mut take: impl FnMut(u32, &[u8]) -> Result<(), E>) -> Result<(), E> {
+        for machine in self.addressees.drain(..) {
+            let bytes = &mut self.bytes[machine as usize];
+            take(machine, bytes)?;
+            bytes.clear();
+            bytes.shrink_to(READ_BYTES);
+        }
+        Ok(())
     }
 }
 
@@ -83,7 +100,8 @@ impl Relay {
         Ok(Self {
             sockets: PeerSockets::new(poll.registry(), listener, credentials, plan.epoch, routes.me())?,
             endpoint: Endpoint::new(segment.clone(), segment.layout.relay()),
-            batches: Batches { bytes: vec![Vec::new(); plan.machines.len()], addressees: Vec::new() },
+            collected: Batches::new(plan.machines.len()),
+            outgoing: Batches::new(plan.machines.len()),
             plan,
             poll,
             routes,
@@ -128,26 +146,26 @@ impl Relay {
 
     fn collect(&mut self) -> Result<(), String> {
         let mut result = Ok(());
-        self.endpoint.receive(|packet| match self.routes.first_hop(packet.to) {
-            Some(machine) => self.batches.add(machine, packet),
+        self.endpoint.receive(|packet| match self.routes.machine_of(packet.to) {
+            Some(machine) => packet.append_to(self.collected.of(machine)),
             None => result = Err(format!("a frame is for worker {}, which does not exist", packet.to)),
         });
-        result
+        self.routes.choose(&self.collected.addressees);
+        result.and(self.collected.drain(|machine, bytes| {
+            self.outgoing.of(self.routes.first_hop(machine)).extend_from_slice(bytes);
+            Ok(())
+        }))
     }
 
     fn send(&mut self) -> Result<(), String> {
         self.forward_at = None;
-        for machine in self.batches.addressees.drain(..) {
-            let (address, batch) =
-                (&self.plan.machines[machine as usize].0, &mut self.batches.bytes[machine as usize]);
+        self.outgoing.drain(|machine, batch| {
+            let address = &self.plan.machines[machine as usize].0;
             let port = || self.plan.ports.get()?.get(self.routes.first_worker_of(machine)).copied();
             self.sockets
                 .send(machine, batch, || Some((address.clone(), port()?)))
-                .map_err(|_| broken(address))?;
-            batch.clear();
-            batch.shrink_to(READ_BYTES);
-        }
-        Ok(())
+                .map_err(|_| broken(address))
+        })
     }
 
     fn serve(&mut self, events: &Events, buffer: &mut [u8]) -> Result<(), String> {
@@ -159,7 +177,7 @@ impl Relay {
                     Some(Hop::Slot(slot)) => self.endpoint.queue(slot, packet),
                     Some(Hop::Machine(machine)) => {
                         self.forward_at.get_or_insert_with(|| Instant::now() + FORWARDING_DELAY);
-                        self.batches.add(machine, packet);
+                        packet.append_to(self.outgoing.of(machine));
                     }
                     None => faulty = Some(from),
                 };

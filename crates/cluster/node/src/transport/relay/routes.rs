@@ -1,7 +1,7 @@
 //! Which link a frame takes towards another machine.
 //!
 //! A model with any locality sends to a few machines, and each gets a link of its own. A model with none would have every
-//! machine send a packet to every other at each step. So past those few, the machines are taken as a square grid, and a
+//! machine send a packet to every other at each step. So past a few, the machines are taken as a square grid, and a
 //! frame goes along its row and then along a column. A route never changes, which keeps frames in order.
 
 use std::ops::Range;
@@ -10,7 +10,7 @@ use tidewarp_model::WorkerId;
 
 const MOST_DIRECT_LINKS: usize = 8;
 /// On fewer machines the second hop would cost more than it saves.
-const LEAST_MACHINES_FOR_GRID: usize = 40;
+const LEAST_MACHINES_FOR_GRID: usize = 16;
 
 pub(super) struct Routes {
     me: u32,
@@ -56,19 +56,27 @@ impl Routes {
         if self.own_workers.contains(&to) {
             return Some(Hop::Slot((to - self.own_workers.start) as usize));
         }
-        self.machine_of_worker.get(to as usize).copied().map(Hop::Machine)
+        self.machine_of(to).map(Hop::Machine)
+    }
+
+    pub(super) fn machine_of(&self, worker: WorkerId) -> Option<u32> {
+        self.machine_of_worker.get(worker as usize).copied()
+    }
+
+    /// Chooses routes to any of these machines that have none. They get links of their own only if all of them can.
+    pub(super) fn choose(&mut self, machines: &[u32]) {
+        let new: Vec<u32> =
+            machines.iter().copied().filter(|&it| self.first_hops[it as usize].is_none()).collect();
+        let are_few = self.direct_links + new.len() <= MOST_DIRECT_LINKS;
+        self.direct_links += if are_few { new.len() } else { 0 };
+        for machine in new {
+            self.first_hops[machine as usize] = self.corner(machine).filter(|_| !are_few).or(Some(machine));
+        }
     }
 
     /// For a frame from one of this machine's workers.
-    pub(super) fn first_hop(&mut self, to: WorkerId) -> Option<u32> {
-        let machine = *self.machine_of_worker.get(to as usize)?;
-        if self.first_hops[machine as usize].is_none() {
-            let corner = self.corner(machine).filter(|&corner| corner != machine);
-            self.direct_links += usize::from(corner.is_some());
-            let corner = corner.filter(|_| self.direct_links > MOST_DIRECT_LINKS);
-            self.first_hops[machine as usize] = Some(corner.unwrap_or(machine));
-        }
-        self.first_hops[machine as usize]
+    pub(super) fn first_hop(&self, machine: u32) -> u32 {
+        self.first_hops[machine as usize].unwrap_or(machine)
     }
 
     /// The machine in this one's row and the other's column, unless that is this one or the last row is too short.
@@ -91,11 +99,13 @@ mod tests {
         workers_per_machine[7] = 0;
         for first in (0..198).step_by(2) {
             let mut routes = Routes::new(&workers_per_machine, first..first + 2);
-            let others = (0..198).filter(|to| to / 2 != first / 2);
-            let hops: Vec<_> = others.clone().map(|to| routes.first_hop(to).unwrap()).collect();
-            assert!(hops.iter().all(|&hop| hop != routes.me() && hop != 7));
-            assert!(hops.iter().collect::<BTreeSet<_>>().len() <= 20 + MOST_DIRECT_LINKS);
-            assert!(others.map(|to| routes.first_hop(to).unwrap()).eq(hops), "a route has changed");
+            let others: Vec<u32> = (0..100).filter(|&other| other != routes.me() && other != 7).collect();
+            routes.choose(&others[..4]);
+            routes.choose(&others);
+            let hops: Vec<_> = others.iter().map(|&to| routes.first_hop(to)).collect();
+            assert_eq!(hops[..4], others[..4], "a route has changed");
+            assert!(hops.iter().all(|hop| others.contains(hop)));
+            assert!(hops.iter().collect::<BTreeSet<_>>().len() <= 30);
         }
     }
 }

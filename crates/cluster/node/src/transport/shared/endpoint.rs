@@ -1,10 +1,15 @@
 //! One process's end of the streams to all the others on its machine.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::fence;
+
+use tidewarp_model::WorkerId;
 
 use super::{Segment, Signal};
 use crate::transport::packet::{self, Packet};
 
+const ANY: WorkerId = WorkerId::MAX;
 /// A buffer that a large frame has stretched past this is given back once it is empty.
 const KEPT_BYTES: usize = 256 << 10;
 
@@ -24,6 +29,8 @@ pub(crate) struct Endpoint {
 struct Unsent {
     bytes: Vec<u8>,
     written: usize,
+    /// Whose frames they are, with [`ANY`] if one is urgent.
+    senders: Vec<WorkerId>,
 }
 
 impl Endpoint {
@@ -34,34 +41,63 @@ impl Endpoint {
     }
 
     pub(crate) fn queue(&mut self, receiver: usize, packet: Packet) {
-        let unsent = &mut self.unsent[receiver].bytes;
-        if unsent.is_empty() {
+        let unsent = &mut self.unsent[receiver];
+        if unsent.bytes.is_empty() {
             self.addressees.push(receiver);
         }
-        packet.append_to(unsent);
+        packet.append_to(&mut unsent.bytes);
+        let sender = if packet.is_urgent { ANY } else { packet.from };
+        unsent.senders.extend((unsent.senders.last() != Some(&sender)).then_some(sender));
     }
 
-    /// Writes what fits into each inbox, and signals the workers. Says whether it wrote to the relay, which is left
+    /// Writes what fits into each inbox, and signals the workers that wait for it. Says whether it wrote to the relay, which is left
     /// asleep unless its inbox is filling, so that the caller can choose the moment.
     pub(crate) fn flush(&mut self) -> bool {
         let (segment, mut has_posted) = (&self.segment, false);
         self.addressees.retain(|&receiver| {
-            let (Unsent { bytes, written }, inbox) = (&mut self.unsent[receiver], segment.inbox(receiver));
+            let (Unsent { bytes, written, senders }, inbox) =
+                (&mut self.unsent[receiver], segment.inbox(receiver));
             while let count @ 1.. = inbox.write(self.me, &bytes[*written..]) {
                 *written += count;
             }
             let is_relay = receiver == segment.layout.relay();
             has_posted |= is_relay;
-            if !is_relay || 2 * inbox.used_bytes() > inbox.capacity_bytes() {
+            // Pairs with the fence in `prepare_to_sleep`: either it sees these frames, or this sees whom it awaits.
+            fence(SeqCst);
+            let awaited = segment.awaited(receiver).load(Relaxed);
+            let is_awaited =
+                awaited == ANY || senders.iter().any(|&sender| sender == ANY || sender == awaited);
+            if (is_awaited && !is_relay) || 2 * inbox.used_bytes() > inbox.capacity_bytes() {
                 segment.signal(receiver, Signal::Frames);
             }
             if 2 * *written >= bytes.len() {
                 bytes.drain(..std::mem::take(written));
                 bytes.shrink_to(KEPT_BYTES.max(2 * bytes.len()));
             }
+            if bytes.is_empty() {
+                senders.clear();
+            }
             !bytes.is_empty()
         });
         has_posted
+    }
+
+    pub(crate) fn has_frames(&self) -> bool {
+        self.segment.inbox(self.me).is_readable()
+    }
+
+    /// For a worker. Fails if there is something to do. After this, it is woken by a frame that is urgent or comes from
+    /// `awaited`, or by any frame if that is `None`.
+    pub(crate) fn prepare_to_sleep(&self, awaited: Option<WorkerId>) -> bool {
+        let (inbox, word) = (self.segment.inbox(self.me), self.segment.awaited(self.me));
+        word.store(awaited.unwrap_or(ANY), Relaxed);
+        fence(SeqCst);
+        if inbox.used_bytes() > 0 {
+            // The awaited frame may have come already, behind a record that someone else is still writing.
+            word.store(ANY, Relaxed);
+            fence(SeqCst);
+        }
+        !inbox.is_readable() && self.segment.bell(self.me).prepare_to_sleep()
     }
 
     /// Whether a full inbox has left something to be flushed again.

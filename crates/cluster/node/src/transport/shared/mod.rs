@@ -5,11 +5,13 @@
 
 mod bell;
 mod endpoint;
+mod rendezvous;
 mod ring;
 mod segment;
 
 pub(crate) use bell::Signal;
 pub(crate) use endpoint::Endpoint;
+pub(crate) use rendezvous::Rendezvous;
 pub(crate) use segment::{Layout, Segment};
 
 #[cfg(test)]

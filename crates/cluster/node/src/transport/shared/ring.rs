@@ -66,6 +66,11 @@ impl<'a> Ring<'a> {
         Some(((header >> 32) as usize, &buffer.as_flattened()[..length]))
     }
 
+    /// Whether the next record has been written.
+    pub(super) fn is_readable(self) -> bool {
+        self.word(self.head.load(Relaxed)).load(Acquire) != 0
+    }
+
     /// Includes records that are still being written.
     pub(super) fn used_bytes(self) -> usize {
         self.tail.load(Relaxed).saturating_sub(self.head.load(Relaxed)) as usize * WORD

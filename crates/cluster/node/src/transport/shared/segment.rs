@@ -6,20 +6,24 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::event::{EventfdFlags, eventfd};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, ftruncate, memfd_create};
 use serde::{Deserialize, Serialize};
+use tidewarp_model::WorkerId;
 
 use super::bell::{Bell, Signal};
 use super::ring::{CONTROL_WORDS, Ring};
 
 /// Each bell has a cache line to itself.
 const BELL_WORDS: usize = 16;
+const RELAY_INBOX_BYTES: usize = 512 << 10;
 /// An inbox is written all the way round, so a large one drives the tiles out of a cache that many workers share.
 const CROWDED_INBOX_BYTES: usize = 128 << 10;
-const INBOX_BYTES: usize = 512 << 10;
+const INBOX_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Layout {
+    /// Workers are endpoints in order, from this one.
+    pub first_worker: WorkerId,
     pub workers: usize,
     /// Whether the workers take turns on the machine's cores.
     pub is_crowded: bool,
@@ -31,6 +35,11 @@ impl Layout {
         self.workers
     }
 
+    /// Where frames for a worker go first.
+    pub(crate) fn endpoint_of(self, worker: WorkerId) -> usize {
+        (worker.wrapping_sub(self.first_worker) as usize).min(self.relay())
+    }
+
     fn bell_bytes(self) -> usize {
         (self.workers + 1) * BELL_WORDS * size_of::<u32>()
     }
@@ -40,7 +49,7 @@ impl Layout {
         let words = |bytes| CONTROL_WORDS + bytes / size_of::<u64>();
         let of_worker = words(if self.is_crowded { CROWDED_INBOX_BYTES } else { INBOX_BYTES });
         8 + of_worker * endpoint.min(self.workers)
-            + words(INBOX_BYTES) * endpoint.saturating_sub(self.workers)
+            + words(RELAY_INBOX_BYTES) * endpoint.saturating_sub(self.workers)
     }
 
     fn bytes(self) -> usize {
@@ -58,17 +67,25 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub(crate) fn create(layout: Layout) -> io::Result<Self> {
-        let file = memfd_create("tidewarp-frames", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        Self::open(layout, [Self::create_file("tidewarp-frames", layout)?, Self::create_waker()?])
+    }
+
+    pub(super) fn create_file(name: &str, layout: Layout) -> io::Result<OwnedFd> {
+        let file = memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         ftruncate(&file, layout.bytes() as u64)?;
         fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
-        Self::open(layout, [file, eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?])
+        Ok(file)
+    }
+
+    pub(super) fn create_waker() -> io::Result<OwnedFd> {
+        Ok(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)
     }
 
     /// Takes the [`Segment::descriptors`] of a segment that another process has created.
     pub(crate) fn open(layout: Layout, [file, relay_waker]: [OwnedFd; 2]) -> io::Result<Self> {
         let memory = MmapOptions::new().map_raw(&file)?;
-        if memory.len() != layout.bytes() {
-            return Err(io::Error::other("the shared memory is not of the size that was announced"));
+        if memory.len() != layout.bytes() || !fcntl_get_seals(&file)?.contains(SealFlags::SHRINK) {
+            return Err(io::Error::other("the shared memory is not what was announced"));
         }
         Ok(Self { layout, memory, file, relay_waker })
     }
@@ -96,6 +113,11 @@ impl Segment {
     /// Whether a worker has given the relay frames that it has not yet sent.
     pub(crate) fn has_posted(&self, worker: usize) -> &AtomicU32 {
         &self.atomics().0[worker * BELL_WORDS + 1]
+    }
+
+    /// The worker whose frames are to wake this one, or `u32::MAX` for any.
+    pub(super) fn awaited(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 2]
     }
 
     /// When the oldest of those frames was posted, in nanoseconds on the machine's clock, or 0.

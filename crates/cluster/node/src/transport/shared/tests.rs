@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Endpoint, Layout, Segment, Signal};
+use super::{Endpoint, Layout, Segment};
 use crate::transport::packet::Packet;
 
 const SENDERS: u32 = 5;
@@ -16,7 +16,7 @@ fn frame(sender: u32, number: u32) -> Vec<u8> {
 /// The receiver sleeps with no timeout, so a lost wake-up would hang it.
 #[test]
 fn each_senders_frames_arrive_whole_and_in_order() {
-    let layout = Layout { workers: SENDERS as usize + 1, is_crowded: true };
+    let layout = Layout { first_worker: 0, workers: SENDERS as usize + 1, is_crowded: true };
     let segment = Arc::new(Segment::create(layout).unwrap());
     std::thread::scope(|scope| {
         for from in 1..=SENDERS {
@@ -26,7 +26,7 @@ fn each_senders_frames_arrive_whole_and_in_order() {
                 let mut endpoint =
                     Endpoint::new(Segment::open(layout, descriptors).unwrap().into(), from as usize);
                 for number in 0..FRAMES {
-                    endpoint.queue(0, Packet { from, to: 0, frame: &frame(from, number) });
+                    endpoint.queue(0, Packet { from, to: 0, is_urgent: false, frame: &frame(from, number) });
                     endpoint.flush();
                 }
                 while endpoint.is_blocked() {
@@ -38,10 +38,13 @@ fn each_senders_frames_arrive_whole_and_in_order() {
         let (mut endpoint, bell) = (Endpoint::new(segment.clone(), 0), segment.bell(0));
         let mut received = [0; SENDERS as usize];
         while received != [FRAMES; SENDERS as usize] {
-            if bell.prepare_to_sleep() {
+            let awaited =
+                (1..).zip(received).filter(|&(_, count)| count < FRAMES).min_by_key(|&(_, count)| count);
+            if endpoint.prepare_to_sleep(awaited.map(|(sender, _)| sender)) {
                 bell.sleep(None);
             }
-            if bell.take().has(Signal::Frames) {
+            bell.take();
+            if endpoint.has_frames() {
                 endpoint.receive(|packet| {
                     let number = &mut received[packet.from as usize - 1];
                     assert!(packet.frame == frame(packet.from, *number), "frame {number} of {}", packet.from);
