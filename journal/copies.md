@@ -25,8 +25,10 @@ Pairs shift when a machine leaves, and old pieces stay where they are, so the 1%
 Copies in two zones are of little use if etcd's majority is in one. But each agent knows only its own zone, and the voters
 must be agreed before there is an etcd to agree in. Naming every host's zone in `--hosts` would settle that at once, but
 a scheduler seldom knows them all. Instead the supervisors tell each other their zones, and once all hosts have just been heard,
-they change the voters by the path that already exists for a declaration of dead hosts. Its proof carries over, and so does its
-price: the record is lost once, usually while it is still empty. The supervisors' simulator checks that etcd then outlives any zone.
+they change the voters by the path that already exists for a declaration of dead hosts. At first the old voters could form an etcd while they waited, on the guess
+that the declaration's proof carried over. The supervisors' simulator then found two etcds at once (seed 854). That proof assumes that the
+old voters do not come back with empty disks where they cannot reach the rest, and here no operator has promised that. So a host with a
+zone founds no etcd before the change, and the price is that the first start needs every listed host.
 
 ## Holders are found, not remembered
 

@@ -118,6 +118,9 @@ impl Supervision {
         if !voter_set.awaited().is_empty() {
             return Error::Silent(self.names(voter_set.awaited())).to_string();
         }
+        if voter_set.is_first() && self.settings.zone.is_some() {
+            return "with zones, etcd first forms once every listed host is up or declared dead".into();
+        }
         let (majority, voters) = (voter_set.majority(), self.names(voter_set.voters()).join(", "));
         format!(
             "etcd needs {majority} of these hosts: {voters}; if they are gone for good, declare them dead"

@@ -121,7 +121,7 @@ impl Supervisor {
 
     /// Once every host has named a zone, the voters are spread over them.
     pub fn in_zone(mut self, zone: Option<String>) -> Self {
-        if let Some(zone) = zone.filter(|_| self.me < self.hosts) {
+        if self.me < self.hosts {
             self.zones.note(Duration::ZERO, self.me, zone);
         }
         self
@@ -156,6 +156,9 @@ impl Supervisor {
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.heard.retain(|_, (at, _)| now < *at + FRESH);
+        if self.awaits_zones() && self.hosts == 1 {
+            self.adopt(now, self.zones.proposal(&self.voter_set));
+        }
         if self.voter_set.voters().contains(&self.me) && !self.is_serving(now) {
             self.advance(now);
             self.ask(self.voter_set.voters() | self.voter_set.awaited());
@@ -163,11 +166,8 @@ impl Supervisor {
             member.doubted_since = None;
         }
         if now >= self.next_gossip {
-            if self.zones.of(self.me).is_some()
-                && self.voter_set.voters().contains(&self.me)
-                && self.voter_set.rank().0 == 0
-            {
-                self.ask(self.zones.whom_to_ask(self.hosts, &self.voter_set));
+            if self.awaits_zones() && self.voter_set.voters().contains(&self.me) {
+                self.ask((0..self.hosts).collect());
             }
             self.next_gossip = now + GOSSIP;
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
@@ -188,11 +188,11 @@ impl Supervisor {
                 self.actions.push_back(Action::Remember(self.voter_set.clone()));
             }
         }
-        if let Some(zone) = report.zone.filter(|_| report.from < self.hosts) {
-            self.zones.note(now, report.from, zone);
+        if report.from < self.hosts && report.from != self.me {
+            self.zones.note(now, report.from, report.zone);
         }
-        if let Some(spread) = self.zones.proposal(now, self.me, self.hosts, &self.voter_set) {
-            self.adopt(now, spread);
+        if self.awaits_zones() && self.zones.unheard(now, self.me, self.hosts).is_empty() {
+            self.adopt(now, self.zones.proposal(&self.voter_set));
             return self.ask((0..self.hosts).collect());
         }
         if let (Phase::Offering { identity, .. }, Standing::Member { founders, .. }) =
@@ -291,6 +291,9 @@ impl Supervisor {
             self.phase = Phase::Joining { identity, via, since: now, consulting: true };
             return self.actions.push_back(Action::Consult { asker: identity, via, change: None });
         }
+        if self.awaits_zones() {
+            return;
+        }
         let Phase::Offering { identity, majority_since } = &mut self.phase else { return };
         let identity = *identity;
         let mut offers = BTreeMap::from([(self.me, identity)]);
@@ -354,6 +357,10 @@ impl Supervisor {
 
     fn ask(&mut self, hosts: BTreeSet<HostId>) {
         self.actions.extend(hosts.into_iter().filter(|&host| host != self.me).map(Action::Ask));
+    }
+
+    fn awaits_zones(&self) -> bool {
+        self.voter_set.is_first() && self.zones.of(self.me).is_some()
     }
 
     fn is_serving(&self, now: Duration) -> bool {

@@ -24,23 +24,29 @@ impl VoterSet {
         Self { serial: self.serial.saturating_add(1), voters: choose_voters(&living), awaited: living }
     }
 
-    /// A successor to the first voters that would outlive any one zone, if they would not and others would.
-    pub(super) fn spread_over(&self, zones: &BTreeMap<HostId, String>) -> Option<Self> {
+    pub fn is_first(&self) -> bool {
+        self.serial == 0
+    }
+
+    /// The successor to the first voters. They stay, unless they would not outlive every zone and others would.
+    pub(super) fn spread_over(&self, zones: &BTreeMap<HostId, Option<&str>>) -> Self {
         let outlives_any_zone = |voters: &BTreeSet<HostId>| {
             let fellows = |voter| voters.iter().filter(|other| zones[other] == zones[voter]).count();
             voters.iter().all(|voter| 2 * fellows(voter) < voters.len())
         };
-        if self.serial > 0 || outlives_any_zone(&self.voters) {
-            return None;
-        }
         // Each zone's first host, then each zone's second, and so on.
         let mut hosts: Vec<HostId> = zones.keys().copied().collect();
         hosts
             .sort_by_cached_key(|host| zones.range(..host).filter(|(_, zone)| **zone == zones[host]).count());
-        let choices =
-            [5, 3].into_iter().filter_map(|count| Some(hosts.get(..count)?.iter().copied().collect()));
-        let voters = choices.into_iter().find(outlives_any_zone)?;
-        Some(Self { serial: 1, voters, awaited: hosts.into_iter().collect() })
+        // A host with no zone may found an etcd on the first voters at any time.
+        let counts = [5, 3].into_iter().filter(|_| zones.values().all(Option::is_some));
+        let others = counts.filter_map(|count| Some(hosts.get(..count)?.iter().copied().collect()));
+        let voters = [self.voters.clone()].into_iter().chain(others).find(outlives_any_zone);
+        Self {
+            serial: 1,
+            voters: voters.unwrap_or(self.voters.clone()),
+            awaited: hosts.into_iter().collect(),
+        }
     }
 
     pub fn voters(&self) -> &BTreeSet<HostId> {
