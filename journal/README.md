@@ -19,6 +19,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
 | [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
+| [relay](relay.md) | How can the cost of frames follow machines, and not pairs of workers? |
 | [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |

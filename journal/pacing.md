@@ -82,3 +82,31 @@ History, unsaved rows and socket buffers get what is left of 70% of the budget a
 runs only events at GVT. If it is far over, or GVT is waiting for it, it undoes the further half of its work and remembers
 the shorter reach. With a 32 MiB budget and uneven PHOLD, a worker reached 1,522 MiB in 3 s with `--pacing off`, 30 MiB with
 the budget alone, and 16 MiB by default.
+
+## After the new borders and the relay
+
+With [no short link on a border](borders.md), chains of corrections became rare, and the narrow window that had contained them only made
+everyone wait for the slowest round. These are single runs, with `--balancer none`.
+
+| a quarter | seconds | committed |
+|---|---|---|
+| 4 steps + 3 rounds, as before | 14.0 | 0.94 |
+| 10 steps + 5 rounds | 12.4 | 0.94 |
+| 34 steps + 5 rounds | 12.4 | 0.95 |
+| the same, with step 16 s and lead 4 | 12.5 | 0.82 |
+| the same, with step 24 s and lead 3 | 19.4 | 0.77 |
+
+A wide window is ruinous for a model with no locality, where neighbours' clocks hold nobody back: only 12 to 40% of its work committed.
+So **the window widens, up to five times, while under 12% of a round's work is undone**, and narrows twice as fast when more is. Widening
+up to ten times gave 18.0 s against 18.7 and 19.7 s on 100 noisy machines, which we took for noise.
+
+**A wrong guess.** Workers now wait mostly for neighbours, so we expected a longer step or lead to hide the latency. On 100 machines
+it did not. A step of 16 s with a lead of 3 took 9.1 s against the controller's 9.2 s. On a noisy cluster a lead of 6 took 23.4 s against
+16.0 s. Allowing 10% to be undone instead of 5% took 17.3 s, in a night that also had a recovery. The cliff is still on the long side.
+
+We also tried halving the share that may be undone, since an undone event costs about six committed ones. With all cores busy the
+shorter steps lose more to memory traffic than they save ([event-cost.md](event-cost.md)), so that was taken back.
+
+The first step is now an eighth of the typical delay, and doubles while almost nothing is undone. A step that is too long takes far
+longer to find out than one that is too short. At most sixteen workers wait on any one's clock, which is what bounds the frames that
+carry only a clock when there is no locality.

@@ -10,6 +10,8 @@ with `city.intersections` and `demand.trips` set as stated.
 
 ## Between workers
 
+Workers no longer have sockets: see [relay.md](relay.md). What this section says of connections now holds for the links between relays.
+
 One thread does both the simulation and its sockets. A frame is one TLS record and one `writev`. A read that leaves room in
 the buffer ends the draining, which saves the call that would only say "nothing more". Short sleeps use `ppoll`, since
 `epoll_wait` rounds up to a millisecond. There are no keep-alives: a write that goes unacknowledged for 5 s breaks the channel.
