@@ -51,24 +51,28 @@ fn clients_carry_on_at_the_same_row_when_their_agent_is_killed_or_frozen() {
 }
 
 #[test]
-fn a_cluster_takes_one_run_at_a_time_and_resumes_a_stopped_one() {
+fn a_cluster_queues_a_second_run_and_resumes_a_stopped_one() {
     let rig = Rig::new();
     let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
     let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out first", machines.through(0)));
     rig.wait_for_parts(&mut run, "first", 1);
-    let second = format!("run {PHOLD} --workers 4 {} --out second", machines.through(1));
-    rig.start(&second).exits_with(2).says("busy");
+    let second = format!("run {PHOLD} --workers 4 --runs-at-once 1 {} --out second", machines.through(1));
+    let mut second = rig.start(&second);
+    let list = format!("runs {}", machines.through(2));
+    second.wait_until("a place in the queue", || rig.ok(&list).contains("queued").then_some(()));
 
     let mut follower = rig.start("follow first");
     run.interrupt();
     let printed = follower.exits_with(3).says("interrupted").stdout.lines().count() as u64;
     assert_eq!(printed, 1 + rig.summary("first").rows["events"]);
 
-    rig.ok(&second);
+    second.exits_with(0);
     rig.assert_results("second", &expected);
     rig.ok("resume first --workers 5");
     rig.assert_results("first", &expected);
     assert!(rig.ok(&format!("status {}", machines.through(2))).contains("is finished"));
+    rig.ok("delete first second");
+    assert!(rig.ok(&list).contains("no runs"));
 }
 
 #[test]
