@@ -7,7 +7,9 @@ use tidewarp_model::{Changes, Journal, JournalMark, Model, prefetch};
 
 use crate::envelope::Envelope;
 
-const CHUNK_ENTRIES: usize = 256;
+const MOST_CHUNK_ENTRIES: usize = 256;
+/// The open chunk counts as history even when it is empty, so it must be small beside the least room in any budget.
+const MOST_CHUNK_BYTES: usize = 128 << 10;
 /// How far ahead of the writes the log is brought into the cache.
 const LOOK_AHEAD_BYTES: usize = 512;
 
@@ -31,7 +33,7 @@ pub type Entry<M> = Done<<M as Model>::Event, <M as Model>::State>;
 pub type Position = u64;
 
 struct Chunk<M: Model> {
-    entries: Box<[Entry<M>; CHUNK_ENTRIES]>,
+    entries: Box<[Entry<M>]>,
     journal: Journal<M>,
 }
 
@@ -48,6 +50,13 @@ pub struct Log<M: Model> {
 }
 
 impl<M: Model> Log<M> {
+    /// A power of two, so that a position is cheap to split.
+    const CHUNK_ENTRIES: usize = match MOST_CHUNK_BYTES / size_of::<Entry<M>>() {
+        0 => 1,
+        MOST_CHUNK_ENTRIES.. => MOST_CHUNK_ENTRIES,
+        fitting => 1 << fitting.ilog2(),
+    };
+
     pub fn new() -> Self {
         Self { full: VecDeque::new(), open: Self::new_chunk(), spare: Vec::new(), end: 1, bytes: 0 }
     }
@@ -125,17 +134,18 @@ impl<M: Model> Log<M> {
     }
 
     fn new_chunk() -> Chunk<M> {
-        Chunk { entries: bytemuck::zeroed_box(), journal: Journal::default() }
+        Chunk { entries: bytemuck::zeroed_slice_box(Self::CHUNK_ENTRIES), journal: Journal::default() }
     }
 
     /// Its place among the full chunks, or their number if it is in the open one.
     fn chunk_index(&self, position: Position) -> usize {
-        self.full.len() - (self.end / CHUNK_ENTRIES as u64 - position / CHUNK_ENTRIES as u64) as usize
+        let entries = Self::CHUNK_ENTRIES as u64;
+        self.full.len() - (self.end / entries - position / entries) as usize
     }
 
     #[inline(always)]
     fn offset(position: Position) -> usize {
-        (position % CHUNK_ENTRIES as u64) as usize
+        (position % Self::CHUNK_ENTRIES as u64) as usize
     }
 }
 
