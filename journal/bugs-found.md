@@ -136,6 +136,16 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
    to the receipts of its last checkpoint, whose state its successor had by then replaced and deleted. That manifest could never
    have been published. A coordinator that has been still for a second now reads the record before it acts again.
 
+### After the kernel's memory was rearranged
+
+1. **A worker with large states and a tight budget ran one event for each round of GVT** (seeds 7,017,145 and 7,017,670, "the cluster
+   is stuck"). A chunk of the log had 256 entries whatever their size, and the open chunk counts as history. With states of 8 KiB that
+   was 2.1 MB, in a room of 1.7 MB, so a worker with no history at all was over its budget and retreated at every poll. Each run took
+   50 to 70 s, and a queue of them outlasted the checker's wait. The first guess, that the step had collapsed, was wrong: it was
+   growing. A chunk now has at most 128 KiB, or one entry, and the same runs take about 3.5 s. No answer was wrong.
+2. **A seed did not always replay exactly** (found by replaying 7,017,670 twice). The padding that aligns a tile's cells depends on
+   their address, and was counted in the tile's bytes, which go into reports. The whole allocation is now counted, whose size is fixed.
+
 ### Seen, and not fixed
 
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of

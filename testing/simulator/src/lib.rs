@@ -19,7 +19,7 @@ mod world;
 
 pub use campaign::{Campaign, Failure, try_seed};
 pub use marks::{Ending, Mark, Stop};
-pub use models::Subject;
+pub use models::{Stress, Subject};
 pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, Plan, PlannedFault};
 pub use recording::Recording;
 pub use script::{Hop, Script, Unscripted};

@@ -124,7 +124,8 @@ impl<M: Model> Lps<M> {
 
     /// Returns the memory of queues that have drained, and gives the bytes still in use.
     pub fn shrink(&mut self) -> usize {
-        let mut bytes = size_of_val(&*self.records) + size_of_val(&*self.cells) + size_of_val(&*self.queues);
+        let cells = self.cells.capacity() * size_of::<M::Cell>();
+        let mut bytes = size_of_val(&*self.records) + cells + size_of_val(&*self.queues);
         for queue in self.queues.iter_mut().flatten() {
             if queue.capacity() > 4 * queue.len() + 4 {
                 queue.shrink_to(2 * queue.len());

@@ -81,6 +81,7 @@ impl Default for Prefetcher {
 }
 
 /// `count` values that begin a cache line, if their size allows it, after as many more as it takes to get there.
+/// Its length depends on its address, so measure it by its capacity, which does not.
 pub fn aligned_vec<T: Clone>(value: T, count: usize) -> Vec<T> {
     let most_padding = CACHE_LINE.checked_div(size_of::<T>()).unwrap_or(0).saturating_sub(1);
     let mut values = Vec::<T>::with_capacity(most_padding + count);

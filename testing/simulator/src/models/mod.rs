@@ -6,7 +6,7 @@ mod truth;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use stress::Stress;
+pub use stress::Stress;
 use tidewarp_kernel::Simulation;
 use tidewarp_model::{Model, Scenario, Time};
 use tidewarp_phold::Phold;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Unscripted, simulate};
+use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Stress, Subject, Unscripted, simulate};
 
 use crate::wire::{finish, quiet_plan};
 
@@ -103,4 +103,29 @@ fn blackouts_that_once_failed_pass() {
     {
         simulate(Plan::draw(seed), &mut Unscripted, false);
     }
+}
+
+/// Three LPs of 8 KiB, each a tile that takes half of a worker's budget, and a few dozen events.
+fn large_states() -> Subject {
+    Subject::of::<Stress<1024>>(
+        "seed = 1\nlps = 3\ntile_bits = 0\nstart = 0\nend = 1000\nlongest_delay = 100\necho_rows = 0\n\
+         doom = 1000\ntile_bytes = 8_000_000",
+    )
+}
+
+#[test]
+fn large_states_with_little_history_do_not_make_a_worker_retreat() {
+    let mut plan = Plan { subject: large_states(), ..quiet_plan(1) };
+    plan.settings.step = None;
+    let marks = finish(plan, &mut Unscripted).marks;
+    assert!(!marks.contains_key(&Mark::Retreat), "{marks:?}");
+}
+
+/// Footprints are sent in reports, so a seed would not replay exactly if they did.
+#[test]
+fn a_footprint_does_not_depend_on_addresses() {
+    let simulation = large_states().simulation;
+    let mut kernels: Vec<_> = (0..64).map(|_| simulation.clone().kernel(0, vec![0; 3])).collect();
+    kernels.iter_mut().for_each(|kernel| kernel.create(0));
+    assert!(kernels.iter().all(|kernel| kernel.footprint().total == kernels[0].footprint().total));
 }

@@ -125,7 +125,7 @@ impl<Guide> TileConstants<Guide> {
 
     /// The heap memory, without the guide's.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.spans) + size_of_val(&*self.approaches) + size_of_val(&*self.exits)
+        size_of_val(&*self.spans) + size_of_val(&*self.approaches) + self.exits.capacity() * size_of::<Exit>()
     }
 }
 
