@@ -135,6 +135,17 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
 9. **A paused coordinator wrote a manifest whose pieces were gone** (seed 2,527, when a change to saving shifted the timing). It woke
    to the receipts of its last checkpoint, whose state its successor had by then replaced and deleted. That manifest could never
    have been published. A coordinator that has been still for a second now reads the record before it acts again.
+10. **A coordinator stopped a run for lack of pieces that healthy machines held** (5 of 100,000 seeds, all with a patience of 3 s).
+    Nothing was lost. The patience ran out while the fault was the coordinator's own, in three ways:
+    - Its enrolment had left out machines that were alive, because of a cut that had since healed (seed 7,024,691) or of its own
+      slow network (7,094,067).
+    - It was cut off and had abdicated, but took up its office again before a successor was ready (7,026,645 and 7,050,392).
+    - It was cut off and nobody challenged it, because the rest still followed its predecessor, which had lost the register and
+      takes six seconds to resign (7,022,416).
+
+    A shortage is now borne for up to 15 s more if a living machine was left out, or if the office has lately changed hands or been
+    claimed by a better connected agent (`Stage::benefit_of_doubt`). There is a limit because a lasting partial partition must still
+    end in a stop. So a coordinator whose network stays too slow to enrol anyone for longer than that can still stop a run.
 
 ### After the kernel's memory was rearranged
 

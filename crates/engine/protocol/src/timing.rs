@@ -29,6 +29,8 @@ pub const DEFERENCE: Duration = ms(400);
 pub const ABDICATION: Duration = ms(2500);
 /// A coordinator that cannot reach the register for this long resigns, so that its agents look for another.
 pub const RESIGNATION: Duration = ms(6000);
+/// How long agents may take to leave a deposed coordinator and challenge the next, or to challenge one again.
+pub const SUCCESSION: Duration = ms(9000);
 /// How long hosts have to show which build they run.
 pub const ROLL_CALL: Duration = ms(1000);
 pub const REGISTER_RETRY: Duration = ms(100);
@@ -96,6 +98,8 @@ pub const REST_AFTER_FAILURE: Duration = ms(100);
 pub const BURST: Duration = ms(1000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
+/// Added to a run's patience while the shortage may be only in the coordinator's own view.
+pub const BENEFIT_OF_DOUBT: Duration = ms(15_000);
 /// How long after leaving out a living machine the saved runs are checked again.
 pub const RECHECK: Duration = ms(10_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
@@ -150,6 +154,11 @@ const _: () = {
         "a challenge can be answered at a second try"
     );
     assert!(fits(&[CHALLENGE, HEARTBEAT, HEARTBEAT], ABDICATION), "a successor can take over");
+    assert!(
+        fits(&[RESIGNATION, CHALLENGE, LEADER_SILENCE, CHALLENGE], SUCCESSION),
+        "the agents of a deposed coordinator can make themselves known"
+    );
+    assert!(fits(&[SUCCESSION, ABDICATION], BENEFIT_OF_DOUBT), "one of them can then take over");
     assert!(fits(&[ABDICATION], RESIGNATION), "abdication is not mistaken for a lost register");
     assert!(
         fits(&[TICK], OWN_PAUSE) && fits(&[OWN_PAUSE, HURRIED_HEARTBEAT, TICK], MEMBER_SILENCE),

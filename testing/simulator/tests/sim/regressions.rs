@@ -129,3 +129,21 @@ fn a_footprint_does_not_depend_on_addresses() {
     kernels.iter_mut().for_each(|kernel| kernel.create(0));
     assert!(kernels.iter().all(|kernel| kernel.footprint().total == kernels[0].footprint().total));
 }
+
+/// When the first fault cuts off a follower and the second the coordinator, the follower may take office with nobody to
+/// hear it, while the rest follow the old coordinator for longer than the run's patience.
+#[test]
+fn a_lone_successor_does_not_stop_a_run_that_the_rest_hold() {
+    let planned = |fault, milliseconds| PlannedFault {
+        after: None,
+        delay: Duration::from_millis(milliseconds),
+        fault,
+        may_follow_finish: true,
+    };
+    for seed in 0..300 {
+        let mut plan = quiet_plan(seed);
+        (plan.cluster.machines, plan.settings.patience) = (4, Duration::from_secs(3));
+        plan.faults = vec![planned(Fault::CutFromPeers, 3000), planned(Fault::CutFromRegister, 2000)];
+        simulate(plan, &mut Unscripted, false);
+    }
+}

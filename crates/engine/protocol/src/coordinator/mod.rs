@@ -89,10 +89,14 @@ impl Coordinator {
         predecessor: Option<Address>,
         outbox: &mut Outbox,
     ) -> Self {
+        let mut roster = Roster::new(now, config, predecessor);
+        if record.term > 1 {
+            roster.note_contest(now);
+        }
         let coordinator = Self {
             record,
             budget_bytes: config.budget_bytes,
-            roster: Roster::new(now, config, predecessor),
+            roster,
             queue: Queue::default(),
             telemetry: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -424,6 +428,10 @@ impl Coordinator {
 
     /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
     fn face_challenge(&mut self, now: Duration, recorded: &Record) {
+        // A challenge counts as a contest even if a write that is due anyway will answer it.
+        if recorded.challenge.is_some_and(|reach| reach as usize > self.roster.alive().len()) {
+            self.roster.note_contest(now);
+        }
         let is_latest = self.record.revision == recorded.revision;
         let Some(reach) = recorded.challenge.filter(|_| is_latest) else {
             self.abdicating_until = None;

@@ -42,7 +42,8 @@ impl RepairJob {
             format!("the run could not be repaired, because {end}"),
         );
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
-        let has_waited = self.lost_since.is_some_and(|since| context.now >= since + self.patience);
+        let patience = self.patience + self.stage.benefit_of_doubt(context);
+        let has_waited = self.lost_since.is_some_and(|since| context.now >= since + patience);
         match end {
             EpochEnd::Shortage(reason) if reason.is_loss() && has_waited => self.give_up(reason, context),
             _ => context.events.push(JobEvent::RepairFailed(end)),

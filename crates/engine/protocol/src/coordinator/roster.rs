@@ -21,6 +21,8 @@ pub struct Roster {
     machines: BTreeMap<Address, Machine>,
     last_arrival: Duration,
     last_tick: Duration,
+    /// Until then, the machines that it does not hear may be following or choosing another coordinator.
+    contested_until: Duration,
     has_changed: bool,
     /// When to act as if it had, because a machine that was left out may be reachable by then.
     recheck_at: Option<Duration>,
@@ -72,6 +74,7 @@ impl Roster {
             machines: BTreeMap::new(),
             last_arrival: now,
             last_tick: now,
+            contested_until: now,
             has_changed: false,
             recheck_at: None,
             changed_runs: BTreeSet::new(),
@@ -198,6 +201,16 @@ impl Roster {
     /// A machine that is alive was left out of an epoch. No heartbeat will show when the cause has gone.
     pub fn note_exclusion(&mut self, now: Duration) {
         self.recheck_at.get_or_insert(now + timing::RECHECK);
+    }
+
+    /// The office has just changed hands, or is claimed by an agent that reaches more machines.
+    pub fn note_contest(&mut self, now: Duration) {
+        self.contested_until = now + timing::SUCCESSION;
+    }
+
+    /// Whether machines that seem to be missing may be well, and about to replace this coordinator.
+    pub fn is_contested(&self, now: Duration) -> bool {
+        now < self.contested_until && self.known().any(|machine| self.heartbeat(machine).is_none())
     }
 
     /// Whether any machine has come or gone since the last call.

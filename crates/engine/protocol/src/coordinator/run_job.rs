@@ -237,7 +237,8 @@ impl RunJob {
             }
             EpochEnd::Shortage(reason) => {
                 self.is_cramped |= matches!(reason, StopReason::NoRoom(_));
-                let may_wait = now < *setbacks.short_since.get_or_insert(now) + patience;
+                let since = *setbacks.short_since.get_or_insert(now);
+                let may_wait = now < since + patience + self.stage.benefit_of_doubt(context);
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
             }
             EpochEnd::Fatal(reason) => Err(reason),

@@ -7,6 +7,7 @@ use tidewarp_checkpoint::{EpochId, HistoryId};
 use super::context::JobContext;
 use super::epoch::Epoch;
 use super::recovery::{Needs, Recovery};
+use crate::timing;
 
 #[expect(clippy::large_enum_variant, reason = "there are only a few")]
 pub enum Stage {
@@ -22,6 +23,14 @@ impl Stage {
             Self::Recovering(recovery) => Some(recovery.epoch),
             Self::Active(epoch) => Some(epoch.id()),
         }
+    }
+
+    /// How much longer than the run's patience to bear a shortage that this stage has met. A stop needs a user to undo
+    /// it, so it is put off while the fault may be the coordinator's own, which another try or a successor would cure.
+    pub fn benefit_of_doubt(&self, context: &JobContext) -> Duration {
+        let is_in_doubt = context.roster.is_contested(context.now)
+            || matches!(self, Self::Recovering(recovery) if recovery.has_left_out(context.roster));
+        if is_in_doubt { timing::BENEFIT_OF_DOUBT } else { Duration::ZERO }
     }
 
     /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.

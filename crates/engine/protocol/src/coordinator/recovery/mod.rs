@@ -20,6 +20,7 @@ use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId};
 use tidewarp_model::hash::mix;
 
 use super::context::{EpochEnd, JobContext, JobEvent};
+use super::roster::Roster;
 use crate::{ToAgent, ToCoordinator, timing};
 
 pub struct Recovery {
@@ -79,6 +80,13 @@ impl Recovery {
         {
             self.step = Step::Failed(reason);
         }
+    }
+
+    /// Whether what it has found omits a machine that is alive.
+    pub fn has_left_out(&self, roster: &Roster) -> bool {
+        let Step::Fetching { findings, .. } = &self.step else { return false };
+        let enrolled: BTreeSet<_> = findings.machines.iter().map(|machine| &machine.address).collect();
+        roster.alive().iter().any(|(machine, _)| !enrolled.contains(machine))
     }
 
     /// Gives what it has found, once that is everything, and again at each call.
