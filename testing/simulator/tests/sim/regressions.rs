@@ -70,6 +70,8 @@ fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
             may_follow_finish: true,
         };
         plan.faults = vec![planned(Fault::OtherRun, 480), planned(fault, 5)];
+        // The seed ends as soon as the first run is repaired, and the marks show how far the other had come.
+        plan.awaits_other_runs = false;
         let marks = finish(plan, &mut Unscripted).marks;
         assert!(
             marks.contains_key(&Mark::OtherRunSaved) && !marks.contains_key(&Mark::OtherRunFinished),
