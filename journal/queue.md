@@ -49,3 +49,9 @@ in each way.
 A quarter of the seeds submit and delete other runs among their faults, and all draw how many may run at once. The checker
 demands that no more than that many have started, that a run is not left queued while there is room, and that every other run
 ends too. Before, a seed was over as soon as the watched run was.
+
+## A first measurement on 100 machines
+
+Four nights with different seeds, two at a time on all machines, gave 358 nights an hour. That is 0.91x what one after another gave on
+400 workers, with the same digests. It is one short trial, before the later work on the kernel. Side by side on fewer machines has not
+been run, but a night on 50 machines takes 13.5 s against 9.2 s on 100, which would be 1.36x.

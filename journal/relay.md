@@ -39,7 +39,15 @@ All finished runs of the city gave the pinned digests.
 and a cheaper frame is no quicker. It pays only together with the borders, and where there is no locality.
 
 **A loss.** The last two rows were slower. A local run has several agents, and at `3884b90` their frames went through two relays and
-loopback. So the agents of a local run now share one segment and have no relay. Those rows have not been timed again since.
+loopback. So the agents of a local run now share one segment and have no relay. That turned the loss into a gain, though the kernel's
+changes are in these figures too. The row with every event remote is a longer run than the one above.
+
+| seconds, alternately on 32 quiet cores | `49da2ab` | `17cfabc` |
+|---|---|---|
+| `phold-dense`, 16 cores | 3.6, 3.5, 3.5 | 2.5, 2.6, 2.5 |
+| The same, with every event remote and a lookahead of 1 | unfinished at 9, three times | 5.1, 5.1, 5.1 |
+| PHOLD with no locality, 24 workers | 2.4, 2.4, 2.0 | 1.4, 1.3, 1.6 |
+| The same, 192 workers under 32 agents | unfinished at 9, three times | 4.9, 4.6, 4.7 |
 
 **What is missing.** Sockets with the new borders and pacing were never timed against the relay on one base, so the share of the main
 job's gain that belongs to the relay is not known.

@@ -111,7 +111,7 @@ impl Timetable {
     }
 }
 
-/// A [`Timetable`], with the long routes of its own trips.
+/// A timetable, with the long routes of its own trips.
 #[derive(Default)]
 pub struct Plans {
     timetable: Timetable,
