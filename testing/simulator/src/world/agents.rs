@@ -129,15 +129,21 @@ impl World<'_> {
             self.checker.members.insert(*epoch, members.iter().map(|member| machine_at(member)).collect());
         }
         match message {
-            Message::Enrol { epoch, .. } => self.enter_phase(Mark::Enrolment, *epoch, 0),
+            Message::Enrol { epoch, history, .. } => {
+                self.checker.own_epochs.extend((history.run == RUN).then_some(*epoch));
+                self.enter_phase(Mark::Enrolment, *epoch, 0);
+            }
             Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {
                 self.enter_phase(Mark::Repair, *epoch, 0)
             }
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
-                    self.checker.workers = work.workers_per_machine.iter().sum();
+                    let workers = work.workers_per_machine.iter().sum();
+                    if self.checker.own_epochs.contains(epoch) {
+                        self.checker.workers = Some(workers);
+                    }
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
-                    self.mark_times(Mark::SixHundredWorkers, (self.checker.workers >= 600).into());
+                    self.mark_times(Mark::SixHundredWorkers, (workers >= 600).into());
                     if !work.sources.is_empty() {
                         self.enter_phase(Mark::Loading, *epoch, 0);
                     }

@@ -53,8 +53,10 @@ pub struct Checker {
     reported: BTreeMap<EpochId, (u64, Time)>,
     /// The processes that have held office since the run last saved a new checkpoint.
     pub coordinators: BTreeSet<(MachineId, u64)>,
-    /// In the latest epoch.
-    pub workers: u32,
+    /// The epochs of the run that is watched. Other runs have theirs at the same time, with other settings.
+    pub own_epochs: BTreeSet<EpochId>,
+    /// In the latest of those that had any.
+    pub workers: Option<u32>,
 }
 
 impl Checker {

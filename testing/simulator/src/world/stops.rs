@@ -96,7 +96,8 @@ impl World<'_> {
 
     fn is_short_of_memory(&self) -> bool {
         let subject = &self.plan.subject;
-        let tiles_each = subject.truth.spec.tiles().div_ceil(self.checker.workers);
+        let Some(workers) = self.checker.workers else { return false };
+        let tiles_each = subject.truth.spec.tiles().div_ceil(workers);
         u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2
     }
 
