@@ -398,8 +398,10 @@ impl Coordinator {
             }
             JobEvent::Failed => self.roster.failures += 1,
             JobEvent::Done => {
-                self.end_job(run);
-                self.telemetry.entry(run).or_default().forget_endings();
+                // A queued run's job is done as soon as it opens an epoch, but the run has got no further.
+                if let Some(Job::Repair(_)) = self.end_job(run) {
+                    self.telemetry.entry(run).or_default().forget_endings();
+                }
             }
             JobEvent::RepairFailed(setback) => {
                 self.end_job(run);
