@@ -157,6 +157,11 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
 2. **A seed did not always replay exactly** (found by replaying 7,017,670 twice). The padding that aligns a tile's cells depends on
    their address, and was counted in the tile's bytes, which go into reports. The whole allocation is now counted, whose size is fixed.
 
+### After runs were queued
+
+**A queued run logged a lasting fault again** (seed 7,051,955 and four others). Its job ends as soon as it has saved the run afresh,
+and the end of any job cleared the faults already logged. Now only a new checkpoint or a repair job clears them.
+
 ### Seen, and not fixed
 
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of
