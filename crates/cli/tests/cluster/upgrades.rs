@@ -109,7 +109,7 @@ fn a_record_that_cannot_be_read_is_left_untouched_and_named() {
 }
 
 #[test]
-fn a_cluster_starts_from_the_record_of_every_earlier_version() {
+fn a_cluster_goes_on_from_the_record_of_every_earlier_version() {
     for version in 0..=RECORD.version {
         let cluster = Cluster::only_operators_etcd(2);
         record(&cluster, Some(&fs::read(sample(version).join("record")).unwrap()));
