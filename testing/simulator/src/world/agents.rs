@@ -89,7 +89,7 @@ impl World<'_> {
                 AgentOutput::PartKept(_) => {}
                 AgentOutput::Stopping { run, reason } => self.note_other_stop(run, &reason),
                 AgentOutput::Published(manifest) => {
-                    if manifest.id.sequence > 0 || manifest.outcome != Outcome::Running {
+                    if manifest.outcome != Outcome::Running {
                         self.checker.logged.clear();
                     }
                     self.machines[life.machine].told_saved.push(manifest);

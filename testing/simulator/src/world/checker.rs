@@ -129,6 +129,7 @@ impl World<'_> {
         );
         self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation));
         self.check_queue(record);
+        self.note_checkpoints(record);
         for other in record.runs.iter().filter(|entry| entry.run() != RUN) {
             self.check_named_gvt(other);
         }

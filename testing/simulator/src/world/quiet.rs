@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::Outcome;
+use tidewarp_protocol::Record;
 
 use super::World;
 use super::machine::MachineId;
@@ -25,6 +26,17 @@ impl World<'_> {
         }
         let is_news = !is_fault || self.checker.logged.insert((machine, fault.into()));
         assert!(is_news || self.script.has_tampered(), "m{machine} logs the same fault again: {line}");
+    }
+
+    /// A checkpoint counts once, as it is recorded. The members hear of it later than the coordinator, or never.
+    pub(super) fn note_checkpoints(&mut self, record: &Record) {
+        let old = self.register.record.iter().flat_map(|old| &old.runs);
+        let mut settled = old.filter_map(|old| Some((old.settled, record.entry(old.run())?.settled)));
+        if settled
+            .any(|(old, new)| old.epoch == new.epoch && new.sequence.checked_sub(old.sequence) == Some(1))
+        {
+            self.checker.logged.clear();
+        }
     }
 
     /// Ends the seed once every other run has ended and every deletion is complete, or first waits for the register to be left alone.
