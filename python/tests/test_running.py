@@ -78,7 +78,12 @@ def test_ending_python_leaves_a_run_to_resume(how):
         f"import tidewarp; tidewarp.run({str(SMALL)!r}, out='city', workers=2, checkpoint_interval='100ms')"
     )
     python = subprocess.Popen(
-        [sys.executable, "-c", script], stderr=subprocess.PIPE, text=True, process_group=0
+        [sys.executable, "-c", script],
+        stderr=subprocess.PIPE,
+        text=True,
+        process_group=0,
+        # Tests that a shell started in the background inherit an ignored SIGINT, and a user's Python does not.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     )
     wait_until(Path("city/trips/part-000000.parquet").exists)
     [program] = psutil.Process(python.pid).children()
