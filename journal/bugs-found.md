@@ -162,6 +162,13 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
 **A queued run logged a lasting fault again** (seed 7,051,955 and four others). Its job ends as soon as it has saved the run afresh,
 and the end of any job cleared the faults already logged. Now only a new checkpoint or a repair job clears them.
 
+### After sick machines were first left out
+
+**A run stopped beside a machine that had been well for 15 s** (seed 8,072,370, "failed again and again"). The workers of two machines
+in three died as they started, so one of the two had to stay, and every epoch failed. The other recovered, but a sick machine repeats
+its trial after 5, 10, 20 and up to 80 s, and the run's patience ran out first. A machine whose workers die now also repeats its trial
+whenever it is asked to enrol, unless one has failed in the last 3 s. While the run goes well without it, the intervals grow as before.
+
 ### Seen, and not fixed
 
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of

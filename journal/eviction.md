@@ -30,6 +30,7 @@ as an experiment. If a second appears before the next checkpoint, the fault has 
 | A worker dies | Its agent | A trial, which need only survive |
 | A worker is silent for 0.2 s | Its agent | Two looks at `/proc`, 0.6 s apart. If it is neither asleep nor using a core, the epoch ends, and there is a trial |
 | A machine reports at least 30 ms after its fellows, for over 40% of the time | Its parent in the tree, and so the coordinator | A trial, and the two looks. A worker that was awaited and had under 5% of its share is restarted |
+| A recovery begins, and the last trial died at least 3 s ago | Its agent | Another trial, since the run may need the machine |
 | The agent's own ticks come late as often | Itself | A trial. Nobody else can see this of the coordinator |
 | No write has finished for 2 s, plus 0.1 s for each megabyte waiting | Its agent | It is sick at once. A disk that goes on by itself within 8 s is allowed longer from then on |
 

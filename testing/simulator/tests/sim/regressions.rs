@@ -87,6 +87,11 @@ fn a_recovery_does_not_wait_for_a_hung_disk_once_another_machine_is_back() {
     }
 }
 
+#[test]
+fn a_failing_run_does_not_stop_beside_a_machine_that_is_well_again() {
+    simulate(Plan::draw(8_072_370), &mut Unscripted, false);
+}
+
 /// `journal/failure-detection.md` tells of these.
 #[test]
 fn false_alarms_on_a_slow_network_do_not_keep_a_run_from_saving() {

@@ -68,6 +68,13 @@ impl Health {
         }
     }
 
+    /// A run that is recovering may need this machine, and must not give up on the strength of an old trial.
+    pub fn note_enrolment(&mut self, now: Duration, outbox: &mut Outbox) {
+        if self.ailment() == Some(Ailment::WorkersDie) && now >= self.next_examination {
+            self.start_trial(0.0, outbox);
+        }
+    }
+
     /// Says whether the agent itself is kept from running for most of the time.
     pub fn note_pause(&mut self, now: Duration, pause: Duration) -> bool {
         self.own_pauses.add(now, pause)
@@ -91,6 +98,7 @@ impl Health {
         match result {
             Err(reason) => {
                 tracing::debug!(reason, "a trial worker died");
+                self.next_examination = now + timing::EXAMINATION_GAP;
                 self.fall_sick(now, Ailment::WorkersDie);
             }
             Ok(share) if share < least_share => self.fall_sick(now, Ailment::Starved),

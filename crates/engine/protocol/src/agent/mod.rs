@@ -360,6 +360,7 @@ impl Agent {
                 if epoch > self.epoch && self.holdings.tombstone(history.run).is_none() =>
             {
                 self.epoch = epoch;
+                self.health.note_enrolment(now, outbox);
                 if let Some(mut old) =
                     self.members.insert(history.run, Member::new(epoch, history, from.clone()))
                 {
