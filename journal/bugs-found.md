@@ -169,6 +169,14 @@ in three died as they started, so one of the two had to stay, and every epoch fa
 its trial after 5, 10, 20 and up to 80 s, and the run's patience ran out first. A machine whose workers die now also repeats its trial
 whenever it is asked to enrol, unless one has failed in the last 3 s. While the run goes well without it, the intervals grow as before.
 
+### After inventories began to trust seals
+
+**An old disk passed off a decayed copy as intact** (seeds 8,008,984, 8,009,349, 8,050,362 and 9,000,008, "too few durable copies").
+A sealed piece decayed, and a reader found that and took the seal away. The machine then came back with an earlier image of its disk,
+which had the decay and the seal. Its inventory listed the piece unread, so the piece was published, or left unrepaired, with one good
+copy where two were promised. That copy was intact in each seed, but one more fault before the patrol came by would have lost the piece.
+An agent cannot tell an old disk from a current one, so its first inventory of each run now reads every piece.
+
 ### Seen, and not fixed
 
 **Wrong work can multiply.** When workers may run many mean delays apart (pacing off, a long fixed step, or a lead of

@@ -49,6 +49,10 @@ reads a damaged piece takes its seal away. What remains in an inventory is one `
 no such time, so there the second way is used. In the simulator, a copy that has decayed counts until something reads it,
 and the operator leaves it for the patrol to find.
 
+Seals were at first trusted across a restart, which was [a mistake](bugs-found.md#after-inventories-began-to-trust-seals): an old disk
+brings back the seal of a piece that has since been found damaged. An agent's first inventory of a run now reads every piece. So the
+next epoch does wait for a machine that has restarted, as in the second way, while the machines that stayed up read nothing.
+
 Copies of a run that is not at work leave a machine at 10 MB/s while it has workers, and such runs are looked over at most once
 a second, beginning a second after a machine comes or goes. These rates are guesses: their effect on a live run is not measured.
 

@@ -104,8 +104,12 @@ impl PieceStore<'_> {
 
     /// Reads a piece only if something has touched it, or found it damaged, since it was last known to be intact.
     pub fn vouch_for(self, id: PieceId) -> Result<(), StoreError> {
-        let name = id.to_string();
-        if self.0.is_sealed(&name) { Ok(()) } else { self.piece(id).map(|_| self.0.seal(&name, true)) }
+        if self.0.is_sealed(&id.to_string()) { Ok(()) } else { self.verify(id) }
+    }
+
+    /// Reads a piece whether or not it is sealed, and leaves it sealed only if it is intact.
+    pub fn verify(self, id: PieceId) -> Result<(), StoreError> {
+        self.piece(id).map(|_| self.0.seal(&id.to_string(), true))
     }
 
     pub fn keep_manifest(self, manifest: &Manifest) -> io::Result<()> {

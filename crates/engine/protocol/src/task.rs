@@ -33,11 +33,18 @@ pub struct TaskResult {
     pub(crate) bytes_written: Option<usize>,
 }
 
+/// Whether an inventory takes a sealed piece to be intact without reading it.
+#[derive(Clone, Copy)]
+pub(crate) enum Seals {
+    Trusted,
+    Doubted,
+}
+
 pub(crate) enum Task {
     KeepEpoch,
     ListPieces,
     CheckPiece(PieceId),
-    TakeInventory(HistoryId),
+    TakeInventory(HistoryId, Seals),
     Plan(PlanRequest),
     BuildModel {
         scenario: Scenario,
@@ -91,7 +98,7 @@ pub(crate) enum TaskOutput {
     },
     EpochKept(Result<(), String>),
     Inventory {
-        run: RunId,
+        history: HistoryId,
         inventory: Inventory,
         /// Why some of the run's files could not be read.
         unreadable: BTreeSet<String>,
@@ -169,7 +176,7 @@ fn perform(
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
-        Task::TakeInventory(history) => take_inventory(store, history),
+        Task::TakeInventory(history, seals) => take_inventory(store, history, seals),
         Task::ListPieces => {
             TaskOutput::Listed(store.contents().unwrap_or_default().pieces.into_iter().collect())
         }
@@ -248,7 +255,7 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 }
 
 /// Reads the run's manifests, and any of its pieces that are in doubt. A damaged file is left out, so that the coordinator has it copied again.
-fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
+fn take_inventory(store: PieceStore, history: HistoryId, seals: Seals) -> TaskOutput {
     let mut inventory = Inventory::default();
     let contents = store.contents().unwrap_or_else(|error| {
         inventory.disk_fault = Some(error.to_string());
@@ -262,12 +269,16 @@ fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
         }
     }
     for piece in contents.pieces.into_iter().filter(|piece| piece.history == history) {
-        match store.vouch_for(piece) {
+        let verdict = match seals {
+            Seals::Trusted => store.vouch_for(piece),
+            Seals::Doubted => store.verify(piece),
+        };
+        match verdict {
             Ok(()) => inventory.pieces.push(piece),
             Err(error) => _ = unreadable.insert(error.to_string()),
         }
     }
-    TaskOutput::Inventory { run: history.run, inventory, unreadable }
+    TaskOutput::Inventory { history, inventory, unreadable }
 }
 
 #[cfg(test)]

@@ -20,6 +20,14 @@ fn seeds_that_once_failed_pass() {
     pass(seeds.into_iter());
 }
 
+/// In each, a copy decays and is found damaged, and then an old disk brings it back with its seal.
+#[test]
+fn an_old_disk_does_not_pass_off_a_decayed_copy_as_intact() {
+    for seed in [8_008_984, 8_009_349, 8_050_362, 9_000_008] {
+        simulate(Plan::draw(seed), &mut Unscripted, false);
+    }
+}
+
 /// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. Gives the number
 /// of plans that reached all the marks.
 fn sweep(plans: impl Iterator<Item = Plan>, fault: PlannedFault, marks: &[Mark]) -> usize {

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{CheckpointId, ManifestSummary, PieceId, RunId, Tombstone};
+use tidewarp_checkpoint::{CheckpointId, HistoryId, ManifestSummary, PieceId, RunId, Tombstone};
 
+use crate::task::Seals;
 use crate::{Entry, HoldingsUpdate, Inventory, Record, RunHoldings, Standing};
 
 pub struct Holdings {
@@ -18,6 +19,8 @@ struct Run {
     changed_at: u64,
     /// The pieces that the coordinator believes to be intact here, if it has had an inventory.
     vouched: Option<BTreeSet<PieceId>>,
+    /// The histories whose pieces this process has read in full.
+    verified: BTreeSet<HistoryId>,
     /// What the last inventory could not read, which need not be logged again.
     unreadable: BTreeSet<String>,
 }
@@ -58,6 +61,17 @@ impl Holdings {
         let run = self.change(run);
         run.told.manifests.clone_from(&inventory.manifests);
         run.vouched = Some(inventory.pieces.iter().copied().collect());
+    }
+
+    /// An agent cannot tell whether it started on an old disk, which brings back the seals of pieces that have since been
+    /// found damaged. So it trusts none that an earlier process left.
+    pub fn seals(&self, history: HistoryId) -> Seals {
+        let is_verified = self.runs.get(&history.run).is_some_and(|run| run.verified.contains(&history));
+        if is_verified { Seals::Trusted } else { Seals::Doubted }
+    }
+
+    pub fn note_verified(&mut self, history: HistoryId) {
+        self.runs.entry(history.run).or_default().verified.insert(history);
     }
 
     pub fn log_unreadable(&mut self, run: RunId, errors: BTreeSet<String>) {

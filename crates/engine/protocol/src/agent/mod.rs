@@ -361,8 +361,9 @@ impl Agent {
             {
                 self.epoch = epoch;
                 self.health.note_enrolment(now, outbox);
+                let seals = self.holdings.seals(history);
                 if let Some(mut old) =
-                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
+                    self.members.insert(history.run, Member::new(epoch, history, seals, from.clone()))
                 {
                     old.leave(outbox);
                 }
@@ -438,13 +439,14 @@ impl Agent {
         }
         match &mut output {
             TaskOutput::EpochKept(Err(reason)) => self.disk.note_fault(now, reason.clone(), 0),
-            TaskOutput::Inventory { run, inventory, unreadable } => {
-                self.holdings.log_unreadable(*run, std::mem::take(unreadable));
+            TaskOutput::Inventory { history, inventory, unreadable } => {
+                self.holdings.log_unreadable(history.run, std::mem::take(unreadable));
                 if member_in(&mut self.members, epoch).is_some() {
-                    self.holdings.take_inventory(*run, inventory);
+                    self.holdings.take_inventory(history.run, inventory);
                 }
-                if let Some(reason) = inventory.disk_fault.take() {
-                    self.disk.note_fault(now, reason, 0);
+                match inventory.disk_fault.take() {
+                    Some(reason) => self.disk.note_fault(now, reason, 0),
+                    None => self.holdings.note_verified(*history),
                 }
                 inventory.disk_fault = self.disk.fault();
             }
