@@ -81,7 +81,7 @@ pub struct AgentHeartbeat {
     /// so it cannot be lost.
     pub epochs: Vec<(EpochId, Option<String>)>,
     /// Why its disk takes no writes.
-    pub disk_fault: Option<String>,
+    pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
 }
 
@@ -271,7 +271,7 @@ pub enum ToCoordinator {
 pub struct Inventory {
     pub manifests: Vec<ManifestSummary>,
     pub pieces: Vec<PieceId>,
-    pub disk_fault: Option<String>,
+    pub disk_fault: Option<DiskFault>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -282,4 +282,20 @@ pub struct MachineCut {
     pub spans: Vec<Vec<BlockSpan>>,
     /// To copy out the state, summed over the workers.
     pub took: Duration,
+}
+
+/// Why a machine's disk takes no writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    Refused(String),
+    Hung,
+}
+
+impl std::fmt::Display for DiskFault {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Refused(reason) => reason,
+            Self::Hung => "a write never finished",
+        })
+    }
 }

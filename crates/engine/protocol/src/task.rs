@@ -258,7 +258,7 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 fn take_inventory(store: PieceStore, history: HistoryId, seals: Seals) -> TaskOutput {
     let mut inventory = Inventory::default();
     let contents = store.contents().unwrap_or_else(|error| {
-        inventory.disk_fault = Some(error.to_string());
+        inventory.disk_fault = Some(crate::message::DiskFault::Refused(error.to_string()));
         Default::default()
     });
     let mut unreadable = BTreeSet::new();

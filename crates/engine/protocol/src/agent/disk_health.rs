@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::message::DiskFault;
 use crate::task::Task;
 use crate::timing::DISK_RETRY;
 
@@ -15,29 +16,41 @@ pub struct DiskHealth {
 }
 
 struct Fault {
-    reason: String,
+    reason: DiskFault,
+    noted_at: Duration,
     /// The size of the write that failed.
     bytes: usize,
     test_at: Duration,
 }
 
 impl DiskHealth {
-    pub fn fault(&self) -> Option<String> {
+    pub fn fault(&self) -> Option<DiskFault> {
         self.fault.as_ref().map(|fault| fault.reason.clone())
     }
 
-    pub fn note_fault(&mut self, now: Duration, reason: String, bytes: usize) {
+    pub fn note_fault(&mut self, now: Duration, reason: DiskFault, bytes: usize) {
         if self.fault.is_none() {
-            tracing::error!(reason, "the disk refused a write");
+            tracing::error!(reason = reason.to_string(), "the disk refused a write");
             self.faults += 1;
         }
         let bytes = bytes.max(self.fault.as_ref().map_or(0, |fault| fault.bytes));
-        self.fault =
-            Some(Fault { reason, bytes, test_at: now + DISK_RETRY * self.faults.min(GREATEST_BACKOFF) });
+        self.fault = Some(Fault {
+            reason,
+            noted_at: now,
+            bytes,
+            test_at: now + DISK_RETRY * self.faults.min(GREATEST_BACKOFF),
+        });
     }
 
     pub fn note_recovery(&mut self) {
         self.fault = None;
+    }
+
+    /// A run that is recovering may need this disk, and must not give up on the strength of an old fault.
+    pub fn note_enrolment(&mut self) {
+        self.fault
+            .iter_mut()
+            .for_each(|fault| fault.test_at = fault.test_at.min(fault.noted_at + DISK_RETRY));
     }
 
     /// Space may just have been freed.

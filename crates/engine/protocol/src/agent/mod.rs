@@ -37,6 +37,7 @@ use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, PieceKind, Run
 use tidewarp_model::WorkerId;
 
 use crate::election::Election;
+use crate::message::DiskFault;
 use crate::outbox::Outbox;
 use crate::task::{Task, TaskOutput};
 use crate::{
@@ -361,6 +362,7 @@ impl Agent {
             {
                 self.epoch = epoch;
                 self.health.note_enrolment(now, outbox);
+                self.disk.note_enrolment();
                 let seals = self.holdings.seals(history);
                 if let Some(mut old) =
                     self.members.insert(history.run, Member::new(epoch, history, seals, from.clone()))
@@ -438,7 +440,9 @@ impl Agent {
             return self.deleter.add(tombstone);
         }
         match &mut output {
-            TaskOutput::EpochKept(Err(reason)) => self.disk.note_fault(now, reason.clone(), 0),
+            TaskOutput::EpochKept(Err(reason)) => {
+                self.disk.note_fault(now, DiskFault::Refused(reason.clone()), 0)
+            }
             TaskOutput::Inventory { history, inventory, unreadable } => {
                 self.holdings.log_unreadable(history.run, std::mem::take(unreadable));
                 if member_in(&mut self.members, epoch).is_some() {
@@ -469,7 +473,9 @@ impl Agent {
                 }
                 self.take_inventory_when_tidy(*run);
             }
-            TaskOutput::DiskFault { reason, bytes } => self.disk.note_fault(now, reason.clone(), *bytes),
+            TaskOutput::DiskFault { reason, bytes } => {
+                self.disk.note_fault(now, DiskFault::Refused(reason.clone()), *bytes)
+            }
             TaskOutput::SpaceFound => {
                 self.disk.note_recovery();
                 self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);

@@ -8,6 +8,7 @@ use tidewarp_model::WorkerId;
 
 use super::health::Symptom;
 use super::{Agent, Usage, member_in};
+use crate::message::DiskFault;
 use crate::task::Task;
 use crate::{Ailment, Notice, timing};
 
@@ -39,7 +40,7 @@ impl Agent {
             Some(overdue) => {
                 self.health.fall_sick(now, Ailment::DiskHangs);
                 if overdue > timing::DISK_DEATH && self.disk.fault().is_none() {
-                    self.disk.note_fault(now, "a write never finished".into(), 0);
+                    self.disk.note_fault(now, DiskFault::Hung, 0);
                     let members = self.members.values_mut();
                     members.for_each(|member| member.complain("a write to its disk never finished".into()));
                 }

@@ -14,6 +14,7 @@ use super::base::Base;
 use super::findings::{Findings, Machine};
 use super::workers::{check_fit, workers_per_machine};
 use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
+use crate::message::DiskFault;
 use crate::model_info::ModelInfo;
 use crate::tree::Tree;
 use crate::{Source, Standing, Turn, Work, copysets};
@@ -101,16 +102,14 @@ pub fn plan_epoch(
     let (present, copies) = (members.len() as u32, manifest.settings.copies);
     if present < copies {
         let absent = context.roster.absent();
-        return Err(EpochEnd::Shortage(
-            if present as usize
-                + findings.machines.iter().filter(|it| it.inventory.disk_fault.is_some()).count()
-                >= copies as usize
-            {
-                StopReason::DisksFull { present, copies, absent }
-            } else {
-                StopReason::TooFewMachines { present, copies, absent }
-            },
-        ));
+        // Deleting runs would not help a disk that hangs.
+        let faults = findings.machines.iter().map(|it| &it.inventory.disk_fault);
+        let full = faults.filter(|fault| matches!(fault, Some(DiskFault::Refused(_)))).count();
+        return Err(EpochEnd::Shortage(if present as usize + full >= copies as usize {
+            StopReason::DisksFull { present, copies, absent }
+        } else {
+            StopReason::TooFewMachines { present, copies, absent }
+        }));
     }
     let start = launch.map(|launch| (launch, workers_per_machine(&manifest, &members, context.queue)));
     if let Some((launch, workers)) = &start {
