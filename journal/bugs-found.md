@@ -202,3 +202,19 @@ It also met the cut-off coordinator, number 10 above, in its fourth random story
    first for as long as it lasted. So the earlier run's parts still named two destroyed machines, and after a power cut, which makes a new
    etcd, it was not entered in the record and answered 503. A live run now steps aside for one epoch once such work has waited a minute
    (`93e02a8`). The story `earlier` repeats the case on one machine: it fails before that commit, and passes after.
+
+## By reading the checks again
+
+A second reader went through every change to the checks, and found four that had become weaker than they needed to be. A deleted
+piece counted as a copy for any coordinator, and now does only for a deposed one. A run whose deletion had been refused could lose files.
+A stop for full disks needed no disk to be full. And the test of a lossy network counted loads in place of epochs; it has its first bound back.
+
+The third had hidden two bugs, in about one seed of 330. A disk that *hung* was reported as full, with the advice to delete some runs.
+And a disk that had been full twice was not tested again for 10 s, so a run could stop for want of it after it had room.
+
+The reader's other findings are not mended yet:
+- A disturbed coordinator's false stop is accepted during trouble with the register, and for 8 s after.
+- The test that a long run does not hold up a repair does not prove that a repair was needed in its case of a lost register.
+- The black-box check accepts 410 for a stop without a manifest, and does not confirm that the manifest is gone.
+- The placement test allows a worker 1.2 times the mean and a tile, where it allowed 1.13, because cells are now kept whole.
+- Seeds that are kept as regressions draw other plans as faults are added, so they may no longer reach their cases.

@@ -130,7 +130,7 @@ impl World<'_> {
         }
         match message {
             Message::Enrol { epoch, history, .. } => {
-                self.checker.own_epochs.extend((history.run == RUN).then_some(*epoch));
+                self.checker.run_of_epoch.insert(*epoch, history.run);
                 self.enter_phase(Mark::Enrolment, *epoch, 0);
             }
             Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {
@@ -139,7 +139,7 @@ impl World<'_> {
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
                     let workers = work.workers_per_machine.iter().sum();
-                    if self.checker.own_epochs.contains(epoch) {
+                    if self.checker.run_of_epoch.get(epoch) == Some(&RUN) {
                         self.checker.workers = Some(workers);
                     }
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());

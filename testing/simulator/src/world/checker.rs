@@ -53,9 +53,9 @@ pub struct Checker {
     reported: BTreeMap<EpochId, (u64, Time)>,
     /// The processes that have held office since the run last saved a new checkpoint.
     pub coordinators: BTreeSet<(MachineId, u64)>,
-    /// The epochs of the run that is watched. Other runs have theirs at the same time, with other settings.
-    pub own_epochs: BTreeSet<EpochId>,
-    /// In the latest of those that had any.
+    /// Several runs have epochs at the same time.
+    pub run_of_epoch: BTreeMap<EpochId, RunId>,
+    /// In the watched run's latest epoch that had any.
     pub workers: Option<u32>,
 }
 
@@ -265,9 +265,16 @@ impl World<'_> {
     /// that manifest may later be believed. By the time that a deposed coordinator writes it, they may have been replaced.
     pub(super) fn check_new_checkpoint(&self, manifest: &Manifest) {
         let since = self.checker.epochs_up_to(manifest.id.epoch);
+        let is_deposed = self
+            .checker
+            .run_of_epoch
+            .iter()
+            .any(|(&epoch, &run)| run == manifest.run() && self.checker.epochs_up_to(epoch) > since);
         for name in manifest.pieces().map(|piece| piece.id.to_string()) {
             let had_it = |it: &&Machine| {
-                it.disk.holds(&name) || it.disk.has_lost(&name, since) || it.tidied.contains(&name)
+                it.disk.holds(&name)
+                    || it.disk.has_lost(&name, since)
+                    || (is_deposed && it.tidied.contains(&name))
             };
             let copies = self.machines.iter().filter(had_it).count();
             assert!(

@@ -62,6 +62,12 @@ impl World<'_> {
                 self.deletions.acknowledged.push(run);
                 self.mark(Mark::Deleted);
             }
+            // An earlier request whose answer was lost may have been carried out.
+            Err(Refusal::Unfinished(_))
+                if self.deletions.sent.iter().filter(|&&it| it == run).count() == 1 =>
+            {
+                self.deletions.asked.remove(&run);
+            }
             Err(Refusal::Unfinished(_) | Refusal::UnknownRun(_)) => {}
             // The run may be on a host that will never be heard.
             Err(Refusal::NotYet(_)) if self.is_settled() => {}

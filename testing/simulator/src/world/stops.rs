@@ -44,8 +44,10 @@ impl World<'_> {
                 let lost = self.checker.coordinators.iter().filter(is_lost).count();
                 (Stop::CoordinatorsLost, *count >= 4 && lost >= *count as usize)
             }
-            StopReason::TooFewMachines { .. } | StopReason::DisksFull { .. } => {
-                (Stop::TooFewMachines, lacks_machines || may_be_wrong)
+            StopReason::TooFewMachines { .. } => (Stop::TooFewMachines, lacks_machines || may_be_wrong),
+            StopReason::DisksFull { .. } => {
+                let was_full = |it: &Machine| !it.full_until.is_zero() && self.now < it.full_until + SETTLING;
+                (Stop::TooFewMachines, self.machines.iter().any(was_full) && (lacks_machines || may_be_wrong))
             }
             StopReason::MissingPieces { .. } | StopReason::MissingManifest { .. } => {
                 (Stop::MissingPieces, lacks_a_piece || may_be_wrong)

@@ -101,9 +101,9 @@ fn other_tenants_raise_no_false_alarm() {
 
 #[test]
 fn timeouts_soon_follow_a_network_that_turns_bad() {
-    let restarts = |(_, story): (f64, Story)| story.marks.get(&Mark::Loading).copied().unwrap_or(0);
-    let restarts: Vec<_> = stories(Fault::LossyNetwork, 0).map(restarts).collect();
-    println!("restarts in 40 s of a lossy network: {restarts:?}");
-    // A false alarm takes one to drop the machine, and one to let it back.
-    assert!(restarts.iter().all(|&restarts| restarts <= 2), "{restarts:?}");
+    let epochs: Vec<_> =
+        stories(Fault::LossyNetwork, 0).map(|(_, story)| story.marks[&Mark::Enrolment]).collect();
+    println!("epochs in 40 s of a lossy network: {epochs:?}");
+    // A false alarm takes one epoch to drop the machine, and one to let it back.
+    assert!(epochs.iter().all(|&epochs| epochs <= 3), "{epochs:?}");
 }
