@@ -217,4 +217,12 @@ The reader's other findings are not mended yet:
 - The test that a long run does not hold up a repair does not prove that a repair was needed in its case of a lost register.
 - The black-box check accepts 410 for a stop without a manifest, and does not confirm that the manifest is gone.
 - The placement test allows a worker 1.2 times the mean and a tile, where it allowed 1.13, because cells are now kept whole.
+- Nothing checks that a refused deletion leaves no tombstone on some of the disks.
 - Seeds that are kept as regressions draw other plans as faults are added, so they may no longer reach their cases.
+
+## A port that had changed hands
+
+Once, among many tests at the same time, a local `resume` ended with "the token is missing or wrong". The client asks only its own agents.
+But an agent passes commands on to the coordinator that the record names, which at first is the previous launch's, and any other local run
+may have that port by now. Its refusal went back to the client as final. It is now a 503, and the client asks again. We found this by
+reading, and have no test that brings it about. The agent still shows its token to whoever has the port, and should not.

@@ -135,6 +135,10 @@ impl Api {
         };
         tokio::select! {
             response = self.ask(&self.pools.passing_on, &coordinator, request) => match response {
+                // The client's token was good here. So the record is old, and another cluster now has that port.
+                Ok(response) if response.status() == StatusCode::UNAUTHORIZED => {
+                    Err(failure(&"its address now belongs to another cluster"))
+                }
                 Ok(response) => Ok(Some(response.map(Body::from))),
                 Err(error) => Err(failure(&error.root_cause())),
             },
