@@ -99,6 +99,13 @@ impl FakeDisk {
         state.backup = state.files.clone();
     }
 
+    /// Whether the backup has a decayed file with its seal, which has since been found out.
+    pub fn backup_hides_known_rot(&self) -> bool {
+        let hides =
+            |(name, file): (&String, &File)| file.has_unnoticed_rot() && !self.has_unnoticed_rot(name);
+        self.0.borrow().backup.iter().any(hides)
+    }
+
     pub fn restore_backup(&mut self, epoch: u64) {
         let mut backup = self.0.get_mut().backup.clone();
         backup.values_mut().for_each(|file| file.since = epoch);

@@ -6,6 +6,7 @@
 
 mod calendar;
 mod campaign;
+mod case;
 mod disk;
 mod logs;
 mod marks;
@@ -18,9 +19,10 @@ mod streams;
 mod world;
 
 pub use campaign::{Campaign, Failure, try_seed};
+pub use case::Case;
 pub use marks::{Ending, Mark, Stop};
 pub use models::{Stress, Subject};
 pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, Plan, PlannedFault};
 pub use recording::Recording;
-pub use script::{Hop, Script, Unscripted};
+pub use script::{Aim, Hop, Script, Unscripted};
 pub use world::{Story, record, simulate};

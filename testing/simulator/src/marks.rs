@@ -1,8 +1,10 @@
 //! The paths that a simulation was seen to take. All are observed from outside: on a wire, a disk or a log.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Fault;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
     /// How the seed ended.
     Ended(Ending),
@@ -20,6 +22,8 @@ pub enum Mark {
     ManifestSent,
     Published,
     Migration,
+    /// The record said that the run had finished.
+    Finish,
 
     Rollback,
     AntiMessage,
@@ -47,6 +51,19 @@ pub enum Mark {
     CoordinatorDeposed,
     OtherBuildInOffice,
     MachineJoined,
+    MachineFellSilent,
+    /// The coordinator was alive, and cut off from some other machine that was.
+    CoordinatorCutOff,
+    /// After a fault, a published piece had too few copies, or none.
+    CopyLost,
+    LastCopyLost,
+    /// An old disk brought back a decayed copy with its seal, after the decay had been found.
+    KnownDecayRestored,
+    /// An epoch ended for want of these.
+    PiecesOutOfReach,
+    MachinesLacking,
+    MemoryLacking,
+    DiskHung,
     WorkerTimedOut,
     FellSick,
     Evicted,
@@ -56,8 +73,16 @@ pub enum Mark {
     FailedAudit,
     /// A manifest that had not been published was taken up after a failure.
     UnpublishedManifestAdopted,
+    /// An epoch opened with an earlier checkpoint than one whose manifest a member held.
+    BrokenCheckpointPassedOver,
     /// A register that was formed afresh learnt of the run from the disks.
     RecordRestored,
+    /// It had not heard from every host.
+    HostUnheard,
+    /// It claimed an epoch with a number that an earlier register had used.
+    EpochNumberReused,
+    /// It found the run's final checkpoint.
+    FoundFinished,
     /// It named no GVT for the run.
     CatchingUp,
     /// It went on from an earlier checkpoint than one that had been saved.
@@ -78,7 +103,7 @@ pub enum Mark {
     Rested,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ending {
     /// With the oracle's result, read in full by every client, and all copies made again.
     Finished,
@@ -88,7 +113,7 @@ pub enum Ending {
     NothingLeft,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stop {
     Cancelled,
     ModelFault,
@@ -101,7 +126,13 @@ pub enum Stop {
 }
 
 /// The words in a log line that show a path was taken.
-const PHRASES: [(&str, Mark); 11] = [
+const PHRASES: [(&str, Mark); 17] = [
+    ("fell silent", Mark::MachineFellSilent),
+    ("no copy is left", Mark::PiecesOutOfReach),
+    ("copies are needed", Mark::MachinesLacking),
+    ("no room: worker", Mark::MemoryLacking),
+    ("MiB of memory, and would need", Mark::MemoryLacking),
+    ("writes to its disk hang", Mark::DiskHung),
     ("machine is sick", Mark::FellSick),
     ("is left out, because", Mark::Evicted),
     ("is well again", Mark::Cured),
@@ -116,8 +147,11 @@ const PHRASES: [(&str, Mark); 11] = [
 ];
 
 impl Mark {
-    pub(crate) fn of_log_line(line: &str) -> Option<Self> {
+    pub(crate) fn of_log_line(line: &str) -> impl Iterator<Item = Self> {
         let is_first_election = line == "coordinating the cluster term=1";
-        PHRASES.iter().find(|(phrase, _)| line.contains(phrase) && !is_first_election).map(|&(_, mark)| mark)
+        PHRASES
+            .iter()
+            .filter(move |(phrase, _)| line.contains(phrase) && !is_first_election)
+            .map(|&(_, mark)| mark)
     }
 }

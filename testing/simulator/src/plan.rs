@@ -3,11 +3,13 @@
 use std::fmt;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidewarp_balance::{Metric, Placement, Planner};
 use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_model::ModelSpec;
 
 use crate::Mark;
+use crate::case::seconds;
 use crate::models::{Subject, TIGHT_MEMORY};
 use crate::rng::Rng;
 
@@ -36,13 +38,17 @@ pub struct Plan {
 }
 
 /// The durations are usual ones. Machines differ, and each use varies.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cluster {
     pub machines: usize,
     pub cores: u32,
+    pub memory_bytes: u64,
+    #[serde(with = "seconds")]
     pub latency: Duration,
+    #[serde(with = "seconds")]
     pub task_time: Duration,
     /// How much later a worker's clock is each time that it looks.
+    #[serde(with = "seconds")]
     pub work_time: Duration,
 }
 
@@ -57,7 +63,7 @@ pub struct PlannedFault {
     pub may_follow_finish: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fault {
     SlowNetwork,
     SlowDisk,
@@ -131,7 +137,7 @@ pub enum Fault {
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Disks {
     Intact,
     Old,
@@ -139,7 +145,6 @@ pub enum Disks {
 }
 
 impl Fault {
-    /// Drawn apart from [`Self::ALL`] and last, so that a seed keeps the faults that it had before there were these.
     pub const OF_UPGRADES: [Self; 2] = [Self::OtherBuild, Self::UnknownRecord];
 
     pub const OF_SICKNESS: [Self; 5] =
@@ -218,7 +223,7 @@ impl Plan {
         }
     }
 
-    /// A seed's plain plan never changes.
+    /// A small cluster, one run, and a few of the common faults.
     pub fn draw_plain(seed: u64) -> Self {
         let rng = &mut Rng::new(!seed);
         let (machines, cores) = match seed {
@@ -230,6 +235,7 @@ impl Plan {
         let cluster = Cluster {
             machines: machines as usize,
             cores,
+            memory_bytes: 8 << 30,
             latency: Duration::from_micros(rng.pick(&[200, 2000, 5000, 15_000])),
             task_time: Duration::from_micros(rng.pick(&[300, 5000, 30_000])),
             work_time: Duration::from_micros(rng.pick(&[30, 200, 600])),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewarp_model::hash::mix;
 
-pub struct Rng(u64);
+pub struct Rng(pub u64);
 
 impl Rng {
     pub fn new(seed: u64) -> Self {

@@ -1,4 +1,4 @@
-//! A test's hand on the wires between workers, for cases that are too exact to leave to chance.
+//! A test's hand on the faults and on the wires between workers, for cases that are too exact to leave to chance.
 
 use std::time::Duration;
 
@@ -6,10 +6,21 @@ use tidewarp_balance::Move;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Frame, Poll};
 
+use crate::Mark;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hop {
     pub from: WorkerId,
     pub to: WorkerId,
+}
+
+/// What a plan leaves open about a fault.
+#[derive(Clone, Copy, Debug)]
+pub struct Aim {
+    pub victim: Option<usize>,
+    pub length: Duration,
+    /// The generator's state, which settles the rest, such as the sides of a split or the files that are damaged.
+    pub chance: u64,
 }
 
 /// By default it does nothing.
@@ -29,10 +40,13 @@ pub trait Script {
         true
     }
 
-    /// The machine that a fault strikes and how long it lasts, if those are not left to chance.
-    fn aim(&mut self, _coordinator: usize) -> Option<(usize, Duration)> {
-        None
+    /// May overrule what chance has drawn for the fault that is about to strike.
+    fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
+        drawn
     }
+
+    /// Sees each mark as it is reached.
+    fn reached(&mut self, _mark: Mark) {}
 
     /// Whether it has tampered with events, so that an audit may fail.
     fn has_tampered(&self) -> bool {

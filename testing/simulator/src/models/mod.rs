@@ -35,6 +35,18 @@ impl Subject {
         Self { scenario, truth: Truth::of(&model), simulation: Arc::new(model), tile_bytes: 0 }
     }
 
+    /// The one whose scenario has this text.
+    pub(crate) fn parse(text: &str) -> Self {
+        let (model, rest) = text.split_once('\n').expect("the first line names the model");
+        let claim = rest.lines().find_map(|line| line.strip_prefix("tile_bytes = ")?.parse().ok());
+        match (model.split('\'').nth(1), claim) {
+            (Some(Phold::NAME), _) => Self::of::<Phold>(rest),
+            (Some(SyntheticTraffic::NAME), _) => Self::of::<SyntheticTraffic>(rest),
+            (_, None | Some(0)) => Self::of::<Stress<1>>(rest),
+            (_, Some(tile_bytes)) => Self { tile_bytes, ..Self::of::<Stress<1024>>(rest) },
+        }
+    }
+
     /// One whose tiles lie in many rows and columns.
     pub(crate) fn draw_map(rng: &mut Rng) -> Self {
         traffic(rng, 64..=144)

@@ -116,9 +116,10 @@ impl World<'_> {
         for line in logs::take() {
             self.narrate(format_args!("m{machine} logs: {line}"));
             self.check_log_line(machine, &line);
-            let mark = Mark::of_log_line(&line);
-            assert!(mark != Some(Mark::FailedAudit) || self.script.has_tampered(), "{line}");
-            mark.into_iter().for_each(|mark| self.mark(mark));
+            for mark in Mark::of_log_line(&line) {
+                assert!(mark != Mark::FailedAudit || self.script.has_tampered(), "{line}");
+                self.mark(mark);
+            }
         }
     }
 
@@ -138,9 +139,9 @@ impl World<'_> {
             }
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
-                    let workers = work.workers_per_machine.iter().sum();
+                    let workers: u32 = work.workers_per_machine.iter().sum();
                     if self.checker.run_of_epoch.get(epoch) == Some(&RUN) {
-                        self.checker.workers = Some(workers);
+                        self.checker.work = Some(work.clone());
                     }
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
                     self.mark_times(Mark::SixHundredWorkers, (workers >= 600).into());

@@ -14,7 +14,7 @@ use tidewarp_checkpoint::{
     CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason, manifest_name,
 };
 use tidewarp_model::Time;
-use tidewarp_protocol::{Entry, Poll, Record, Report, Standing};
+use tidewarp_protocol::{Entry, Poll, Record, Report, Standing, Work};
 use tidewarp_rows::RowDigest;
 
 use super::machine::{Machine, MachineId, machine_at};
@@ -55,8 +55,8 @@ pub struct Checker {
     pub coordinators: BTreeSet<(MachineId, u64)>,
     /// Several runs have epochs at the same time.
     pub run_of_epoch: BTreeMap<EpochId, RunId>,
-    /// In the watched run's latest epoch that had any.
-    pub workers: Option<u32>,
+    /// That of the watched run's latest epoch that had any.
+    pub work: Option<Arc<Work>>,
 }
 
 impl Checker {
@@ -144,7 +144,7 @@ impl World<'_> {
             self.story.finished_at.get_or_insert(self.now);
         }
         if self.check_named_gvt(entry) {
-            self.check_copies(&manifest, self.confirms_a_finish());
+            self.check_copies(&manifest, false);
         }
         self.mark_times(Mark::RecordRestored, (old.is_none() && self.checker.published.is_some()).into());
 
@@ -206,25 +206,17 @@ impl World<'_> {
         }
     }
 
-    /// Whether the swap only copies the manifest of a run that had finished under an earlier register. Its pieces were
-    /// checked when that manifest was first written, and may have been lost since.
-    fn confirms_a_finish(&self) -> bool {
-        self.register.entry().is_some_and(Entry::is_unconfirmed)
-    }
-
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
         self.check_nothing_further(&saved);
         assert_eq!(saved.settings.copies, self.plan.settings.copies, "the run has lost its settings");
-        if self.check_copies(
-            &saved,
-            matches!(saved.outcome, Outcome::Stopped { .. }) || self.confirms_a_finish(),
-        ) {
+        if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
             self.checker.complete.insert(saved.id);
         }
         let is_adopted =
             saved.id.sequence == 0 && self.checker.saved.as_ref().is_some_and(|last| last.gvt < saved.gvt);
         self.mark_times(Mark::UnpublishedManifestAdopted, is_adopted.into());
+        self.mark_further_manifests(&saved);
         let went_back = self.checker.saved.as_ref().is_some_and(|last| last.gvt > saved.gvt);
         self.mark_times(Mark::WentBack, (went_back && entry.standing == Standing::CatchingUp).into());
         self.mark_times(Mark::Recomputing, (entry.standing == Standing::Recomputing).into());

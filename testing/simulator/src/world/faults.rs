@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{Disk, EpochId, Outcome};
 
 use super::machine::{MachineId, machine_at};
 use super::{Event, World};
-use crate::{Disks, Fault, Mark};
+use crate::{Aim, Disks, Fault, Mark};
 
 /// A fault waits no longer than this for its moment.
 const LONGEST_AIM: Duration = Duration::from_secs(3);
@@ -72,8 +72,9 @@ impl World<'_> {
         });
         let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
         let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
-        let aim = coordinator.and_then(|coordinator| self.script.aim(coordinator));
-        let (length, victim) = aim.map_or((length, victim), |(victim, length)| (length, Some(victim)));
+        let aim = self.script.aim(Aim { victim, length, chance: self.rng.0 }, coordinator);
+        let (length, victim) = (aim.length, aim.victim.filter(|it| self.survivors().contains(it)).or(victim));
+        self.rng.0 = aim.chance;
         (self.injector.next, self.injector.awaited) = (number + 1, None);
         self.injector.struck_at = self.now;
         self.mark_circumstances();
@@ -81,6 +82,7 @@ impl World<'_> {
         let touched = victim.map_or(Vec::new(), |victim| self.inflict(fault, victim, self.now + length));
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
         self.mark(Mark::Struck(fault));
+        self.mark_losses();
 
         let until = self.now
             + length
@@ -314,6 +316,7 @@ impl World<'_> {
 
     fn age_disk(&mut self, id: MachineId, until: Duration) {
         self.bring_down(id, until, false);
+        self.mark_times(Mark::KnownDecayRestored, self.machines[id].disk.backup_hides_known_rot().into());
         self.machines[id].disk.restore_backup(self.checker.epochs());
         self.machines[id].disk_changed_at = self.now;
     }

@@ -108,7 +108,7 @@ impl World<'_> {
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
-            memory_bytes: 8 << 30,
+            memory_bytes: self.plan.cluster.memory_bytes,
             budget_bytes: 512 << 20,
         };
         (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);

@@ -16,6 +16,7 @@ mod quiet;
 mod register;
 mod removals;
 mod sickness;
+mod situations;
 mod stops;
 mod workers;
 
@@ -239,6 +240,7 @@ impl<'a> World<'a> {
     fn mark_times(&mut self, mark: Mark, times: u64) {
         if times > 0 {
             *self.story.marks.entry(mark).or_default() += times;
+            self.script.reached(mark);
             self.aim_at(mark);
         }
     }

@@ -95,7 +95,7 @@ impl World<'_> {
             })
     }
 
-    fn is_cut(&self, from: MachineId, to: MachineId) -> bool {
+    pub(super) fn is_cut(&self, from: MachineId, to: MachineId) -> bool {
         from != to && self.network.cut_until.get(&(from, to)).is_some_and(|&until| self.now < until)
     }
 

@@ -243,6 +243,7 @@ impl World<'_> {
 
     pub(super) fn review(&mut self) {
         self.after(REVIEW_INTERVAL, Event::Review);
+        self.mark_coordinator();
         self.send_command();
         self.review_deletions();
         self.review_deadly_run();

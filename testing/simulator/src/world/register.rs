@@ -88,6 +88,7 @@ impl World<'_> {
                 self.mark_times(Mark::SwapLandedLate, asker.is_none().into());
                 let record = Record::decode(&new).expect("a record decodes");
                 self.check_record(&record);
+                self.mark_record(&record);
                 self.register.written_at = self.now;
                 (self.register.record, self.register.bytes) = (Some(record), Some(new));
                 AgentInput::RegisterSwapped(Ok(Swapped::Done))

@@ -1,5 +1,6 @@
 //! Whether a stop is justified: its reason must be true, or have been true a moment ago.
 
+use std::iter::repeat;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Outcome, StopReason};
@@ -8,25 +9,24 @@ use tidewarp_protocol::{Entry, Record, Standing};
 use super::World;
 use super::checker::is_whole;
 use super::machine::{Machine, MachineId, machine_at};
-use crate::models::TIGHT_MEMORY;
 use crate::{Mark, Stop};
 
 pub const CANCELLED: &str = "the operator cancelled it";
 /// A machine that has been healthy for this long must be counted on.
 pub const SETTLING: Duration = Duration::from_secs(8);
+/// A run may stop once a worker's tiles take four fifths of its budget, and they take a little more than they claim.
+const FULL_PERCENT: u64 = 75;
 
 impl World<'_> {
     /// A stop is judged when it is decided. One that is false does no harm until the register or a client hears of it.
     pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &StopReason) {
         let subject = &self.plan.subject;
         // A coordinator that is in trouble itself cannot tell what the rest lack. But it must leave the run to them if they
-        // lack nothing, unless they cannot say so through the register.
-        let is_unheard =
-            self.now < self.register.troubled_until() + SETTLING && !self.register.troubled_until().is_zero();
+        // lack nothing.
         let is_alone = !self.is_sound(&self.machines[coordinator]);
         let (lacks_machines, lacks_a_piece) =
             (self.sound_machines().count() < self.plan.settings.copies as usize, self.lacks_a_piece());
-        let may_be_wrong = is_alone && (is_unheard || lacks_machines || lacks_a_piece);
+        let may_be_wrong = is_alone && (lacks_machines || lacks_a_piece);
         let (stop, is_true) = match reason {
             StopReason::Cancelled(note) => {
                 (Stop::Cancelled, self.operator.has_cancelled && note == CANCELLED)
@@ -35,11 +35,21 @@ impl World<'_> {
                 Stop::ModelFault,
                 subject.truth.fault.as_ref().is_some_and(|fault| *text == fault.to_string()),
             ),
-            StopReason::NoRoom(_) => (Stop::NoRoom, self.is_short_of_memory()),
+            StopReason::NoRoom(_) => {
+                let were_short = self
+                    .checker
+                    .work
+                    .as_ref()
+                    .is_some_and(|it| self.would_overfill(it.workers_per_machine.len()));
+                (
+                    Stop::NoRoom,
+                    were_short && (self.would_overfill(self.sound_machines().count()) || may_be_wrong),
+                )
+            }
             StopReason::CoordinatorsLost(count) => {
                 let is_lost = |&&(machine, incarnation): &&(MachineId, u64)| {
                     let machine = &self.machines[machine];
-                    machine.incarnation != incarnation || !self.is_sound(machine) || is_alone
+                    machine.incarnation != incarnation || !self.is_sound(machine)
                 };
                 let lost = self.checker.coordinators.iter().filter(is_lost).count();
                 (Stop::CoordinatorsLost, *count >= 4 && lost >= *count as usize)
@@ -93,14 +103,17 @@ impl World<'_> {
         self.now > self.register.troubled_until()
             && self.sound_machines().count() >= self.plan.settings.copies as usize
             && !self.lacks_a_piece()
-            && !self.is_short_of_memory()
+            && !self.would_overfill(self.sound_machines().count())
     }
 
-    fn is_short_of_memory(&self) -> bool {
-        let subject = &self.plan.subject;
-        let Some(workers) = self.checker.workers else { return false };
-        let tiles_each = subject.truth.spec.tiles().div_ceil(workers);
-        u64::from(tiles_each) * subject.tile_bytes > TIGHT_MEMORY / 2
+    /// Whether the tiles would overfill the workers of so many machines, each having as many as in the last epoch.
+    fn would_overfill(&self, machines: usize) -> bool {
+        let (subject, Some(work)) = (&self.plan.subject, &self.checker.work) else { return false };
+        let fewest = work.workers_per_machine.iter().copied().min().unwrap_or(0);
+        let places = work.workers_per_machine.iter().copied().filter(|&it| it > 0).chain(repeat(fewest));
+        let workers: u32 = places.take(machines).sum();
+        let tiles_each = subject.truth.spec.tiles().div_ceil(workers.max(1));
+        u64::from(tiles_each) * subject.tile_bytes > work.settings.memory / 100 * FULL_PERCENT
     }
 
     pub(super) fn is_sound(&self, machine: &Machine) -> bool {

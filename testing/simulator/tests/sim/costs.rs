@@ -4,22 +4,22 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::Pacing;
 use tidewarp_phold::Phold;
-use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted};
+use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted};
 
 use crate::wire::{finish, quiet_plan};
 
 const MACHINES: usize = 7;
 const SEEDS: u64 = 10;
 
-struct Aim {
+struct Victim {
     /// How far along the list from the coordinator the victim is.
     offset: usize,
     length: Duration,
 }
 
-impl Script for Aim {
-    fn aim(&mut self, coordinator: usize) -> Option<(usize, Duration)> {
-        Some(((coordinator + self.offset) % MACHINES, self.length))
+impl Script for Victim {
+    fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
+        Aim { victim: coordinator.map(|it| (it + self.offset) % MACHINES), length: self.length, ..drawn }
     }
 }
 
@@ -52,7 +52,7 @@ fn stories(fault: Fault, offset: usize) -> impl Iterator<Item = (f64, Story)> {
     (1..=SEEDS).map(move |seed| {
         let calm = finish(plan(seed, None), &mut Unscripted);
         assert!(seconds(&calm) > 6.0, "the run is over in {} s", seconds(&calm));
-        let story = finish(plan(seed, Some(fault)), &mut Aim { offset, length });
+        let story = finish(plan(seed, Some(fault)), &mut Victim { offset, length });
         (seconds(&story) - seconds(&calm), story)
     })
 }

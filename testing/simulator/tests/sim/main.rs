@@ -2,6 +2,7 @@
 
 mod audit;
 mod blackouts;
+mod cases;
 mod costs;
 mod large;
 mod migration;

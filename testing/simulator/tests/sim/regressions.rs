@@ -1,32 +1,10 @@
-//! Bugs that the first thousand seeds would not find again. `journal/bugs-found.md` tells of each.
+//! Bugs that need more than one kept plan, or a check of their own. `journal/bugs-found.md` tells of each.
 
 use std::time::Duration;
 
 use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Stress, Subject, Unscripted, simulate};
 
 use crate::wire::{finish, quiet_plan};
-
-fn pass(seeds: impl Iterator<Item = u64>) {
-    seeds.for_each(|seed| drop(simulate(Plan::draw_plain(seed), &mut Unscripted, false)));
-}
-
-/// A seed keeps its plain plan for good, but its timing shifts with any change to the protocols.
-#[test]
-fn seeds_that_once_failed_pass() {
-    let seeds = [
-        2024, 2527, 2841, 3709, 5426, 8644, 11_677, 17_221, 26_447, 43_575, 84_046, 145_815, 157_017,
-        171_773, 410_372, 571_465, 597_328, 2_009_038,
-    ];
-    pass(seeds.into_iter());
-}
-
-/// In each, a copy decays and is found damaged, and then an old disk brings it back with its seal.
-#[test]
-fn an_old_disk_does_not_pass_off_a_decayed_copy_as_intact() {
-    for seed in [8_008_984, 8_009_349, 8_050_362, 9_000_008] {
-        simulate(Plan::draw(seed), &mut Unscripted, false);
-    }
-}
 
 /// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. Gives the number
 /// of plans that reached all the marks.
@@ -85,38 +63,6 @@ fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
             marks.contains_key(&Mark::OtherRunSaved) && !marks.contains_key(&Mark::OtherRunFinished),
             "{marks:?}"
         );
-    }
-}
-
-#[test]
-fn a_recovery_does_not_wait_for_a_hung_disk_once_another_machine_is_back() {
-    for seed in [1370, 1823] {
-        simulate(Plan::draw(seed), &mut Unscripted, false);
-    }
-}
-
-#[test]
-fn a_failing_run_does_not_stop_beside_a_machine_that_is_well_again() {
-    simulate(Plan::draw(8_072_370), &mut Unscripted, false);
-}
-
-/// `journal/failure-detection.md` tells of these.
-#[test]
-fn false_alarms_on_a_slow_network_do_not_keep_a_run_from_saving() {
-    pass([131_425, 173_824, 198_143, 236_435, 282_741, 293_978, 331_522].into_iter());
-}
-
-#[test]
-fn a_fresh_register_does_not_trust_the_holders_in_a_restatement() {
-    pass([1_033_530].into_iter());
-}
-
-#[test]
-fn blackouts_that_once_failed_pass() {
-    for seed in
-        [3_013_010, 3_018_671, 4_005_662, 4_006_724, 4_012_721, 4_013_793, 4_018_407, 5_006_976, 5_016_448]
-    {
-        simulate(Plan::draw(seed), &mut Unscripted, false);
     }
 }
 

@@ -55,6 +55,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
     let cluster = Cluster {
         machines: WORKERS as usize,
         cores: 1,
+        memory_bytes: 8 << 30,
         latency: Duration::from_millis(2),
         task_time: Duration::from_millis(2),
         work_time: Duration::from_micros(100),

@@ -1,0 +1,39 @@
+//! The plans in `cases/`, each of which once broke a promise.
+
+use std::panic::catch_unwind;
+use std::path::Path;
+
+use tidewarp_simulator::Case;
+
+/// Every attempt must keep the promises. There are more than the least only until one has taken the case's path.
+const LEAST_ATTEMPTS: u64 = 8;
+const MOST_ATTEMPTS: u64 = 400;
+
+fn check(file: &Path) -> Result<(), String> {
+    let case = Case::parse(&std::fs::read_to_string(file).unwrap()).map_err(|error| error.to_string())?;
+    let mut has_taken_path = false;
+    for attempt in 0..MOST_ATTEMPTS {
+        has_taken_path |= catch_unwind(|| case.attempt(attempt, false).is_empty())
+            .map_err(|_| format!("it broke a promise with --attempt {attempt}"))?;
+        if has_taken_path && attempt + 1 >= LEAST_ATTEMPTS {
+            return if case.path.is_empty() { Err("it names no path".into()) } else { Ok(()) };
+        }
+    }
+    Err(format!("no attempt took the path {:?}", case.path))
+}
+
+#[test]
+fn every_kept_case_takes_its_path_and_keeps_the_promises() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("cases");
+    let files: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    let failures: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = files.iter().map(|file| (file, scope.spawn(|| check(file)))).collect();
+        let results = threads.into_iter().map(|(file, thread)| (file.display(), thread.join().unwrap()));
+        results.filter_map(|(file, result)| Some(format!("{file}: {}", result.err()?))).collect()
+    });
+    assert!(
+        !files.is_empty() && failures.is_empty(),
+        "{}\nreplay with: cargo run -p tidewarp-simulator -- --case FILE",
+        failures.join("\n")
+    );
+}
