@@ -4,8 +4,9 @@
 //! unanswered. The coordinator reads the record several times a second, to answer challenges and to learn whether it has
 //! been replaced. So one agent that is cut off cannot unseat a coordinator that works, no clock needs to be right, and a
 //! cluster at rest writes nothing. It may be the coordinator that is cut off. So a challenge says how many machines its
-//! writer can reach, and a coordinator that hears fewer and has no run at work abdicates by not answering. Office thus
-//! passes only towards better connected machines, and two that are cut off cannot take turns for ever.
+//! writer can reach, and a coordinator that hears fewer and has no run at work abdicates by not answering. One that
+//! lacks something for a run also abdicates on a tie, but only once until a checkpoint is saved. So a run is not stopped
+//! while an equal is waiting to try, and two that are cut off cannot take turns for ever.
 
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub struct Election {
     patience: Option<Duration>,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
+    /// Whether it has abdicated since it last helped to save a checkpoint.
+    has_had_turn: bool,
     /// Since when it has let pass a chance to take office.
     deferring_since: Option<Duration>,
 }
@@ -96,6 +99,7 @@ impl Election {
             is_outnumbered: false,
             patience: None,
             is_feeble: false,
+            has_had_turn: false,
             deferring_since: None,
         }
     }
@@ -140,6 +144,10 @@ impl Election {
         }
     }
 
+    pub fn note_saved(&mut self) {
+        self.has_had_turn = false;
+    }
+
     pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
         if let Some(coordinator) = self.coordinator_mut() {
             coordinator.tick(now);
@@ -157,7 +165,7 @@ impl Election {
             *tenure = Tenure::InDoubt;
         }
         if *tenure == Tenure::Held {
-            coordinator.advance(now, recorded, outbox);
+            coordinator.advance(now, recorded, self.has_had_turn, outbox);
         }
         if self.request.is_some() || now < self.next_request {
             return;
@@ -257,10 +265,11 @@ impl Election {
     fn take_error(&mut self, now: Duration, reason: &str, outbox: &mut Outbox) {
         tracing::debug!(reason, "the register did not answer");
         self.next_request = now + timing::REGISTER_RETRY;
-        match &self.role {
+        match &mut self.role {
             Role::Leader(leadership) if now >= leadership.recorded_at + timing::RESIGNATION => {
                 self.resign(outbox)
             }
+            Role::Leader(leadership) => leadership.coordinator.note_register_failure(now),
             // While etcd is down a challenge goes unanswered through no fault of the coordinator's.
             Role::Challenger { .. } => self.role = Role::Follower { heard_at: None },
             _ => {}
@@ -342,7 +351,7 @@ impl Election {
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
         let deference = match () {
             () if self.is_feeble => timing::ABDICATION,
-            () if self.config.is_voter => timing::DEFERENCE,
+            () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,
         };
         if self.is_outnumbered || now < *self.deferring_since.get_or_insert(now) + deference {
@@ -392,6 +401,7 @@ impl Election {
         if let Role::Leader(leadership) = std::mem::replace(&mut self.role, Role::Follower { heard_at: None })
         {
             tracing::warn!(term = self.term, "no longer coordinating the cluster");
+            self.has_had_turn |= leadership.coordinator.is_abdicating();
             leadership.coordinator.resign(outbox);
             self.leader = None;
         }

@@ -207,11 +207,6 @@ impl Entry {
         (self.standing != Standing::CatchingUp).then_some(self.gvt)
     }
 
-    /// Whether the run was found finished, but its last manifest is not yet known to be on enough disks.
-    pub fn is_unconfirmed(&self) -> bool {
-        self.outcome == Outcome::Finished && self.standing == Standing::CatchingUp
-    }
-
     /// The entry once a manifest has been saved by an epoch that began with this standing.
     pub(crate) fn after_saving(
         old: Option<&Self>,
@@ -227,13 +222,12 @@ impl Entry {
             Standing::CatchingUp => manifest.is_final(),
             Standing::Current | Standing::Recomputing => kept.is_none(),
         };
-        let is_current = has_caught_up && (is_complete || manifest.outcome == Outcome::Finished);
         let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
         Self {
             history: manifest.history(),
             outcome: manifest.outcome.clone(),
             decided_in: manifest.decided_in,
-            standing: if is_current { Standing::Current } else { standing },
+            standing: if has_caught_up && is_complete { Standing::Current } else { standing },
             manifest: id,
             gvt,
             settled: manifest.id,

@@ -98,8 +98,8 @@ pub const REST_AFTER_FAILURE: Duration = ms(100);
 pub const BURST: Duration = ms(1000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
-/// Added to a run's patience while the shortage may be only in the coordinator's own view.
-pub const BENEFIT_OF_DOUBT: Duration = ms(15_000);
+/// Added to a run's patience while its recoveries leave out a machine that is alive.
+pub const FURTHER_TRIES: Duration = ms(15_000);
 /// How long after leaving out a living machine the saved runs are checked again.
 pub const RECHECK: Duration = ms(10_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
@@ -158,7 +158,6 @@ const _: () = {
         fits(&[RESIGNATION, CHALLENGE, LEADER_SILENCE, CHALLENGE], SUCCESSION),
         "the agents of a deposed coordinator can make themselves known"
     );
-    assert!(fits(&[SUCCESSION, ABDICATION], BENEFIT_OF_DOUBT), "one of them can then take over");
     assert!(fits(&[ABDICATION], RESIGNATION), "abdication is not mistaken for a lost register");
     assert!(
         fits(&[TICK], OWN_PAUSE) && fits(&[OWN_PAUSE, HURRIED_HEARTBEAT, TICK], MEMBER_SILENCE),

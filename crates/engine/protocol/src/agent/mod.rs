@@ -292,11 +292,7 @@ impl Agent {
     }
 
     fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
-        match entry {
-            _ if entry.is_unconfirmed() => Err(NoAnswer::CensusUnderWay),
-            _ if self.holdings.is_ahead_of(entry) => Err(NoAnswer::DiskAhead),
-            _ => Ok(entry.clone()),
-        }
+        if self.holdings.is_ahead_of(entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry.clone()) }
     }
 
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.
@@ -417,6 +413,7 @@ impl Agent {
         let saved = self.members.get_mut(&run).and_then(|member| member.receive(now, from, body, outbox));
         if let Some((manifest, completeness)) = saved {
             self.tidying.push(run);
+            self.election.note_saved();
             outbox.push(AgentOutput::Published(manifest.clone()));
             outbox.push(Task::Tidy { manifest, completeness }.for_epoch(epoch));
         }

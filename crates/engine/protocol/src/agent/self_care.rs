@@ -39,7 +39,9 @@ impl Agent {
             // Another write would only tie up another thread.
             Some(overdue) => {
                 self.health.fall_sick(now, Ailment::DiskHangs);
-                if overdue > timing::DISK_DEATH && self.disk.fault().is_none() {
+                // A disk that was full can no longer show whether it still is, so the hang is what is known of it.
+                let is_dead = overdue > timing::DISK_DEATH || self.disk.fault().is_some();
+                if is_dead && self.disk.fault() != Some(DiskFault::Hung) {
                     self.disk.note_fault(now, DiskFault::Hung, 0);
                     let members = self.members.values_mut();
                     members.for_each(|member| member.complain("a write to its disk never finished".into()));

@@ -59,14 +59,19 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
     let copies = found().filter(|found| found.id == furthest.id).count();
-    let is_finished = furthest.outcome == Outcome::Finished;
-    // Otherwise the power may have failed as it was being written, and a repair must first copy it.
-    let is_confirmed = is_finished && copies >= furthest.demand.copies as usize;
+    let (outcome, standing) = match furthest.outcome {
+        Outcome::Finished if copies >= furthest.demand.copies as usize => {
+            (Outcome::Finished, Standing::Current)
+        }
+        // The power may have failed as it was being written. An epoch will finish the run, if it finds every piece.
+        Outcome::Finished => (Outcome::Running, Standing::CatchingUp),
+        _ => (unproven(&latest.outcome), Standing::CatchingUp),
+    };
     Some(Entry {
         history,
-        outcome: if is_finished { Outcome::Finished } else { unproven(&latest.outcome) },
+        outcome,
         decided_in: latest.decided_in,
-        standing: if is_confirmed { Standing::Current } else { Standing::CatchingUp },
+        standing,
         manifest: furthest.id,
         gvt: furthest.gvt,
         settled: furthest.id,

@@ -136,7 +136,6 @@ impl Coordinator {
         let entry = self.known(run)?.clone();
         let epoch = self.record.epoch;
         match entry.outcome {
-            _ if entry.is_unconfirmed() => return Err(Refusal::NotYet(NoAnswer::CensusUnderWay.to_string())),
             Outcome::Finished => return Ok(Accepted::Done),
             Outcome::Running => {
                 outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });

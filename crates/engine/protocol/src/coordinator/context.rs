@@ -46,6 +46,8 @@ pub enum JobEvent {
     Advanced,
     /// An epoch has failed.
     Failed,
+    /// An epoch has found machines, pieces or room to be lacking.
+    Short,
     /// The epoch was abandoned, and its workers are to stop.
     Dismiss(EpochId),
     /// Each of the rest ends the job.
@@ -65,6 +67,14 @@ pub enum EpochEnd {
     Shortage(StopReason),
     /// No epoch could do better.
     Fatal(StopReason),
+}
+
+impl EpochEnd {
+    /// A machine that is missing, sick, or back but not yet among the members may bring the room.
+    pub fn no_room(reason: String, members: usize, roster: &Roster) -> Self {
+        let reason = StopReason::NoRoom(reason);
+        if members == roster.known().count() { Self::Fatal(reason) } else { Self::Shortage(reason) }
+    }
 }
 
 impl fmt::Display for EpochEnd {

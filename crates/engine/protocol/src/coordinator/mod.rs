@@ -75,6 +75,8 @@ pub(crate) struct Coordinator {
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
     abdicating_until: Option<Duration>,
+    /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
+    is_short: bool,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
     /// Since its load was last noted.
@@ -105,6 +107,7 @@ impl Coordinator {
             deletions: Vec::new(),
             answers: Vec::new(),
             abdicating_until: None,
+            is_short: false,
             is_review_due: true,
             messages: 0,
         };
@@ -138,6 +141,14 @@ impl Coordinator {
         let alive = self.roster.alive();
         alive.len() > 2
             && 2 * alive.iter().filter(|(_, heartbeat)| heartbeat.ailment.is_some()).count() < alive.len()
+    }
+
+    pub fn is_abdicating(&self) -> bool {
+        self.abdicating_until.is_some()
+    }
+
+    pub fn note_register_failure(&mut self, now: Duration) {
+        self.roster.note_contest(now);
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
@@ -203,12 +214,12 @@ impl Coordinator {
     }
 
     /// Acts on whatever has been received since the last call.
-    pub fn advance(&mut self, now: Duration, recorded: &Record, outbox: &mut Outbox) {
+    pub fn advance(&mut self, now: Duration, recorded: &Record, has_had_turn: bool, outbox: &mut Outbox) {
         let is_review_due = std::mem::take(&mut self.is_review_due);
         if is_review_due {
             self.review(now);
         }
-        self.face_challenge(now, recorded);
+        self.face_challenge(now, recorded, has_had_turn);
         let mut next = self.jobs.keys().next().copied();
         while let Some(run) = next {
             self.advance_job(now, run, is_review_due, recorded, outbox);
@@ -264,7 +275,7 @@ impl Coordinator {
 
     /// Brings the record up to date with the machines, and starts the jobs that are due.
     fn review(&mut self, now: Duration) {
-        if self.record.census == Census::NotTaken && !self.roster.is_complete(now, timing::LONG_GRACE) {
+        if self.record.census == Census::NotTaken && !self.roster.is_ready_for_census(now) {
             return;
         }
         let changed = self.roster.take_changed_runs();
@@ -376,10 +387,6 @@ impl Coordinator {
             JobEvent::Attempt => attempts::note(&mut self.record, run),
             JobEvent::Started(demand, machines) => self.queue.start(run, demand, machines),
             JobEvent::Enter(entry) => {
-                // Confirming a finished run says nothing of its pieces, so it is looked over again.
-                if self.record.entry(run).is_some_and(Entry::is_unconfirmed) {
-                    self.repairs.add(now, run);
-                }
                 if entry.settled.sequence > 0 {
                     attempts::forget(&mut self.record, run);
                 }
@@ -387,7 +394,9 @@ impl Coordinator {
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
                 self.record.enter(Entry { turn, ..entry });
             }
+            JobEvent::Short => self.is_short = true,
             JobEvent::Opened => {
+                self.is_short = false;
                 self.repairs.note_success(run);
                 self.answer(run, Ok(()));
             }
@@ -413,6 +422,7 @@ impl Coordinator {
                 self.repairs.note_failure(now, run, &setback);
             }
             JobEvent::GaveUp(refusal) => {
+                self.is_short = false;
                 if let Some(Job::Run(_)) = self.end_job(run) {
                     self.roster.failures = 0;
                     // The repair puts the stop on the disks, where it outlives etcd.
@@ -429,20 +439,24 @@ impl Coordinator {
     }
 
     /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
-    fn face_challenge(&mut self, now: Duration, recorded: &Record) {
-        // A challenge counts as a contest even if a write that is due anyway will answer it.
-        if recorded.challenge.is_some_and(|reach| reach as usize > self.roster.alive().len()) {
+    fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
+        // A challenger finds only the hosts, so one that ties on those may yet reach what is lacking here.
+        let may_do_better = recorded.challenge.map(|reach| reach as usize).is_some_and(|reach| {
+            reach > self.roster.alive().len()
+                || (self.is_short && !has_had_turn && reach >= self.roster.living_hosts())
+        });
+        // It counts as a contest even if a write that is due anyway will answer it.
+        if may_do_better {
             self.roster.note_contest(now);
         }
-        let is_latest = self.record.revision == recorded.revision;
-        let Some(reach) = recorded.challenge.filter(|_| is_latest) else {
+        if recorded.challenge.is_none() || self.record.revision != recorded.revision {
             self.abdicating_until = None;
             return;
-        };
-        let is_outreached = reach as usize > self.roster.alive().len()
+        }
+        let gives_way = may_do_better
             && self.roster.is_complete(now, timing::BRIEF_GRACE)
             && !self.jobs.values().any(Job::is_at_work);
-        if !is_outreached || now >= *self.abdicating_until.get_or_insert(now + timing::ABDICATION) {
+        if !gives_way || now >= *self.abdicating_until.get_or_insert(now + timing::ABDICATION) {
             self.record.change();
         }
     }

@@ -8,7 +8,7 @@ use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::recovery::{Goal, Needs, plan_epoch};
 use super::stage::Stage;
-use crate::{AgentOutput, Entry, Refusal, timing};
+use crate::{AgentOutput, Refusal, timing};
 
 pub struct RepairJob {
     history: HistoryId,
@@ -42,10 +42,13 @@ impl RepairJob {
             format!("the run could not be repaired, because {end}"),
         );
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
-        let patience = self.patience + self.stage.benefit_of_doubt(context);
-        let has_waited = self.lost_since.is_some_and(|since| context.now >= since + patience);
+        let deadline = self.lost_since.unwrap_or(context.now) + self.patience;
         match end {
-            EpochEnd::Shortage(reason) if reason.is_loss() && has_waited => self.give_up(reason, context),
+            EpochEnd::Shortage(reason)
+                if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
+            {
+                self.give_up(reason, context)
+            }
             _ => context.events.push(JobEvent::RepairFailed(end)),
         }
     }
@@ -53,12 +56,6 @@ impl RepairJob {
     /// A run never counts as finished with part of its results missing.
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {
         let finished = context.record.entry(self.run()).filter(|entry| entry.outcome == Outcome::Finished);
-        // No client of this record has been told that it had finished, so it may catch up from an earlier checkpoint.
-        if let Some(entry) = finished.filter(|entry| entry.is_unconfirmed()) {
-            let entry = Entry { outcome: Outcome::Running, ..entry.clone() };
-            let refusal = Refusal::NotYet("the run is being taken up from the disks".into());
-            return context.events.extend([JobEvent::Enter(entry), JobEvent::GaveUp(refusal)]);
-        }
         if let Some(entry) = finished {
             context.outbox.push(AgentOutput::Stopping { run: self.run(), reason: reason.clone() });
             context.events.push(JobEvent::Enter(entry.after_stopping(reason.clone(), context.record.epoch)));

@@ -42,7 +42,7 @@ impl RepairQueue {
         let is_quiet = now < self.quiet_until && record.unfinished().next().is_some();
         let is_due = |run| self.due.get(&run).is_some_and(|&due| now >= due) && !has_job(run);
         let mut resting = record.runs.iter().filter(|entry| entry.outcome != Outcome::Running);
-        let entry = resting.rfind(|entry| (!is_quiet || entry.is_unconfirmed()) && is_due(entry.run()))?;
+        let entry = resting.rfind(|entry| !is_quiet && is_due(entry.run()))?;
         self.keep_quiet(now);
         Some(RepairJob::new(now, entry.history, self.lost_since(entry.run())))
     }

@@ -203,7 +203,8 @@ impl Roster {
         self.recheck_at.get_or_insert(now + timing::RECHECK);
     }
 
-    /// The office has just changed hands, or is claimed by an agent that reaches more machines.
+    /// The office has just changed hands, or is claimed by an agent that may do better, or the register is failing, so
+    /// that nobody could claim it.
     pub fn note_contest(&mut self, now: Duration) {
         self.contested_until = now + timing::SUCCESSION;
     }
@@ -233,6 +234,13 @@ impl Roster {
         let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
         now >= self.last_arrival + grace
             || self.hosts.iter().all(|host| self.machines.contains_key(host) || Some(host) == excused)
+    }
+
+    /// Whether every host has said what it holds, or the rest have had long enough. A list of runs is given as soon as
+    /// the census names a host as unheard, so it must not do that before the machines that are not listed could speak.
+    pub fn is_ready_for_census(&self, now: Duration) -> bool {
+        now >= self.last_arrival + timing::LONG_GRACE
+            || self.hosts.iter().all(|host| self.has_holdings_of(host))
     }
 
     /// Whether machines that are not among the hosts, and that nobody would miss, have had their chance to speak.
@@ -345,6 +353,10 @@ impl Roster {
     /// The machine's incarnation, and the version of its holdings.
     pub fn holdings_version(&self, machine: &Address) -> Option<(u64, u64)> {
         self.machines.get(machine).map(|machine| (machine.heartbeat.incarnation, machine.holdings_version))
+    }
+
+    pub fn living_hosts(&self) -> usize {
+        self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count()
     }
 
     pub fn hosts(&self) -> &[Address] {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_balance::Move;
-use tidewarp_checkpoint::{EpochId, Settings, StopReason};
+use tidewarp_checkpoint::{EpochId, Settings};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
@@ -209,11 +209,7 @@ impl Rounds {
             // Moves that are waiting now are churn, which takes the place of a rebalance.
             Some(Ok(_)) if !self.moves.is_empty() => {}
             Some(Ok(moves)) => self.moves = moves,
-            // A machine that is missing, or back but not yet at work, may bring the room.
-            Some(Err(no_room)) if self.machines == context.roster.known().count() => {
-                return Err(EpochEnd::Fatal(StopReason::NoRoom(no_room.to_string())));
-            }
-            Some(Err(no_room)) => return Err(EpochEnd::Shortage(StopReason::NoRoom(no_room.to_string()))),
+            Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string(), self.machines, context.roster)),
         }
         Ok(())
     }

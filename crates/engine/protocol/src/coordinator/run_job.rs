@@ -238,7 +238,7 @@ impl RunJob {
             EpochEnd::Shortage(reason) => {
                 self.is_cramped |= matches!(reason, StopReason::NoRoom(_));
                 let since = *setbacks.short_since.get_or_insert(now);
-                let may_wait = now < since + patience + self.stage.benefit_of_doubt(context);
+                let may_wait = self.stage.bears_shortage(since + patience, context);
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
             }
             EpochEnd::Fatal(reason) => Err(reason),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{EpochId, HistoryId};
 
-use super::context::JobContext;
+use super::context::{JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::recovery::{Needs, Recovery};
 use crate::timing;
@@ -25,12 +25,14 @@ impl Stage {
         }
     }
 
-    /// How much longer than the run's patience to bear a shortage that this stage has met. A stop needs a user to undo
-    /// it, so it is put off while the fault may be the coordinator's own, which another try or a successor would cure.
-    pub fn benefit_of_doubt(&self, context: &JobContext) -> Duration {
-        let is_in_doubt = context.roster.is_contested(context.now)
-            || matches!(self, Self::Recovering(recovery) if recovery.has_left_out(context.roster));
-        if is_in_doubt { timing::BENEFIT_OF_DOUBT } else { Duration::ZERO }
+    /// Whether to go on waiting for what this stage has found lacking, when the run's patience ends at `deadline`. A stop
+    /// needs a user to undo it, so it is put off while a successor or another try may find more than this one did.
+    pub fn bears_shortage(&self, deadline: Duration, context: &mut JobContext) -> bool {
+        context.events.push(JobEvent::Short);
+        let has_left_out =
+            matches!(self, Self::Recovering(recovery) if recovery.has_left_out(context.roster));
+        let extension = if has_left_out { timing::FURTHER_TRIES } else { Duration::ZERO };
+        context.now < deadline + extension || context.roster.is_contested(context.now)
     }
 
     /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.

@@ -57,7 +57,7 @@ fn a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision() {
         (vec![manifest(2, 50); 3], (50, Running, CatchingUp)),
         (vec![stopped(3, 30), manifest(2, 50)], (50, cancelled(), CatchingUp)),
         (vec![stopped(3, 50), manifest(4, 30)], (50, Running, CatchingUp)),
-        (vec![stopped(3, 50), manifest(2, FINAL)], (FINAL, Finished, CatchingUp)),
+        (vec![stopped(3, 50), manifest(2, FINAL)], (FINAL, Running, CatchingUp)),
         (vec![manifest(2, FINAL); 2], (FINAL, Finished, Current)),
     ];
     for (disks, expected) in cases {

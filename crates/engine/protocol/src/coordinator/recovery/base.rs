@@ -124,10 +124,6 @@ impl<'a> Choices<'a> {
             Some(stop @ Outcome::Stopped { .. }) => {
                 Ok((self.best.filter(|best| best.gvt >= wanted.gvt).unwrap_or(wanted), stop.clone()))
             }
-            // Its manifest is copied first, so that clients can be answered while its holders are awaited.
-            _ if wanted.is_final() && entry.is_some_and(Entry::is_unconfirmed) => {
-                Ok((wanted, Outcome::Finished))
-            }
             _ if wanted.is_final() => Err(self.shortage()),
             _ => Err(NoBase::MissingManifest),
         }

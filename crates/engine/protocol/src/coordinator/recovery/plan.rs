@@ -113,12 +113,8 @@ pub fn plan_epoch(
     }
     let start = launch.map(|launch| (launch, workers_per_machine(&manifest, &members, context.queue)));
     if let Some((launch, workers)) = &start {
-        check_fit(launch, &members, workers).map_err(|reason| {
-            // Sick machines may make up the room.
-            let alive = context.roster.alive().into_iter().map(|(machine, _)| machine);
-            let is_final = context.roster.unwanted(alive, findings.needs.least_members).is_empty();
-            (if is_final { EpochEnd::Fatal } else { EpochEnd::Shortage })(StopReason::NoRoom(reason))
-        })?;
+        check_fit(launch, &members, workers)
+            .map_err(|reason| EpochEnd::no_room(reason, members.len(), context.roster))?;
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     let zones: Vec<_> = members.iter().map(|member| context.roster.zone_of(&member.address)).collect();

@@ -36,7 +36,7 @@ fn summarise(choice: Result<Base, NoBase>) -> Choice {
 #[test]
 fn a_run_goes_on_from_the_furthest_whole_checkpoint_unless_more_was_published() {
     // The entry is at 50. Then come the checkpoints that are whole, and those that are not.
-    let cases: [(_, _, &[Time], &[Time], _); 14] = [
+    let cases: [(_, _, &[Time], &[Time], _); 15] = [
         (GoOn, Current, &[30, 50], &[], Ok((Some(50), None, Current))),
         (GoOn, Current, &[50, 70], &[], Ok((Some(70), None, Current))),
         (GoOn, Current, &[50], &[70], Ok((Some(50), Some(70), Current))),
@@ -44,6 +44,7 @@ fn a_run_goes_on_from_the_furthest_whole_checkpoint_unless_more_was_published() 
         (GoOn, Current, &[30], &[], Err("manifest")),
         (GoOn, Current, &[FINAL], &[50], Ok((Some(FINAL), None, Current))),
         (GoOn, CatchingUp, &[30], &[50], Ok((Some(30), Some(50), CatchingUp))),
+        (GoOn, CatchingUp, &[30], &[FINAL], Ok((Some(30), Some(FINAL), CatchingUp))),
         (GoOn, CatchingUp, &[], &[50], Err("pieces")),
         (GoOn, Recomputing, &[30], &[50], Ok((Some(30), Some(50), Recomputing))),
         (Recompute, Current, &[50], &[], Ok((Some(50), None, Current))),
@@ -62,16 +63,15 @@ fn a_run_goes_on_from_the_furthest_whole_checkpoint_unless_more_was_published() 
 fn a_repair_never_goes_back_and_calls_nothing_finished_that_is_not() {
     let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
     let lost = Entry { outcome: cancelled(), ..entry(&at(FINAL), Current) };
-    let (finished, unconfirmed) = (entry(&at(FINAL), Current), entry(&at(FINAL), CatchingUp));
-    let cases: [(&Entry, &[Time], &[Time], _); 8] = [
+    let finished = entry(&at(FINAL), Current);
+    let cases: [(&Entry, &[Time], &[Time], _); 7] = [
         (&stopped, &[30], &[50], Some((50, cancelled()))),
         (&stopped, &[70], &[50], Some((70, cancelled()))),
         (&stopped, &[30], &[], None),
         (&lost, &[], &[FINAL], Some((FINAL, cancelled()))),
         (&lost, &[FINAL], &[], Some((FINAL, Outcome::Finished))),
         (&finished, &[50], &[FINAL], None),
-        (&unconfirmed, &[50], &[FINAL], Some((FINAL, Outcome::Finished))),
-        (&unconfirmed, &[50], &[], None),
+        (&finished, &[50], &[], None),
     ];
     for (entry, whole, broken, expected) in cases {
         let base = choose_among(Repair, entry, whole, broken, BUILD).ok();
