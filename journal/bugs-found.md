@@ -225,4 +225,11 @@ The reader's other findings are not mended yet:
 Once, among many tests at the same time, a local `resume` ended with "the token is missing or wrong". The client asks only its own agents.
 But an agent passes commands on to the coordinator that the record names, which at first is the previous launch's, and any other local run
 may have that port by now. Its refusal went back to the client as final. It is now a 503, and the client asks again. We found this by
-reading, and have no test that brings it about. The agent still shows its token to whoever has the port, and should not.
+reading. That cure still showed the token to whoever had the port. A local agent now asks only the hosts of its own launch, and a test
+listens on the earlier launch's ports while the run is resumed.
+
+## A list that hid its doubt
+
+After a power cut, with one host still away, `tidewarp runs` showed a deleted run, left out an acknowledged one, and exited with 0. The agents
+had said in a header that the list was incomplete, and the client dropped it. The command now names the host and exits with 1. `cancel` used the
+same list to guess which run was meant, and now refuses if there is any doubt.

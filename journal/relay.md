@@ -67,6 +67,26 @@ Past eight links, a frame goes along its machine's row of a square grid and then
 whatever the model does. We feared that the second hop would slow the city. With the limit lifted, alternately, nights took 10.7 and
 9.0 s against 9.4 s, and 9.7 and 10.5 s against 11.7 and 10.0 s, which is within the noise.
 
+## A bug that the simulator could not see
+
+With 25 agents, PHOLD with no locality, and one agent paused for 60 ms in every 80, the epoch ended with "the channel broke" in 21 runs of 50.
+The ports of the relays come down the tree of agents, so one relay could be given a frame to pass on before it knew where to send it. It
+took that for a broken link. Reading the code showed two more faults: frames that passed through were not counted against the relay's limit on bytes,
+and a panic ended its thread without a word.
+
+None of these could have been found by the simulator, which still joined each pair of workers by a socket. So the relay's decisions moved into
+`protocol/src/relay`, with no I/O, and the simulator now drives them as the agent's thread does: routes, batches, the limit, and the rule
+for waking a worker. A relay now also stands still while its agent is paused, as a real one does.
+
+- **Frames wait for the ports.**
+- **The limit covers what passes through.** The obvious cure, to stop reading all links while too much is unsent, can deadlock two relays that
+  send to each other. Frames go along a row and then a column, so a relay stops reading only the links of its row, and only for what waits on
+  links to other rows. Those wait only for workers, which always read.
+- **Routes may change.** A route used to be fixed for the epoch, to keep frames in order. One burst of moving tiles then left a machine's
+  real neighbours two hops away for good. Frames are numbered anyway, so the receiving worker now puts them in order, and a relay takes
+  direct links whenever it has lately sent to eight machines or fewer.
+- **A frame no longer names its epoch.** Each epoch has its own shared memory, and a link's greeting names the epoch.
+
 ## What the night waits for now
 
 The average worker executes for 1.2 s, waits about 6 s for neighbours and 1 s for GVT; at `49da2ab` it waited 10 to 12 s for GVT. The

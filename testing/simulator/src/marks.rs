@@ -35,6 +35,16 @@ pub enum Mark {
     /// A tile was moved again while in transit, so its receiver passed it straight on.
     TilePassedOn,
     FrameFromOldEpoch,
+    /// A frame came for a sleeping worker, and did not wake it.
+    FrameLeftInInbox,
+    FrameOvertook,
+    /// A relay passed a frame on towards a third machine.
+    SecondHop,
+    /// It was given the frame before it knew where the other relays listen.
+    SecondHopBeforePorts,
+    /// A relay had too much waiting to take its workers' batch, or to read a link.
+    RelayFull,
+    LinkNotRead,
     MessageFromOldEpoch,
     TwoLevelTree,
     SixHundredWorkers,

@@ -31,7 +31,8 @@ impl Recording {
 
     /// Replays it to a new agent, with this in place of the message at a position. Says whether there was one.
     ///
-    /// The tasks that follow are run, but the agent is given the recorded results.
+    /// The tasks that follow are run, but the agent is given the recorded results, since the disk is not the same.
+    /// Only its plans are its own: a recorded one may be for workers that the changed epoch has not.
     pub fn replay_with(&self, position: usize, message: Message) -> bool {
         let Some((_, Some(AgentInput::Message { from, .. }))) = self.steps.get(position) else {
             return false;
@@ -42,12 +43,16 @@ impl Recording {
         let catalog: Catalog = Arc::new(move |_| Ok(simulation.clone()));
         for (step, (now, input)) in self.steps.iter().enumerate().take(position + AFTERMATH) {
             match changed.take_if(|_| step == position).or_else(|| input.clone()) {
+                Some(AgentInput::TaskDone(result)) if result.is_plan() && changed.is_none() => {}
                 Some(input) => agent.handle(*now, input),
                 None => agent.tick(*now),
             }
             while let Some(output) = agent.poll_output() {
                 if let (AgentOutput::BlockingTask(task), None) = (output, &changed) {
-                    task.run(&disk, &catalog);
+                    let result = task.run(&disk, &catalog);
+                    if result.is_plan() {
+                        agent.handle(*now, AgentInput::TaskDone(result));
+                    }
                 }
             }
         }

@@ -96,6 +96,32 @@ fn a_deletion_reaches_a_machine_that_was_away_until_after_etcd_was_lost() {
 }
 
 #[test]
+fn a_list_that_may_be_incomplete_says_so_and_cancel_does_not_guess() {
+    let mut cluster = Cluster::start(3);
+    let (mut first, hold) = Job::held(&cluster, &one_at_a_time());
+    let mut second = Job::submit(&cluster, &["seed=6"], &one_at_a_time());
+    let refusal = client(&cluster, "cancel", &[]);
+    let message = String::from_utf8_lossy(&refusal.stderr);
+    assert!(message.contains(id(&first)) && message.contains(id(&second)), "{message}");
+    assert_eq!(refusal.status.code(), Some(2));
+    hold.release();
+    first.finish(&cluster);
+    second.finish(&cluster);
+    assert!(client(&cluster, "runs", &[]).status.success());
+
+    cluster.running().into_iter().for_each(|machine| cluster.kill(machine));
+    (0..2).for_each(|machine| cluster.boot(machine));
+    (0..2).for_each(|machine| cluster.wait_until_healthy(machine));
+    for (subcommand, code) in [("runs", 1), ("cancel", 2)] {
+        let output = client(&cluster, subcommand, &[]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&cluster.api.addresses[2]), "{output:?}");
+        assert_eq!(output.status.code(), Some(code));
+    }
+    cluster.boot(2);
+    eventually("a complete list", || client(&cluster, "runs", &[]).status.success().then_some(()));
+}
+
+#[test]
 fn what_cannot_fit_is_refused_with_the_figures() {
     let cluster = Cluster::start(3);
     let pids = || [0, 1, 2].map(|machine| cluster.agent_pid(machine));

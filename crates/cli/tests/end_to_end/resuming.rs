@@ -1,12 +1,14 @@
 //! A run that was stopped, in any way, is finished by `resume` with the same results.
 
 use std::fs;
+use std::io::Read;
+use std::net::TcpListener;
 use std::path::PathBuf;
 
 use rustix::process::Signal;
 use tidewarp_results::State;
 
-use crate::rig::{PHOLD, Results, Rig, SLOWLY};
+use crate::rig::{PHOLD, Results, Rig, SLOWLY, poll};
 
 /// A run on this many machines, interrupted after a few checkpoints, and what it should come to.
 pub fn interrupted_run(machines: u32) -> (Rig, Results) {
@@ -49,6 +51,30 @@ fn ctrl_c_leaves_a_true_prefix_and_resume_finishes_it_with_other_workers() {
     assert_eq!(rig.summary("out").workers, 1);
     assert!(read_parts().starts_with(&early_parts), "a part changed");
     assert!(rig.ok("resume out").contains("Finished"));
+}
+
+#[test]
+fn whoever_has_an_earlier_launchs_ports_is_never_shown_the_token() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --machines 2 --out out"));
+    let cluster = rig.wait_for_workers(&mut run, "out", 2);
+    rig.wait_for_parts(&mut run, "out", 3);
+    run.interrupt();
+    let addresses =
+        cluster.0["machines"].as_array().unwrap().iter().map(|machine| machine["name"].as_str().unwrap());
+    let strangers: Vec<_> =
+        addresses.map(|address| poll(|| TcpListener::bind(address).ok()).unwrap()).collect();
+
+    rig.ok("resume out");
+    for stranger in strangers {
+        stranger.set_nonblocking(true).unwrap();
+        while let Ok((mut caller, _)) = stranger.accept() {
+            let mut heard = [0; 4096];
+            let count = caller.read(&mut heard).unwrap_or(0);
+            let heard = String::from_utf8_lossy(&heard[..count]);
+            assert!(!heard.contains("Bearer"), "{heard}");
+        }
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use reqwest::header::HeaderMap;
 use reqwest::{Method, Response, StatusCode, Url};
 use tidewarp_api::ErrorBody;
 use tidewarp_checkpoint::{Address, PieceRef};
@@ -67,6 +68,11 @@ pub(crate) struct Question<'a> {
     pub needs: Duration,
     /// If it asks for a piece. Another agent may have what one lacks or has damaged.
     pub piece: Option<&'a PieceRef>,
+}
+
+pub(crate) struct Answer {
+    pub headers: HeaderMap,
+    pub body: Bytes,
 }
 
 impl Question<'_> {
@@ -138,11 +144,19 @@ impl Agents {
     pub(crate) async fn ask_only(&self, agent: &str, question: &Question<'_>) -> Result<Bytes, Error> {
         let response = timeout(question.needs + HEDGE, self.send(agent, question, Duration::ZERO)).await;
         let response = response.unwrap_or_else(|_| Err("no answer".into()));
-        receive(response, question, STALL_LIMIT).await.map_err(Error::Unanswered)?
+        Ok(receive(response, question, STALL_LIMIT).await.map_err(Error::Unanswered)??.body)
     }
 
     /// Asks one agent after another, and takes the first good answer. It is empty for "204 No Content".
     pub(crate) async fn ask(&self, question: &Question<'_>, patience: Duration) -> Result<Bytes, Error> {
+        Ok(self.ask_with_headers(question, patience).await?.body)
+    }
+
+    pub(crate) async fn ask_with_headers(
+        &self,
+        question: &Question<'_>,
+        patience: Duration,
+    ) -> Result<Answer, Error> {
         let mut unasked = self.candidates(question.piece);
         let mut attempts = FuturesUnordered::new();
         let (mut failures, mut has_told) = (BTreeMap::new(), false);
@@ -231,7 +245,7 @@ async fn receive(
     response: Result<Response, String>,
     question: &Question<'_>,
     stall_limit: Duration,
-) -> Result<Result<Bytes, Error>, String> {
+) -> Result<Result<Answer, Error>, String> {
     let mut response = response?;
     let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(64 << 20) as usize);
     while let Some(chunk) =
@@ -242,7 +256,8 @@ async fn receive(
     let status = response.status();
     if status.is_success() {
         let is_intact = question.piece.is_none_or(|piece| piece.id.matches(&body));
-        return if is_intact { Ok(Ok(body.into())) } else { Err("its copy is damaged".into()) };
+        let answer = Answer { headers: std::mem::take(response.headers_mut()), body: body.into() };
+        return if is_intact { Ok(Ok(answer)) } else { Err("its copy is damaged".into()) };
     }
     let message =
         serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |ErrorBody { error }| error);

@@ -12,7 +12,7 @@ mod watch;
 
 pub use agents::{Agents, Trust};
 pub use collect::collect;
-pub use run::Run;
+pub use run::{Run, RunList};
 pub use tidewarp_api::{AgentStatus, RunStatus};
 pub use watch::{SavedRows, Watch};
 

@@ -7,7 +7,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
-    AgentStatus, Cancellation, Overview, PartsKept, Resumption, RunStatus, Submission, TimelineRow,
+    AgentStatus, Cancellation, INCOMPLETE_HEADER, Overview, PartsKept, Resumption, RunStatus, Submission,
+    TimelineRow,
 };
 use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE};
@@ -24,10 +25,20 @@ const COMMAND_NEEDS: Duration = Duration::from_secs(1);
 /// A slow link's speed, below which a large scenario is sent to a second agent as well.
 const BYTES_A_SECOND: u64 = 2_000_000;
 
+/// The runs that a cluster remembers.
+pub struct RunList {
+    /// Oldest first.
+    pub runs: Vec<RunStatus>,
+    /// The hosts that may know of other runs, or of deletions. The list is certain only if there is none.
+    pub unheard: Option<String>,
+}
+
 impl Agents {
-    /// The runs that the cluster remembers, oldest first.
-    pub async fn runs(&self) -> Result<Vec<RunStatus>, Error> {
-        from_json(&self.ask(&Question::get("/runs".into()), self.patience()).await?)
+    pub async fn runs(&self) -> Result<RunList, Error> {
+        let answer = self.ask_with_headers(&Question::get("/runs".into()), self.patience()).await?;
+        let unheard = answer.headers.get(INCOMPLETE_HEADER);
+        let unheard = unheard.map(|hosts| String::from_utf8_lossy(hosts.as_bytes()).into());
+        Ok(RunList { runs: from_json(&answer.body)?, unheard })
     }
 
     /// What the first agent to answer says of itself.

@@ -1,4 +1,4 @@
-//! Workers, agents and the coordinator, as state machines that own no socket, clock or disk.
+//! Workers, relays, agents and the coordinator, as state machines that own no socket, clock or disk.
 //!
 //! Each takes inputs through `handle*` methods and is drained with `poll_output`. Time is an argument: a
 //! `Duration` on any clock that never goes back. The real processes and the deterministic simulator drive the
@@ -20,6 +20,7 @@ mod neighbours;
 mod outbox;
 mod reach;
 mod record;
+mod relay;
 mod round;
 mod task;
 mod timing;
@@ -39,11 +40,12 @@ pub use message::{
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
+pub use relay::{OVERDUE_BATCH, Origin, Packet, Rank, Relay, RelayGreeting, Transmit, is_batch_ready};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
 pub use timing::{LONGEST_TRIAL, MACHINE_SILENCE, MEMBER_SILENCE, TRIAL};
-pub use worker::{Assignment, Frame, Host, Notice, Order, Rest, Worker, WorkerCut, WorkerOutput};
+pub use worker::{Assignment, Frame, Host, Notice, Rest, Worker, WorkerCut, WorkerOutput};
 
 /// The bytes of anything that goes on a wire.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceId, RunId, StopReason};
 
 use crate::agent::Writes;
-use crate::{Assignment, BlockingTask, Broadcast, Message, Order, Refusal, ToAgent};
+use crate::{Assignment, BlockingTask, Broadcast, Message, Poll, Refusal, ToAgent};
 
 /// An agent that spreads a piece has about this much on its way at once.
 const SPREAD_BYTES: usize = 32 << 20;
@@ -21,8 +21,10 @@ pub enum AgentOutput {
     },
     /// Start a fresh worker process, and hand it this.
     StartWorker(Box<Assignment>),
+    /// For the epoch's relay, once every worker is ready: the port at which each is reached.
+    Ports(EpochId, Arc<[u16]>),
     /// For every worker of the epoch.
-    Order(EpochId, Order),
+    Poll(EpochId, Arc<Poll>),
     /// Kill every worker of the epoch.
     StopWorkers(EpochId),
     /// Start a worker process that has no model and only keeps a core busy. Each needs exactly one answer.

@@ -129,6 +129,13 @@ pub(crate) enum TaskOutput {
     Trouble(String),
 }
 
+impl TaskResult {
+    /// Whether it is the balancer's, which fits only the epoch's own workers.
+    pub fn is_plan(&self) -> bool {
+        matches!(self.output, TaskOutput::Plan(_))
+    }
+}
+
 impl TaskOutput {
     /// The run of which the task has put a file on the disk.
     pub fn run_written(&self) -> Option<RunId> {

@@ -1,6 +1,6 @@
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
-use crate::options::{Place, Target};
+use crate::options::{Doubt, Place, Target};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -13,7 +13,7 @@ pub struct Options {
 
 pub fn cancel(options: &Options) -> anyhow::Result<()> {
     block_on(async {
-        match options.target.find().await? {
+        match options.target.find(Doubt::Refuse).await? {
             Place::Agents(run) => {
                 run.cancel(&options.reason).await.map_err(from_client)?;
                 println!("Run {} is no longer running. What it saved is kept.", run.id);

@@ -12,7 +12,7 @@ use tidewarp_rows::{Tail, count_rows, read_batches, schema};
 
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
-use crate::options::{Place, Target};
+use crate::options::{Doubt, Place, Target};
 use crate::request::{Engine, Request};
 use crate::{Models, interrupt};
 
@@ -48,7 +48,7 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
         {
             return follow_folder(&folder, options, models);
         }
-        match options.target.find().await? {
+        match options.target.find(Doubt::Tell).await? {
             Place::Agents(run) => follow_run(&run, options).await,
             Place::Folder(folder) => follow_folder(&folder, options, models),
         }

@@ -1,8 +1,9 @@
-use tidewarp_client::RunStatus;
+use anyhow::anyhow;
+use tidewarp_client::{RunList, RunStatus};
 
 use crate::distributed::block_on;
 use crate::exit::from_client;
-use crate::options::AgentsOptions;
+use crate::options::{AgentsOptions, why_incomplete};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -17,12 +18,12 @@ pub struct Options {
 }
 
 pub fn runs(options: &Options) -> anyhow::Result<()> {
-    let runs = block_on(async {
+    let RunList { runs, unheard } = block_on(async {
         options.agents.reach(options.target.as_deref())?.runs().await.map_err(from_client)
     })?;
     if options.json {
         println!("{}", serde_json::to_string_pretty(&runs)?);
-    } else if runs.is_empty() {
+    } else if runs.is_empty() && unheard.is_none() {
         println!("The cluster has no runs.");
     } else {
         for RunStatus { run, state, reason, catching_up, .. } in runs {
@@ -30,5 +31,5 @@ pub fn runs(options: &Options) -> anyhow::Result<()> {
             println!("{}", format!("{run}  {state:8}  {note}").trim_end());
         }
     }
-    Ok(())
+    unheard.map_or(Ok(()), |hosts| Err(anyhow!(why_incomplete(&hosts))))
 }

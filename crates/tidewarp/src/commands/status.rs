@@ -8,7 +8,7 @@ use crate::Models;
 use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::finish::closing_report;
-use crate::options::{Place, Target};
+use crate::options::{Doubt, Place, Target};
 use crate::progress::{Sample, share_done};
 use crate::request::Request;
 
@@ -23,7 +23,7 @@ pub struct Options {
 
 pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (text, json) = block_on(async {
-        match options.target.find().await? {
+        match options.target.find(Doubt::Tell).await? {
             Place::Agents(run) => of_run(&run).await,
             Place::Folder(folder) => of_folder(&folder, models),
         }

@@ -1,12 +1,13 @@
 //! Which agents a command is to ask, and which run `status`, `follow` and `cancel` mean.
 
 use tidewarp_checkpoint::RunId;
-use tidewarp_client::{Agents, Run};
+use tidewarp_client::{Agents, Run, RunList};
 use tidewarp_results::Folder;
 
 use super::Access;
 use crate::distributed::ClusterFile;
 use crate::exit::{Exit, from_client};
+use crate::progress::note;
 use crate::request::{Engine, Request};
 
 #[derive(clap::Args)]
@@ -77,11 +78,18 @@ pub enum Place {
     Folder(Folder),
 }
 
+/// What to do if no run is named, and the cluster may have several that could be meant.
+#[derive(Clone, Copy)]
+pub enum Doubt {
+    Tell,
+    Refuse,
+}
+
 impl Target {
-    pub async fn find(&self) -> anyhow::Result<Place> {
+    pub async fn find(&self, doubt: Doubt) -> anyhow::Result<Place> {
         match self.folder() {
             Some(folder) => self.find_through(folder),
-            None => self.find_by_url().await.map(Place::Agents),
+            None => self.find_by_url(doubt).await.map(Place::Agents),
         }
     }
 
@@ -100,14 +108,14 @@ impl Target {
         })
     }
 
-    async fn find_by_url(&self) -> anyhow::Result<Run> {
+    async fn find_by_url(&self, doubt: Doubt) -> anyhow::Result<Run> {
         let (agents, urls) =
             (self.agents.reach(self.target.as_deref())?, self.agents.urls(self.target.as_deref()));
         let in_url = urls.iter().find_map(|url| run_in_url(url).transpose());
         let id = match (self.run, in_url) {
             (Some(id), _) => id,
             (None, Some(id)) => id?,
-            (None, None) => latest_run(&agents).await?,
+            (None, None) => likeliest_run(&agents, doubt).await?,
         };
         Ok(Run { agents, id })
     }
@@ -123,11 +131,31 @@ fn is_finished(folder: &Folder) -> anyhow::Result<bool> {
     Ok(folder.summary()?.is_some_and(|summary| summary.state == tidewarp_results::State::Finished))
 }
 
-async fn latest_run(agents: &Agents) -> anyhow::Result<RunId> {
-    let runs = agents.runs().await.map_err(from_client)?;
-    let latest = runs.iter().find(|run| run.state == "running").or(runs.last());
-    Ok(latest
-        .ok_or_else(|| Exit::BadInput.because("the cluster is up, and has had no run yet"))?
-        .run
-        .parse()?)
+pub fn why_incomplete(unheard: &str) -> String {
+    format!(
+        "the list of runs may leave some out, and show some that were deleted, because {unheard} has not been heard from \
+         since the cluster's record was made anew. Start its agent, or if it is gone for good, say so with `resume --dead`"
+    )
+}
+
+/// The oldest run that is running or queued, or else the newest.
+async fn likeliest_run(agents: &Agents, doubt: Doubt) -> anyhow::Result<RunId> {
+    let RunList { runs, unheard } = agents.runs().await.map_err(from_client)?;
+    let unfinished = runs.iter().filter(|run| matches!(&*run.state, "running" | "queued"));
+    let unfinished: Vec<_> = unfinished.map(|run| &*run.run).collect();
+    let in_state = |state| runs.iter().find(|run| run.state == state);
+    let likeliest = in_state("running").or(in_state("queued")).or(runs.last());
+    let reason = match unheard {
+        Some(hosts) => Some(why_incomplete(&hosts)),
+        None => (unfinished.len() > 1).then(|| format!("runs {} are all unfinished", unfinished.join(", "))),
+    };
+    match (likeliest, reason, doubt) {
+        (None, None, _) => Err(Exit::BadInput.because("the cluster is up, and has had no run yet")),
+        (Some(run), None, _) => Ok(run.run.parse()?),
+        (Some(run), Some(reason), Doubt::Tell) => {
+            note(format_args!("Taking run {}, though {reason}. Choose another with --run ID.", run.run));
+            Ok(run.run.parse()?)
+        }
+        (_, Some(reason), _) => Err(Exit::BadInput.because(format!("name the run with --run ID: {reason}"))),
+    }
 }

@@ -24,7 +24,14 @@ fn plan(seed: u64) -> Plan {
         ..Default::default()
     };
     let latency = Duration::from_millis(8);
-    let cluster = Cluster { machines: 3, cores: 2, latency, task_time: latency, work_time: latency / 20 };
+    let cluster = Cluster {
+        machines: 3,
+        cores: 2,
+        latency,
+        task_time: latency,
+        work_time: latency / 20,
+        memory_bytes: 8 << 30,
+    };
     let fault =
         [Fault::KilledAgent, Fault::EmptyDisk, Fault::KilledWorker, Fault::FreshRegister][seed as usize % 4];
     let fault =

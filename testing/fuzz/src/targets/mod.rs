@@ -9,7 +9,7 @@ mod scenarios;
 mod tiles;
 
 use messages::blanks;
-use tidewarp_protocol::{Assignment, Message, Notice, Order};
+use tidewarp_protocol::{Assignment, Message, Notice, Poll};
 use tidewarp_register::supervisor::Report;
 
 use crate::Target;
@@ -30,7 +30,7 @@ pub static TARGETS: &[Target] = &[
     target("agent_message", blanks::<Message>, messages::round_trip::<Message>, 16, 100_000),
     target("agent", agents::samples, agents::handle, 64, 20_000),
     target("assignment", blanks::<Assignment>, messages::round_trip::<Assignment>, 16, 30_000),
-    target("order", blanks::<Order>, messages::round_trip::<Order>, 16, 30_000),
+    target("poll", blanks::<Poll>, messages::round_trip::<Poll>, 16, 30_000),
     target("notice", blanks::<Notice>, messages::round_trip::<Notice>, 16, 30_000),
     target("supervisor_report", blanks::<Report>, messages::supervisor_report, 16, 30_000),
     target("record", messages::records, messages::record, 16, 30_000),

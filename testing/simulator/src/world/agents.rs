@@ -75,7 +75,8 @@ impl World<'_> {
                     self.send_message(life, machine_at(&to), message);
                 }
                 AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
-                AgentOutput::Order(epoch, order) => self.order_workers(life.machine, epoch, order),
+                AgentOutput::Ports(epoch, ports) => self.give_ports(life.machine, epoch, ports),
+                AgentOutput::Poll(epoch, poll) => self.poll_workers(life.machine, epoch, poll),
                 AgentOutput::StopWorkers(epoch) => self.stop_workers(life.machine, Some(epoch), true),
                 AgentOutput::TryWorker => self.try_worker(life),
                 AgentOutput::LookAtWorkers(epoch) => self.look_at_workers(life, epoch),

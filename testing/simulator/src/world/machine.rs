@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Manifest, PieceStore};
+use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceStore};
+use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask, MEMBER_SILENCE};
 
+use super::relays::RelayId;
 use super::workers::Pid;
 use super::{Event, World};
 use crate::disk::FakeDisk;
@@ -30,8 +32,8 @@ pub struct Machine {
     pub address: Address,
     pub disk: FakeDisk,
     pub agent: Option<AgentProcess>,
-    /// By port. Each takes the lowest that is free, so that workers of successive epochs share ports.
-    pub workers: BTreeMap<u16, Pid>,
+    pub workers: BTreeMap<(EpochId, WorkerId), Pid>,
+    pub relays: BTreeMap<EpochId, RelayId>,
     pub work_time: Duration,
     pub is_destroyed: bool,
     pub down_until: Duration,

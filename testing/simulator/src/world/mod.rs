@@ -14,6 +14,7 @@ mod network;
 mod operator;
 mod quiet;
 mod register;
+mod relays;
 mod removals;
 mod sickness;
 mod situations;
@@ -31,11 +32,13 @@ use deadly_run::DeadlyRun;
 use deletions::Deletions;
 use faults::FaultInjector;
 use machine::{Life, Machine, MachineId};
-use network::{Channel, Link, Network};
+use network::{Link, Network};
 use operator::Operator;
 use register::{Register, Request};
+use relays::{Channel, RelayId, Relays};
 use tidewarp_checkpoint::RunId;
 use tidewarp_kernel::Catalog;
+use tidewarp_model::WorkerId;
 use tidewarp_model::hash::mix;
 use tidewarp_protocol::AgentInput;
 use workers::{Pid, Workers};
@@ -82,6 +85,10 @@ enum Event {
     BlockingTask(Life),
     Link(Link),
     Channel(Channel),
+    Relay(RelayId),
+    Posts(Pid),
+    /// The frames that a script holds up, by receiver and sender.
+    HeldFrames(Pid, WorkerId),
     Orders(Pid),
     Notices(Pid),
     Work(Pid),
@@ -106,6 +113,7 @@ struct World<'a> {
     machines: Vec<Machine>,
     workers: Workers,
     network: Network,
+    relays: Relays,
     register: Register,
     clients: [Client; 2],
     operator: Operator,
@@ -140,6 +148,7 @@ impl<'a> World<'a> {
             machines: Vec::new(),
             workers: Workers::new(),
             network: Network::new(&mut rng),
+            relays: Relays::new(&mut rng),
             rng,
             register: Register::default(),
             clients: [(); 2].map(|()| Client::new(&plan.subject.truth.spec)),
@@ -187,7 +196,10 @@ impl<'a> World<'a> {
             Event::Input(life, input) => self.input(life, *input),
             Event::BlockingTask(life) => self.do_task(life),
             Event::Link(link) => self.deliver_message(link),
-            Event::Channel(channel) => self.deliver_frame(channel),
+            Event::Channel(channel) => self.deliver_batch(channel),
+            Event::Relay(relay) => self.turn_relay(relay),
+            Event::Posts(pid) => self.deliver_post(pid),
+            Event::HeldFrames(pid, from) => self.deliver_held_frame(pid, from),
             Event::Orders(pid) => self.deliver_order(pid),
             Event::Notices(pid) => self.deliver_notice(pid),
             Event::Work(pid) => self.work(pid),
@@ -209,9 +221,8 @@ impl<'a> World<'a> {
             Event::Notices(pid) => self.workers[*pid].machine,
             Event::Read(question) | Event::Answer(question) => question.agent.machine,
             Event::Orders(pid) | Event::Work(pid) => return self.worker_wakes_at(*pid),
-            Event::Channel(channel) => {
-                return self.listener(*channel).map_or(Duration::ZERO, |pid| self.worker_wakes_at(pid));
-            }
+            Event::Channel(channel) => channel.machine,
+            Event::Relay(relay) => self.relays[*relay].agent.machine,
             _ => return Duration::ZERO,
         };
         let Machine { agent, starved_until, .. } = &self.machines[machine];

@@ -1,38 +1,28 @@
-//! Agents' links and workers' channels. Like TCP, they wait out a short partition and break in a long one.
+//! Agents' links. Like TCP, they wait out a short partition and break in a long one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewarp_model::WorkerId;
 use tidewarp_protocol::{AgentInput, Frame, Message, encode};
 
 use super::machine::{Life, MachineId, address_of};
-use super::workers::Pid;
 use super::{Event, World};
+use crate::Mark;
 use crate::rng::Rng;
 use crate::streams::Streams;
-use crate::{Hop, Mark};
 
 const LOOPBACK: Duration = Duration::from_micros(50);
 const SLOW_LATENCY: Duration = Duration::from_millis(250);
 const LOSSY_LATENCY: Duration = Duration::from_millis(20);
-const RETRANSMISSION: Duration = Duration::from_millis(200);
+pub const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link {
     pub from: MachineId,
     pub to: MachineId,
     is_bulk: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Channel {
-    pub from: Pid,
-    pub peer: WorkerId,
-    pub machine: MachineId,
-    pub port: u16,
 }
 
 struct Packet {
@@ -43,14 +33,11 @@ struct Packet {
 
 pub struct Network {
     links: Streams<Link, Packet>,
-    /// `None` closes the channel.
-    channels: Streams<Channel, Option<Vec<u8>>>,
     cut_until: BTreeMap<(MachineId, MachineId), Duration>,
     pub slow_until: BTreeMap<MachineId, Duration>,
     pub lossy_until: Duration,
-    /// How long a link and a channel outlast a partition.
+    /// How long a link outlasts a partition.
     link_patience: Duration,
-    channel_patience: Duration,
     /// Encoding costs much and seldom matters, so only some seeds do it.
     encodes: bool,
 }
@@ -59,12 +46,10 @@ impl Network {
     pub fn new(rng: &mut Rng) -> Self {
         Self {
             links: Streams::new(),
-            channels: Streams::new(),
             cut_until: BTreeMap::new(),
             slow_until: BTreeMap::new(),
             lossy_until: Duration::ZERO,
             link_patience: Duration::from_millis(rng.pick(&[300, 3000, 3000, 60_000])),
-            channel_patience: Duration::from_millis(rng.pick(&[300, 8000, 60_000])),
             encodes: rng.one_in(10),
         }
     }
@@ -157,57 +142,6 @@ impl World<'_> {
         Some([link.from, link.to])
     }
 
-    pub(super) fn send_frame(&mut self, channel: Channel, at: Duration, frame: Option<Vec<u8>>) {
-        let due = at + self.latency(self.workers[channel.from].machine, channel.machine);
-        if self.network.channels.push(channel, due, frame) {
-            self.calendar.add(due, Event::Channel(channel));
-        }
-    }
-
-    /// Whoever has the channel's port now, which may be a worker of a later epoch.
-    pub(super) fn listener(&self, channel: Channel) -> Option<Pid> {
-        let pid = *self.machines[channel.machine].workers.get(&channel.port)?;
-        self.workers[pid].state.is_some().then_some(pid)
-    }
-
-    pub(super) fn deliver_frame(&mut self, channel: Channel) {
-        let sender = &self.workers[channel.from];
-        let (hop, epoch) = (Hop { from: sender.id, to: channel.peer }, sender.epoch);
-        match self.network.channels.peek(channel) {
-            Some(&(due, _)) if self.is_cut(sender.machine, channel.machine) => {
-                if self.now < due + self.network.channel_patience {
-                    let delay = self.rng.up_to(2 * RETRANSMISSION);
-                    return self.after(delay, Event::Channel(channel));
-                }
-                self.break_channel(channel);
-            }
-            Some((_, Some(bytes))) if !self.script.admits(hop, &open(bytes)) => {
-                return self.after(self.plan.cluster.latency, Event::Channel(channel));
-            }
-            _ => {}
-        }
-        let (packet, next) = self.network.channels.pop(channel);
-        self.follow_on(next, Event::Channel(channel));
-        match (packet, self.listener(channel)) {
-            (Some(Some(bytes)), Some(pid)) => self.take_frame(pid, hop.from, &bytes),
-            (Some(Some(_)), None) => self.break_channel(channel),
-            (Some(None), Some(pid)) if self.workers[pid].epoch == epoch => self.lose_channel(pid, hop.from),
-            _ => {}
-        }
-    }
-
-    fn break_channel(&mut self, channel: Channel) {
-        self.network.channels.empty(channel);
-        self.workers[channel.from].broken.insert(channel.peer);
-        self.lose_channel(channel.from, channel.peer);
-    }
-
-    pub(super) fn break_any_channel(&mut self) -> Option<[MachineId; 2]> {
-        let channel = self.rng.pick_any(self.network.channels.busy())?;
-        self.break_channel(channel);
-        Some([self.workers[channel.from].machine, channel.machine])
-    }
-
     /// Some of what a machine sent had not yet left it.
     pub(super) fn lose_packets_from(&mut self, machine: MachineId) {
         for link in self.network.links.busy() {
@@ -215,16 +149,7 @@ impl World<'_> {
                 self.network.links.empty(link);
             }
         }
-        for channel in self.network.channels.busy() {
-            if self.workers[channel.from].machine == machine && self.rng.one_in(2) {
-                self.network.channels.empty(channel);
-            }
-        }
-    }
-
-    pub(super) fn has_tiles_in_transit(&self) -> bool {
-        let carries_tiles = |channel| matches!(self.network.channels.peek(channel), Some((_, Some(bytes))) if !open(bytes).tiles.is_empty());
-        self.network.channels.busy().into_iter().any(carries_tiles)
+        self.lose_batches_from(machine);
     }
 }
 

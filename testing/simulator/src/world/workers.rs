@@ -1,6 +1,6 @@
-//! Worker processes, and the pipes between them and their agents.
+//! Worker processes, with their inboxes and the pipes to their agents.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +9,13 @@ use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{
-    AgentInput, Assignment, Frame, Host, Notice, Order, Poll, Rest, Usage, Worker, WorkerOutput, encode,
+    AgentInput, Assignment, Frame, Host, Notice, Origin, Packet, Poll, Rest, Usage, Worker, WorkerOutput,
+    encode,
 };
 
-use super::machine::{Life, MachineId, machine_at};
-use super::network::{Channel, open};
+use super::machine::{Life, MachineId};
+use super::network::open;
+use super::relays::RelayId;
 use super::{Event, World};
 use crate::streams::Streams;
 use crate::{Hop, Mark};
@@ -24,7 +26,10 @@ pub struct Pid(u32);
 
 pub struct Workers {
     processes: Vec<WorkerProcess>,
-    orders: Streams<Pid, Order>,
+    orders: Streams<Pid, Arc<Poll>>,
+    /// The packets of each slice of work, which appear when the worker's clock says that it ends.
+    posts: Streams<Pid, Vec<u8>>,
+    held_frames: Streams<(Pid, WorkerId), (Origin, Vec<u8>)>,
     notices: Streams<Pid, Box<AgentInput>>,
     /// The latest poll, and its epoch, with the script's moves in it.
     scripted: Option<(EpochId, Arc<Poll>)>,
@@ -38,10 +43,11 @@ pub struct WorkerProcess {
     pub id: WorkerId,
     pub paused_until: Duration,
     pub starved_until: Duration,
-    /// Peers that it can send nothing more to.
-    pub broken: BTreeSet<WorkerId>,
+    pub relay: RelayId,
     agent: Life,
-    channels: BTreeMap<WorkerId, Channel>,
+    inbox: Vec<(WorkerId, Vec<u8>)>,
+    /// By sender, the sequence of the last frame to come.
+    last_frames: BTreeMap<WorkerId, u64>,
     round: u64,
     clock: Clock,
     work_at: Duration,
@@ -64,6 +70,10 @@ impl WorkerProcess {
             cpu: self.clock.busy_in_all.saturating_sub(still_to_come),
             is_asleep: still_to_come.is_zero() && now >= self.paused_until.max(self.starved_until),
         }
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        self.work_at > self.clock.now
     }
 
     pub fn compute(&mut self, now: Duration, time: Duration) {
@@ -112,7 +122,14 @@ impl Host for Clock {
 
 impl Workers {
     pub fn new() -> Self {
-        Self { processes: Vec::new(), orders: Streams::new(), notices: Streams::new(), scripted: None }
+        Self {
+            processes: Vec::new(),
+            orders: Streams::new(),
+            posts: Streams::new(),
+            held_frames: Streams::new(),
+            notices: Streams::new(),
+            scripted: None,
+        }
     }
 }
 
@@ -132,13 +149,14 @@ impl IndexMut<Pid> for Workers {
 
 impl World<'_> {
     pub(super) fn start_worker(&mut self, agent: Life, assignment: Assignment) {
+        let relay = self.relay_for(agent, &assignment);
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
-        let port = (0..u16::MAX).find(|port| !machine.workers.contains_key(port)).expect("a port is free");
+        let port = self.relays[relay].port;
         let worker =
             Worker::new(self.network.carry(assignment), &self.catalog, port).expect("a worker loads");
         let now = self.now + self.rng.millis(1..30);
-        machine.workers.insert(port, pid);
+        machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),
             machine: agent.machine,
@@ -146,9 +164,10 @@ impl World<'_> {
             id,
             paused_until: Duration::ZERO,
             starved_until: machine.starved_until,
-            broken: BTreeSet::new(),
+            relay,
             agent,
-            channels: BTreeMap::new(),
+            inbox: Vec::new(),
+            last_frames: BTreeMap::new(),
             round: 0,
             clock: Clock {
                 now,
@@ -176,36 +195,30 @@ impl World<'_> {
         for pid in self.workers_on(machine, epoch) {
             self.machines[machine].workers.retain(|_, other| *other != pid);
             self.workers.notices.empty(pid);
-            self.end_worker(pid, has_power);
+            self.workers[pid].state = None;
         }
+        self.stop_relays(machine, epoch, has_power);
     }
 
     pub(super) fn kill_worker(&mut self, pid: Pid) {
         let WorkerProcess { epoch, id: worker, .. } = self.workers[pid];
-        self.end_worker(pid, true);
+        self.workers[pid].state = None;
         self.notify(pid, AgentInput::WorkerExited { epoch, worker, reason: "killed".into() });
     }
 
-    fn end_worker(&mut self, pid: Pid, has_power: bool) {
-        self.workers[pid].state = None;
-        for channel in std::mem::take(&mut self.workers[pid].channels).into_values().filter(|_| has_power) {
-            self.send_frame(channel, self.now, None);
-        }
-    }
-
-    pub(super) fn order_workers(&mut self, machine: MachineId, epoch: EpochId, mut order: Order) {
+    pub(super) fn poll_workers(&mut self, machine: MachineId, epoch: EpochId, mut poll: Arc<Poll>) {
         let pids = self.workers_on(machine, Some(epoch));
         self.mark_times(
             Mark::RunsOverlap,
             (!pids.is_empty() && pids.len() < self.machines[machine].workers.len()).into(),
         );
         for (slot, pid) in pids.into_iter().enumerate() {
-            if let (Order::Poll(poll), 0) = (&mut order, slot) {
-                self.check_gvt(self.workers[pid].epoch, poll);
-                *poll = self.with_scripted_moves(self.workers[pid].epoch, poll);
+            if slot == 0 {
+                self.check_gvt(epoch, &poll);
+                poll = self.with_scripted_moves(epoch, &poll);
             }
             let due = self.now + self.latency(machine, machine);
-            if self.workers.orders.push(pid, due, self.network.carry(order.clone())) {
+            if self.workers.orders.push(pid, due, self.network.carry(poll.clone())) {
                 self.calendar.add(due, Event::Orders(pid));
             }
         }
@@ -226,14 +239,13 @@ impl World<'_> {
     }
 
     pub(super) fn deliver_order(&mut self, pid: Pid) {
-        let (order, next) = self.workers.orders.pop(pid);
+        let (poll, next) = self.workers.orders.pop(pid);
         self.follow_on(next, Event::Orders(pid));
-        let Some(order) = order else { return };
-        if let Order::Poll(poll) = &order {
-            self.workers[pid].round = poll.round;
-        }
+        let Some(poll) = poll else { return };
+        self.read_inbox(pid);
+        self.workers[pid].round = poll.round;
         self.drive(pid, |worker, clock| {
-            worker.handle_order(order, clock);
+            worker.handle_poll(&poll, clock);
             Rest::None
         });
     }
@@ -244,29 +256,71 @@ impl World<'_> {
         input.into_iter().for_each(|input| self.input(self.workers[pid].agent, *input));
     }
 
-    pub(super) fn take_frame(&mut self, pid: Pid, from: WorkerId, bytes: &[u8]) {
-        let (frame, WorkerProcess { epoch, round, .. }) = (open(bytes), &self.workers[pid]);
-        let (is_old, is_early) = (frame.epoch < *epoch, !frame.tiles.is_empty() && frame.colour > *round);
-        self.mark_times(Mark::FrameFromOldEpoch, is_old.into());
-        self.mark_times(Mark::EarlyTile, (is_early && !is_old).into());
-        let tiles_shipped = self.drive(pid, |worker, _| {
-            worker.handle_frame(from, bytes);
-            Rest::None
-        });
-        self.mark_times(Mark::TilePassedOn, tiles_shipped);
+    pub(super) fn deliver_post(&mut self, pid: Pid) {
+        let (packets, next) = self.workers.posts.pop(pid);
+        self.follow_on(next, Event::Posts(pid));
+        packets.into_iter().for_each(|packets| self.post(pid, &packets));
     }
 
-    pub(super) fn lose_channel(&mut self, pid: Pid, peer: WorkerId) {
-        self.drive(pid, |worker, _| {
-            worker.handle_broken_channel(peer);
-            Rest::None
-        });
+    pub(super) fn put_in_inbox(&mut self, machine: MachineId, epoch: EpochId, packet: Packet) {
+        let Some(&pid) = self.machines[machine].workers.get(&(epoch, packet.to)) else { return };
+        let Packet { origin: origin @ Origin { from, .. }, to, frame } = packet;
+        if self.workers.held_frames.peek((pid, from)).is_none()
+            && self.script.admits(Hop { from, to }, &open(frame))
+        {
+            self.admit_frame(pid, origin, frame.into());
+        } else if self.workers.held_frames.push((pid, from), self.now, (origin, frame.into())) {
+            self.after(self.plan.cluster.latency, Event::HeldFrames(pid, from));
+        }
+    }
+
+    pub(super) fn deliver_held_frame(&mut self, pid: Pid, from: WorkerId) {
+        let (hop, first) =
+            (Hop { from, to: self.workers[pid].id }, self.workers.held_frames.peek((pid, from)));
+        if first.is_some_and(|(_, (_, frame))| !self.script.admits(hop, &open(frame))) {
+            return self.after(self.plan.cluster.latency, Event::HeldFrames(pid, from));
+        }
+        let (first, next) = self.workers.held_frames.pop((pid, from));
+        self.follow_on(next, Event::HeldFrames(pid, from));
+        first.into_iter().for_each(|(origin, frame)| self.admit_frame(pid, origin, frame));
+    }
+
+    fn admit_frame(&mut self, pid: Pid, origin: Origin, frame: Vec<u8>) {
+        let WorkerProcess { state: Some(worker), inbox, last_frames, .. } = &mut self.workers[pid] else {
+            return;
+        };
+        let (sequence, wakes) = (open(&frame).sequence, origin.wakes(worker.awaited()));
+        let was_overtaken = last_frames.insert(origin.from, sequence) > Some(sequence);
+        inbox.push((origin.from, frame));
+        self.mark_times(Mark::FrameOvertook, was_overtaken.into());
+        if wakes {
+            self.drive(pid, |_, _| Rest::None);
+        } else {
+            self.mark(Mark::FrameLeftInInbox);
+        }
+    }
+
+    fn read_inbox(&mut self, pid: Pid) {
+        for (from, bytes) in std::mem::take(&mut self.workers[pid].inbox) {
+            let frame = open(&bytes);
+            self.mark_times(
+                Mark::EarlyTile,
+                (!frame.tiles.is_empty() && frame.colour > self.workers[pid].round).into(),
+            );
+            let tiles_shipped = self.drive(pid, |worker, _| {
+                worker.handle_frame(from, &bytes);
+                Rest::None
+            });
+            self.mark_times(Mark::TilePassedOn, tiles_shipped);
+        }
     }
 
     pub(super) fn work(&mut self, pid: Pid) {
         if self.workers[pid].work_at <= self.now {
+            self.read_inbox(pid);
             self.workers[pid].work_at = Duration::MAX;
             self.drive(pid, |worker, clock| worker.work(clock));
+            self.wake_relay_if_ready(self.workers[pid].relay);
         }
     }
 
@@ -285,10 +339,13 @@ impl World<'_> {
             *work_at = due;
             self.calendar.add(due, Event::Work(pid));
         }
-        let mut tiles = 0;
+        let (mut tiles, mut packets) = (0, Vec::new());
         while let Some(output) = self.workers[pid].state.as_mut().and_then(|worker| worker.poll_output()) {
             match output {
-                WorkerOutput::Frame { to, bytes, .. } => tiles += self.post_frame(pid, to, bytes),
+                WorkerOutput::Frame { to, bytes, is_urgent } => {
+                    let origin = Origin { from: self.workers[pid].id, is_urgent };
+                    tiles += self.write_packet(Packet { origin, to, frame: &bytes }, &mut packets);
+                }
                 WorkerOutput::Notice(notice) => {
                     self.read_notice(self.workers[pid].epoch, &notice);
                     let WorkerProcess { epoch, id: worker, .. } = self.workers[pid];
@@ -299,25 +356,24 @@ impl World<'_> {
                 }
             }
         }
+        let due = self.workers[pid].clock.now;
+        if !packets.is_empty() && self.workers.posts.push(pid, due, packets) {
+            self.calendar.add(due, Event::Posts(pid));
+        }
         self.mark_times(Mark::Migration, tiles);
         tiles
     }
 
-    fn post_frame(&mut self, pid: Pid, peer: WorkerId, mut bytes: Vec<u8>) -> u64 {
-        let process = &mut self.workers[pid];
-        let Some(worker) = process.state.as_ref().filter(|_| !process.broken.contains(&peer)) else {
-            return 0;
-        };
-        let channel = *process.channels.entry(peer).or_insert_with(|| {
-            let (address, port) = worker.endpoint(peer).expect("a worker knows where its frames go");
-            Channel { from: pid, peer, machine: machine_at(address), port }
-        });
-        let (frame, at) = (open(&bytes), process.clock.now);
+    /// Gives the number of tiles in it.
+    fn write_packet(&mut self, packet: Packet, packets: &mut Vec<u8>) -> u64 {
+        let frame = open(packet.frame);
         let tiles = frame.tiles.len() as u64;
-        if let Some(events) = self.script.sent(Hop { from: process.id, to: peer }, &frame) {
-            bytes = encode(&Frame { events: &events, ..frame });
+        match self.script.sent(Hop { from: packet.origin.from, to: packet.to }, &frame) {
+            Some(events) => {
+                Packet { frame: &encode(&Frame { events: &events, ..frame }), ..packet }.append_to(packets)
+            }
+            None => packet.append_to(packets),
         }
-        self.send_frame(channel, at, Some(bytes));
         tiles
     }
 
@@ -331,7 +387,7 @@ impl World<'_> {
                 self.mark_times(Mark::Retreat, report.counters.retreats);
                 self.mark_times(Mark::CutForMemory, report.wants_cut.into());
             }
-            Notice::Trouble(reason) => assert!(reason.ends_with("broke"), "a worker failed: {reason}"),
+            Notice::Trouble(reason) => panic!("a worker failed: {reason}"),
             _ => {}
         }
     }

@@ -7,6 +7,7 @@ mod costs;
 mod large;
 mod migration;
 mod regressions;
+mod relays;
 mod seeds;
 mod upgrades;
 mod wire;

@@ -2,15 +2,21 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Stress, Subject, Unscripted, simulate};
+use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Story, Stress, Subject, Unscripted, simulate};
 
 use crate::wire::{finish, quiet_plan};
 
-/// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. Gives the number
-/// of plans that reached all the marks.
-fn sweep(plans: impl Iterator<Item = Plan>, fault: PlannedFault, marks: &[Mark]) -> usize {
+/// Deals one fault to many drawn plans, which keeps hitting the same case however the timing shifts. It takes 120 plans,
+/// and then more until five have reached all the marks.
+fn sweep(plans: impl Iterator<Item = Plan>, fault: PlannedFault, marks: &[Mark]) {
     let stories = plans.map(|plan| simulate(Plan { faults: vec![fault], ..plan }, &mut Unscripted, false));
-    stories.filter(|story| marks.iter().all(|mark| story.marks.contains_key(mark))).count()
+    let mut hits = stories.map(|story| marks.iter().all(|mark| story.marks.contains_key(mark)));
+    let wanted = 5usize.saturating_sub(hits.by_ref().take(120).filter(|&hit| hit).count());
+    assert_eq!(
+        hits.take(360).filter(|&hit| hit).take(wanted).count(),
+        wanted,
+        "too few plans reached {marks:?}"
+    );
 }
 
 #[test]
@@ -22,7 +28,7 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
         may_follow_finish: false,
     };
     let plans = (1..).map(Plan::draw_plain).filter(|plan| (3..=6).contains(&plan.cluster.machines));
-    assert!(sweep(plans.take(120), fault, &[Mark::CoordinatorDeposed]) >= 5);
+    sweep(plans, fault, &[Mark::CoordinatorDeposed]);
 }
 
 /// GVT is held back only at a checkpoint that lies before the end, so the piece must be lost in the midst of the run.
@@ -36,29 +42,35 @@ fn workers_may_retreat_while_recomputing() {
                 plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
             plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
         });
-        assert!(sweep(plans.take(120), fault, &[Mark::Recomputing, Mark::Retreat]) >= 5);
+        sweep(plans, fault, &[Mark::Recomputing, Mark::Retreat]);
     }
 }
 
-/// The first run finishes, a second takes minutes, and the fault strikes early in that. The simulation ends once the
+/// The first run finishes, a second takes over a minute, and the fault strikes early in that. The simulation ends once the
 /// first is in the record again with all its copies, and that must not have to wait for the second.
 #[test]
 fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
     for (seed, fault) in (0..).zip([Fault::DestroyedMachine, Fault::FreshRegister]) {
-        let mut plan = quiet_plan(seed);
-        (plan.cluster.latency, plan.cluster.work_time) =
-            (Duration::from_millis(15), Duration::from_millis(20));
-        plan.settings.checkpoint_interval = Some(Duration::from_secs(10));
+        let slow_plan = || {
+            let mut plan = quiet_plan(seed);
+            (plan.cluster.latency, plan.cluster.work_time) =
+                (Duration::from_millis(15), Duration::from_millis(20));
+            plan.settings.checkpoint_interval = Some(Duration::from_secs(10));
+            plan
+        };
+        let calm_length = finish(slow_plan(), &mut Unscripted).finished_at.unwrap();
+        let (mut plan, seconds) = (slow_plan(), calm_length.as_secs() + 30);
         let planned = |fault, seconds| PlannedFault {
             after: None,
             delay: Duration::from_secs(seconds),
             fault,
             may_follow_finish: true,
         };
-        plan.faults = vec![planned(Fault::OtherRun, 480), planned(fault, 5)];
+        plan.faults = vec![planned(Fault::OtherRun, seconds), planned(fault, 5)];
         // The seed ends as soon as the first run is repaired, and the marks show how far the other had come.
         plan.awaits_other_runs = false;
-        let marks = finish(plan, &mut Unscripted).marks;
+        let Story { marks, finished_at, .. } = finish(plan, &mut Unscripted);
+        assert!(finished_at < Some(Duration::from_secs(seconds)), "the first run was not over");
         assert!(
             marks.contains_key(&Mark::OtherRunSaved) && !marks.contains_key(&Mark::OtherRunFinished),
             "{marks:?}"

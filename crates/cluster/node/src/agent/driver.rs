@@ -107,7 +107,8 @@ impl Driver {
                     }
                 }
                 AgentOutput::StartWorker(assignment) => io.workers.start(assignment),
-                AgentOutput::Order(epoch, order) => io.workers.order(epoch, &order),
+                AgentOutput::Ports(epoch, ports) => io.workers.take_ports(epoch, ports),
+                AgentOutput::Poll(epoch, poll) => io.workers.poll(epoch, &poll),
                 AgentOutput::StopWorkers(epoch) => io.workers.stop(epoch),
                 AgentOutput::TryWorker => {
                     io.tell_when_done(async { AgentInput::WorkerTried(trial::try_worker().await) })

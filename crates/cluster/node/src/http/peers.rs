@@ -135,10 +135,6 @@ impl Api {
         };
         tokio::select! {
             response = self.ask(&self.pools.passing_on, &coordinator, request) => match response {
-                // The client's token was good here. So the record is old, and another cluster now has that port.
-                Ok(response) if response.status() == StatusCode::UNAUTHORIZED => {
-                    Err(failure(&"its address now belongs to another cluster"))
-                }
                 Ok(response) => Ok(Some(response.map(Body::from))),
                 Err(error) => Err(failure(&error.root_cause())),
             },
@@ -184,6 +180,10 @@ impl Api {
         agent: &str,
         original: &BufferedRequest,
     ) -> anyhow::Result<Response<Bytes>> {
+        // Without TLS nothing proves who listens. The record and the manifests may name an earlier launch's ports, which
+        // anyone may have taken since.
+        let is_host = self.context.identity.hosts.iter().any(|host| **host == *agent);
+        anyhow::ensure!(is_host || !self.context.local, "it belongs to an earlier launch");
         let path = original.uri.path_and_query().map_or("/", PathAndQuery::as_str);
         let mut request = pool
             .request(original.method.clone(), self.url(agent, path))

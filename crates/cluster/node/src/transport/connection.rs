@@ -46,8 +46,8 @@ impl Connection {
         })
     }
 
-    pub(super) fn buffered_bytes(&self) -> usize {
-        self.unsent_bytes + self.splitter.buffered_bytes()
+    pub(super) fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes
     }
 
     /// Header and frame share a TLS record, and so a packet.
@@ -68,14 +68,15 @@ impl Connection {
         Ok(())
     }
 
+    /// Says whether the socket may have more.
     pub(super) fn receive(
         &mut self,
         buffer: &mut [u8],
         closed: bool,
         mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         // Left to itself, rustls would read the socket 4 KiB at a time.
-        super::drain::drain(&mut self.socket, buffer, closed, |mut encrypted| {
+        super::reading::read_once(&mut self.socket, buffer, closed, |mut encrypted| {
             while !encrypted.is_empty() {
                 let count = self.tls.read_tls(&mut encrypted)?;
                 self.handshake_bytes += if self.greeted { 0 } else { count };

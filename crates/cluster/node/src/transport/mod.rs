@@ -2,11 +2,10 @@
 
 mod connection;
 pub(crate) mod descriptors;
-pub(crate) mod drain;
 pub(crate) mod framing;
 pub(crate) mod net;
-pub(crate) mod packet;
 mod peer_sockets;
+pub(crate) mod reading;
 pub(crate) mod relay;
 pub(crate) mod scenario_files;
 pub(crate) mod shared;

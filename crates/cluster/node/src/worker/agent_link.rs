@@ -11,8 +11,8 @@ use tidewarp_protocol::Notice;
 
 use super::shared_frame;
 use crate::transport::descriptors;
-use crate::transport::drain::drain;
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+use crate::transport::reading::read_once;
 
 /// For one write to the socket.
 const MOST_SLICES: usize = 256;
@@ -65,13 +65,15 @@ impl AgentLink {
         buffer: &mut [u8],
         mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        // The end of the stream needs no care: this process is killed when the agent's ends.
-        drain(&mut self.socket, buffer, false, |mut bytes| {
+        let mut split = |mut bytes: &[u8]| {
             while !bytes.is_empty() {
                 self.splitter.advance(&mut bytes, LARGEST_FRAME, &mut deliver)?;
             }
             Ok(())
-        })
+        };
+        // The end of the stream needs no care: this process is killed when the agent's ends.
+        while read_once(&mut self.socket, buffer, false, &mut split)? {}
+        Ok(())
     }
 
     pub(super) fn queue(&mut self, notice: &Notice) {

@@ -14,12 +14,11 @@ use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::WorkerId;
 use tidewarp_process::Priority;
-use tidewarp_protocol::{Assignment, Host, Rest, Worker, WorkerOutput};
+use tidewarp_protocol::{Assignment, Host, Origin, Packet, Rest, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
 use crate::os::host_sample::HostSampler;
 use crate::transport::framing;
-use crate::transport::packet::Packet;
 use crate::transport::relay::Batching;
 use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
@@ -31,7 +30,7 @@ const RETRY: Duration = Duration::from_micros(300);
 const SPIN: Duration = Duration::from_micros(50);
 
 /// The first frame from the agent, after the descriptors of the shared memory. The second is the [`Assignment`] with
-/// its files emptied, the third says where they lie in their shared memory, and the rest are orders.
+/// its files emptied, the third says where they lie in their shared memory, and the rest are polls.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
@@ -108,10 +107,10 @@ impl Process {
         loop {
             let signals = self.segment.bell(self.slot).take();
             // Frames come first, so that a report counts them.
-            self.endpoint.receive(|packet| self.worker.handle_frame(packet.from, packet.frame));
+            self.endpoint.receive(|packet| self.worker.handle_frame(packet.origin.from, packet.frame));
             if signals.has(Signal::Orders) {
                 self.agent.receive(&mut buffer, |frame| {
-                    self.worker.handle_order(framing::decode(frame)?, &mut self.host);
+                    self.worker.handle_poll(&framing::decode(frame)?, &mut self.host);
                     Ok(())
                 })?;
                 // An answer to a poll holds up the whole round, so it does not wait for the next slice of work.
@@ -135,7 +134,7 @@ impl Process {
             match output {
                 WorkerOutput::Notice(notice) => self.agent.queue(&notice),
                 WorkerOutput::Frame { to, bytes, is_urgent } => {
-                    let packet = Packet { from: self.id, to, is_urgent, frame: &bytes };
+                    let packet = Packet { origin: Origin { from: self.id, is_urgent }, to, frame: &bytes };
                     self.endpoint.queue(self.segment.layout.endpoint_of(to), packet);
                 }
             }

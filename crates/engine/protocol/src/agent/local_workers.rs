@@ -15,7 +15,7 @@ use crate::task::Task;
 use crate::timing::{PATIENT_WORKER_TIMEOUT, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
-use crate::{AgentOutput, Assignment, Order, Poll, ToAgent, Work, WorkerCut};
+use crate::{AgentOutput, Assignment, Poll, ToAgent, Work, WorkerCut};
 
 pub struct LocalWorkers {
     epoch: EpochId,
@@ -147,7 +147,7 @@ impl LocalWorkers {
             self.cuts = Some(BTreeMap::new());
         }
         self.await_answers(now, self.work.settings.worker_timeout);
-        outbox.push(AgentOutput::Order(self.epoch, Order::Poll(poll)));
+        outbox.push(AgentOutput::Poll(self.epoch, poll));
     }
 
     pub fn overdue(&self, now: Duration) -> Option<WorkerId> {

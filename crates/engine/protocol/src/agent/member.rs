@@ -15,7 +15,7 @@ use crate::round::Tally;
 use crate::task::{Seals, Task, TaskOutput};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
-use crate::{AgentOutput, Broadcast, Message, Notice, Order, Poll, ToAgent, ToCoordinator};
+use crate::{AgentOutput, Broadcast, Message, Notice, Poll, ToAgent, ToCoordinator};
 
 pub struct Member {
     pub epoch: EpochId,
@@ -270,7 +270,7 @@ impl Member {
                 self.note_on_disk(&[], outbox);
             }
             Broadcast::Go { ports } if self.has_workers() => {
-                outbox.push(AgentOutput::Order(self.epoch, Order::Go { ports }))
+                outbox.push(AgentOutput::Ports(self.epoch, ports))
             }
             Broadcast::Go { .. } => {}
             Broadcast::Poll(poll) => self.poll(now, poll, tree.children(Some(rank)).len(), outbox),

@@ -1,7 +1,6 @@
 //! What passes between a worker, its agent, and the process around it.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +11,7 @@ use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, TileId, Time, WorkerId};
 use tidewarp_rows::Block;
 
-use crate::{Poll, Report};
+use crate::Report;
 
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,12 +41,6 @@ impl Assignment {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
-    Go { ports: Arc<[u16]> },
-    Poll(Arc<Poll>),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
     Ready {
         port: u16,
@@ -70,7 +63,7 @@ pub struct WorkerCut {
 
 #[expect(clippy::large_enum_variant, reason = "outputs are taken as soon as they are made")]
 pub enum WorkerOutput {
-    /// Frames for one worker must arrive in order, and are never sent twice.
+    /// A frame must arrive once, and is never sent again. It may overtake others.
     Frame {
         to: WorkerId,
         bytes: Vec<u8>,

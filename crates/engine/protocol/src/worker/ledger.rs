@@ -1,9 +1,9 @@
 //! A worker's channels to others: numbered frames, the clocks that ride on them, and their counts for GVT.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{EpochId, Pacing};
+use tidewarp_checkpoint::Pacing;
 use tidewarp_kernel::{Batch, Released, Sweep};
 use tidewarp_model::{Time, WorkerId};
 
@@ -22,7 +22,6 @@ const FRAME_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame<'a> {
-    pub epoch: EpochId,
     /// Counts the channel's frames, from 0.
     pub sequence: u64,
     pub colour: u64,
@@ -67,7 +66,6 @@ impl Default for Channel {
 }
 
 pub struct FrameLedger {
-    epoch: EpochId,
     pacing: Pacing,
     /// By worker.
     channels: Vec<Channel>,
@@ -78,18 +76,20 @@ pub struct FrameLedger {
     account: Report,
     /// Whether a tile has come from a worker that was a round ahead.
     early_tiles: bool,
+    /// Frames that have overtaken others, by sender and sequence. Until they are accepted, they count as in flight.
+    waiting: BTreeMap<(WorkerId, u64), Vec<u8>>,
 }
 
 impl FrameLedger {
-    pub fn new(epoch: EpochId, pacing: Pacing, workers: usize) -> Self {
+    pub fn new(pacing: Pacing, workers: usize) -> Self {
         Self {
-            epoch,
             pacing,
             channels: vec![Channel::default(); workers],
             told: Vec::new(),
             heard: Vec::new(),
             account: Report::empty(1),
             early_tiles: false,
+            waiting: BTreeMap::new(),
         }
     }
 
@@ -119,21 +119,25 @@ impl FrameLedger {
         self.told.iter().any(|&to| self.channels[to as usize].clock_told / step < clock / step)
     }
 
-    /// Checks and counts a frame. One from another epoch is ignored.
+    /// Checks and counts a frame. One that has overtaken another is kept for [`Self::take_waiting`].
     pub fn accept<'a>(&mut self, from: WorkerId, bytes: &'a [u8]) -> Result<Option<Frame<'a>>, &'static str> {
         let frame: Frame = postcard::from_bytes(bytes).map_err(|_| "is garbled")?;
-        if frame.epoch != self.epoch {
-            return Ok(None);
-        }
         let channel = self.channels.get_mut(from as usize).ok_or("comes from no worker")?;
         if frame.sequence != channel.frames_received {
-            return Err("is out of sequence");
+            let is_new = frame.sequence > channel.frames_received
+                && self.waiting.insert((from, frame.sequence), bytes.into()).is_none();
+            return if is_new { Ok(None) } else { Err("came twice") };
         }
         channel.frames_received += 1;
         enlist(&mut self.heard, from, std::mem::replace(&mut channel.clock_heard, frame.clock), frame.clock);
         self.account.count_received(frame.colour, 1);
         self.early_tiles |= !frame.tiles.is_empty() && frame.colour > self.round();
         Ok(Some(frame))
+    }
+
+    /// The next frame from a worker, if it has come already.
+    pub fn take_waiting(&mut self, from: WorkerId) -> Option<Vec<u8>> {
+        self.waiting.remove(&(from, self.channels.get(from as usize)?.frames_received))
     }
 
     /// Ends a sweep: sends the events, and the new clock to every neighbour that waits on it.
@@ -196,13 +200,12 @@ impl FrameLedger {
         tiles: Vec<&[u8]>,
         is_urgent: bool,
     ) -> WorkerOutput {
-        let (epoch, colour) = (self.epoch, self.round());
+        let colour = self.round();
         let channel = &mut self.channels[to as usize];
         if let Some(clock) = clock {
             enlist(&mut self.told, to, std::mem::replace(&mut channel.clock_told, clock), clock);
         }
         let bytes = encode(&Frame {
-            epoch,
             sequence: channel.frames_sent,
             colour,
             clock: channel.clock_told,

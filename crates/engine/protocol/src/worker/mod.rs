@@ -7,11 +7,10 @@ mod pacer;
 mod throttle;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use budget::Budget;
-pub use interface::{Assignment, Host, Notice, Order, Rest, WorkerCut, WorkerOutput};
+pub use interface::{Assignment, Host, Notice, Rest, WorkerCut, WorkerOutput};
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
@@ -37,7 +36,6 @@ pub struct Worker {
     budget: Budget,
     throttle: Throttle,
     machine_of_worker: Vec<Address>,
-    ports: Arc<[u16]>,
     /// The sweep under way.
     sweep: Option<Sweep>,
     /// Whether it breaks into sweeps for old stragglers. That costs frames, so it must have a core to itself.
@@ -53,9 +51,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Loads the worker's tiles. `port` is where it listens for other workers.
+    /// Loads the worker's tiles. `port` is where its relay listens for other machines.
     pub fn new(assignment: Assignment, catalog: &Catalog, port: u16) -> Result<Self, String> {
-        let Assignment { epoch, worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
+        let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
         let own: Vec<_> =
@@ -80,13 +78,12 @@ impl Worker {
         Ok(Self {
             id,
             kernel,
-            ledger: FrameLedger::new(epoch, settings.pacing, machine_of_worker.len()),
+            ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, gvt, spec.end),
             throttle: Throttle::new(&settings, &spec),
             budget: Budget::new(&settings, &scenario),
             spec,
             machine_of_worker,
-            ports: Arc::default(),
             sweep: None,
             is_watchful: false,
             waiting: None,
@@ -96,11 +93,6 @@ impl Worker {
             failed: false,
             outputs: [WorkerOutput::Notice(Notice::Ready { port })].into(),
         })
-    }
-
-    /// Another worker's agent, and the worker's own port on that host.
-    pub fn endpoint(&self, peer: WorkerId) -> Option<(&Address, u16)> {
-        Some((self.machine_of_worker.get(peer as usize)?, *self.ports.get(peer as usize)?))
     }
 
     /// The one worker whose frame this one must have before it can go on, if there is such a one. While it sleeps, other
@@ -113,23 +105,21 @@ impl Worker {
         self.outputs.pop_front()
     }
 
-    pub fn handle_order(&mut self, order: Order, host: &mut impl Host) {
-        match order {
-            Order::Go { ports } => self.ports = ports,
-            // Without a report GVT stalls, so nothing that a failed worker did can be saved.
-            Order::Poll(_) if self.failed => {}
-            Order::Poll(poll) => self.answer(&poll, host),
+    pub fn handle_poll(&mut self, poll: &Poll, host: &mut impl Host) {
+        // Without a report GVT stalls, so nothing that a failed worker did can be saved.
+        if !self.failed {
+            self.answer(poll, host);
         }
     }
 
     pub fn handle_frame(&mut self, from: WorkerId, bytes: &[u8]) {
-        if let Err(reason) = self.take_in(from, bytes) {
+        let mut result = self.take_in(from, bytes);
+        while let Some(bytes) = self.ledger.take_waiting(from).filter(|_| result.is_ok()) {
+            result = self.take_in(from, &bytes);
+        }
+        if let Err(reason) = result {
             self.fail(format!("a frame from worker {from} {reason}"));
         }
-    }
-
-    pub fn handle_broken_channel(&mut self, peer: WorkerId) {
-        self.fail(format!("the channel to worker {peer} broke"));
     }
 
     /// Simulates for about a millisecond, and says when to call again.

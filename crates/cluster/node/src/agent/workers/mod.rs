@@ -8,20 +8,20 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use process::{Spawner, WorkerProcess};
 use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{AgentInput, Assignment, Notice, Order, Usage};
+use tidewarp_protocol::{AgentInput, Assignment, Notice, Poll, Usage};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
 
 use super::handle::Handle;
 use crate::os::host_sample::usage_of;
-use crate::transport::relay::{Plan, Relay};
+use crate::transport::relay::{Ports, RelayThread};
 use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Layout, Rendezvous, Segment, Signal};
 use crate::transport::{framing, net};
@@ -65,7 +65,7 @@ struct Group {
     setup: Setup,
     segment: Arc<Segment>,
     files: Arc<OnceCell<ScenarioFiles>>,
-    ports: Arc<OnceLock<Arc<[u16]>>>,
+    ports: Ports,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     tasks: JoinSet<()>,
     /// Needed until every agent has mapped the segment.
@@ -103,15 +103,17 @@ impl Workers {
         group.tasks.spawn(async move { report_end(process.run(spawner, assignment, queue).await).await });
     }
 
-    /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
-    pub(crate) fn order(&mut self, epoch: EpochId, order: &Order) {
+    pub(crate) fn take_ports(&mut self, epoch: EpochId, ports: Arc<[u16]>) {
         let Some(group) = self.groups.get_mut(&epoch) else { return };
-        if let Order::Go { ports } = order {
-            group.ports.set(ports.clone()).ok();
-            group.rendezvous = None;
-        }
-        let frame = Bytes::from(framing::encode(order));
-        for orders in &group.orders {
+        group.ports.set(ports).ok();
+        group.segment.signal(group.segment.layout.relay(), Signal::Orders);
+        group.rendezvous = None;
+    }
+
+    /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
+    pub(crate) fn poll(&self, epoch: EpochId, poll: &Poll) {
+        let frame = Bytes::from(framing::encode(poll));
+        for orders in self.groups.get(&epoch).iter().flat_map(|group| &group.orders) {
             orders.send(frame.clone()).ok();
         }
     }
@@ -132,7 +134,7 @@ impl Workers {
     }
 
     fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
-        let ports = Arc::new(OnceLock::new());
+        let ports = Ports::default();
         let (segment, relay_port, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
                 let layout =
@@ -172,16 +174,10 @@ impl Workers {
         assignment: &Assignment,
         segment: Arc<Segment>,
         listener: TcpListener,
-        ports: Arc<OnceLock<Arc<[u16]>>>,
+        ports: Ports,
     ) -> io::Result<()> {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
-        let plan = Plan {
-            epoch,
-            machines: assignment.machines.clone(),
-            own_workers: assignment.local_workers(),
-            ports,
-        };
-        let relay = Relay::new(plan, segment, listener, &self.site.credentials)?;
+        let relay = RelayThread::new(assignment, ports, segment, listener, &self.site.credentials)?;
         let (agent, runtime) = (self.agent.clone(), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("relay".into()).spawn(move || {
             if let Err(reason) = relay.run() {

@@ -4,7 +4,7 @@
 //! greets back, and only then do frames flow; until then nothing is lost by dialling again. When both dial at once,
 //! as neighbours usually do, the lower-numbered machine's connection is the one that gets its answer.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,35 +13,24 @@ use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
-use serde::{Deserialize, Serialize};
 use slab::Slab;
-use tidewarp_checkpoint::Address;
-use tidewarp_checkpoint::EpochId;
+use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
+use tidewarp_protocol::{Rank, RelayGreeting};
 
 use super::connection::Connection;
 use crate::transport::net;
 
-pub(crate) const LISTENER: Token = Token(usize::MAX - 2);
+const LISTENER: Token = Token(usize::MAX - 2);
 /// Connections that have not said who they are. A further one closes the oldest.
 const MOST_STRANGERS: usize = 512;
 /// A relay whose connection is closed by a flood of strangers dials again.
 const MOST_DIALS: u32 = 8;
 
-/// A machine's position among the members.
-type Rank = u32;
-
 pub(crate) enum Arrival<'a> {
     Batch { from: Rank, bytes: &'a [u8] },
     Broken(Rank),
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Greeting {
-    epoch: EpochId,
-    from: Rank,
-    to: Rank,
 }
 
 #[derive(Clone, Copy)]
@@ -76,8 +65,8 @@ pub(crate) struct PeerSockets {
     channels: HashMap<Rank, Channel>,
     /// Oldest first.
     strangers: VecDeque<usize>,
-    machines: HashMap<Address, SocketAddr>,
-    held_bytes: usize,
+    /// The connections that may have something to read, and whether the peer has closed them.
+    unread: BTreeMap<usize, bool>,
 }
 
 impl PeerSockets {
@@ -100,40 +89,39 @@ impl PeerSockets {
             connections: Slab::new(),
             channels: HashMap::new(),
             strangers: VecDeque::new(),
-            machines: HashMap::new(),
-            held_bytes: 0,
+            unread: BTreeMap::new(),
         })
     }
 
-    pub(crate) fn buffered_bytes(&self) -> usize {
-        self.held_bytes
-            + self.connections.iter().map(|(_, (_, connection))| connection.buffered_bytes()).sum::<usize>()
+    /// The bytes that each channel has not yet been able to send.
+    pub(crate) fn backlog(&self) -> impl Iterator<Item = (Rank, usize)> {
+        self.channels.iter().map(|(&peer, channel)| match channel {
+            Channel::Dialling { held, .. } => (peer, held.iter().map(Vec::len).sum()),
+            Channel::Open { slot } => (peer, self.connections[*slot].1.unsent_bytes()),
+            Channel::Broken => (peer, 0),
+        })
     }
 
     /// Fails when the channel breaks. After that, frames for it are dropped without a word.
-    pub(crate) fn send(
-        &mut self,
-        to: Rank,
-        frame: &[u8],
-        endpoint: impl FnOnce() -> Option<(Address, u16)>,
-    ) -> io::Result<()> {
+    pub(crate) fn send(&mut self, to: Rank, frame: &[u8], machine: &Address, port: u16) -> io::Result<()> {
         let sent = match self.channels.get_mut(&to) {
             Some(Channel::Open { slot }) => {
                 let (_, connection) = &mut self.connections[*slot];
                 connection.queue(frame).and_then(|()| connection.flush())
             }
             Some(Channel::Dialling { held, .. }) => {
-                self.held_bytes += frame.len();
                 held.push(frame.into());
                 Ok(())
             }
             Some(Channel::Broken) => Ok(()),
-            None => self.locate(endpoint()).and_then(|address| self.dial(to, address, 1, vec![frame.into()])),
+            None => {
+                Self::locate(machine, port).and_then(|address| self.dial(to, address, 1, vec![frame.into()]))
+            }
         };
         sent.inspect_err(|_| drop(self.abandon(to)))
     }
 
-    pub(crate) fn accept(&mut self) {
+    fn accept(&mut self) {
         while let Ok((socket, _)) = self.listener.accept() {
             if self.strangers.len() == MOST_STRANGERS {
                 self.close(self.strangers[0]);
@@ -145,11 +133,48 @@ impl PeerSockets {
         }
     }
 
-    pub(crate) fn handle(&mut self, event: &Event, buffer: &mut [u8], mut deliver: impl FnMut(Arrival)) {
+    pub(crate) fn note(&mut self, event: &Event) {
         let Token(slot) = event.token();
-        if !self.connections.contains(slot) || self.serve(slot, event, buffer, &mut deliver).is_ok() {
-            return;
+        if event.token() == LISTENER {
+            self.accept();
+        } else if let Some((_, connection)) = self.connections.get_mut(slot) {
+            let has_failed = connection.flush().is_err();
+            let closed = event.is_read_closed() || event.is_error() || has_failed;
+            if event.is_readable() || closed {
+                *self.unread.entry(slot).or_default() |= closed;
+            }
         }
+    }
+
+    pub(crate) fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// The connections that have something to read, but for the open channels that are not `wanted`.
+    pub(crate) fn choose_readable(&self, wanted: impl Fn(Rank) -> bool) -> Vec<usize> {
+        let is_wanted =
+            |slot: &usize| !matches!(self.connections[*slot].0, Role::Open(peer) if !wanted(peer));
+        self.unread.keys().copied().filter(is_wanted).collect()
+    }
+
+    /// Reads once from each, and says whether one of them has more.
+    pub(crate) fn serve(
+        &mut self,
+        chosen: Vec<usize>,
+        buffer: &mut [u8],
+        mut deliver: impl FnMut(Arrival),
+    ) -> bool {
+        for &slot in &chosen {
+            if let Some(closed) = self.unread.remove(&slot)
+                && self.read(slot, closed, buffer, &mut deliver).is_err()
+            {
+                self.fail(slot, &mut deliver);
+            }
+        }
+        chosen.iter().any(|slot| self.unread.contains_key(slot))
+    }
+
+    fn fail(&mut self, slot: usize, deliver: &mut impl FnMut(Arrival)) {
         let (Role::Dialling(peer) | Role::Open(peer)) = self.connections[slot].0 else {
             return self.close(slot);
         };
@@ -164,43 +189,37 @@ impl PeerSockets {
         }
     }
 
-    fn serve(
+    fn read(
         &mut self,
         slot: usize,
-        event: &Event,
+        closed: bool,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(Arrival),
     ) -> io::Result<()> {
         let (role, connection) = &mut self.connections[slot];
         let mut greeter = None;
-        let closed = event.is_read_closed() || event.is_error();
-        if event.is_readable() || closed {
-            connection
-                .receive(buffer, closed, |bytes| {
-                    // Frames may follow hard on the answer to our greeting.
-                    if let (Role::Open(from), _) | (Role::Dialling(_), Some(from)) = (*role, greeter) {
-                        deliver(Arrival::Batch { from, bytes });
-                        return Ok(());
-                    }
-                    let Greeting { epoch, from, to } =
-                        WORKER_GREETING.decode(bytes).map_err(|unreadable| {
-                            tracing::warn!("refusing a relay: its {unreadable}");
-                            io::Error::other(unreadable)
-                        })?;
-                    let expected =
-                        if let Role::Dialling(peer) = *role { from == peer } else { greeter.is_none() };
-                    greeter = Some(from).filter(|_| expected && (epoch, to) == (self.epoch, self.me));
-                    greeter.map(drop).ok_or(io::ErrorKind::InvalidData.into())
-                })
-                .inspect_err(|_| {
-                    // Frames may have been delivered, so it is too late to dial again.
-                    if let (Some(peer), Role::Dialling(_)) = (greeter, *role)
-                        && let Some(Channel::Dialling { dials, .. }) = self.channels.get_mut(&peer)
-                    {
-                        *dials = MOST_DIALS;
-                    }
-                })?;
+        let received = connection.receive(buffer, closed, |bytes| {
+            // Frames may follow hard on the answer to our greeting.
+            if let (Role::Open(from), _) | (Role::Dialling(_), Some(from)) = (*role, greeter) {
+                deliver(Arrival::Batch { from, bytes });
+                return Ok(());
+            }
+            let greeting: RelayGreeting = WORKER_GREETING.decode(bytes).map_err(|unreadable| {
+                tracing::warn!("refusing a relay: its {unreadable}");
+                io::Error::other(unreadable)
+            })?;
+            let expected =
+                if let Role::Dialling(peer) = *role { greeting.from == peer } else { greeter.is_none() };
+            greeter = Some(greeting.from).filter(|_| expected && greeting.is_for(self.epoch, self.me));
+            greeter.map(drop).ok_or(io::ErrorKind::InvalidData.into())
+        });
+        // Frames may have been delivered, so it is too late to dial again.
+        if let (Err(_), Some(peer), Role::Dialling(_)) = (&received, greeter, *role)
+            && let Some(Channel::Dialling { dials, .. }) = self.channels.get_mut(&peer)
+        {
+            *dials = MOST_DIALS;
         }
+        self.unread.extend(received?.then_some((slot, closed)));
         if let Some(peer) = greeter {
             self.open(slot, peer)?;
         }
@@ -227,19 +246,13 @@ impl PeerSockets {
             if accepted {
                 self.close(dialled);
             }
-            self.held_bytes -= total_bytes(&held);
             held.into_iter().try_for_each(|frame| self.connections[slot].1.queue(&frame))?;
         }
         Ok(())
     }
 
-    fn locate(&mut self, endpoint: Option<(Address, u16)>) -> io::Result<SocketAddr> {
-        let (machine, port) = endpoint.ok_or(io::ErrorKind::NotFound)?;
-        let mut address = match self.machines.get(&machine) {
-            Some(&address) => address,
-            None => net::resolve(&machine)?,
-        };
-        self.machines.insert(machine, address);
+    fn locate(machine: &Address, port: u16) -> io::Result<SocketAddr> {
+        let mut address = net::resolve(machine)?;
         address.set_port(port);
         Ok(address)
     }
@@ -249,13 +262,12 @@ impl PeerSockets {
         let tls = tls.map_err(io::Error::other)?.into();
         let slot = self.enrol(Role::Dialling(peer), TcpStream::connect(address)?, tls)?;
         self.greet(slot, peer).inspect_err(|_| self.close(slot))?;
-        self.held_bytes += total_bytes(&held);
         self.channels.insert(peer, Channel::Dialling { slot, address, dials, held });
         Ok(())
     }
 
     fn greet(&mut self, slot: usize, to: Rank) -> io::Result<()> {
-        let greeting = WORKER_GREETING.encode(&Greeting { epoch: self.epoch, from: self.me, to });
+        let greeting = WORKER_GREETING.encode(&RelayGreeting { epoch: self.epoch, from: self.me, to });
         self.connections[slot].1.queue(&greeting)
     }
 
@@ -267,9 +279,6 @@ impl PeerSockets {
     /// Marks a channel broken, and returns what it was.
     fn abandon(&mut self, peer: Rank) -> Option<Channel> {
         let channel = self.channels.insert(peer, Channel::Broken)?;
-        if let Channel::Dialling { held, .. } = &channel {
-            self.held_bytes -= total_bytes(held);
-        }
         if let Channel::Dialling { slot, .. } | Channel::Open { slot } = channel {
             self.close(slot);
         }
@@ -277,14 +286,11 @@ impl PeerSockets {
     }
 
     fn close(&mut self, slot: usize) {
+        self.unread.remove(&slot);
         if let (Role::Stranger, _) = self.connections.remove(slot) {
             self.strangers.retain(|&stranger| stranger != slot);
         }
     }
-}
-
-fn total_bytes(frames: &[Vec<u8>]) -> usize {
-    frames.iter().map(Vec::len).sum()
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ struct End {
     poll: Poll,
     channels: PeerSockets,
     port: u16,
+    is_reading: bool,
     frames: Vec<(Rank, Vec<u8>)>,
     broken: Vec<Rank>,
 }
@@ -27,26 +28,26 @@ impl End {
             me,
         )
         .unwrap();
-        Self { poll, channels, port, frames: Vec::new(), broken: Vec::new() }
+        Self { poll, channels, port, is_reading: true, frames: Vec::new(), broken: Vec::new() }
     }
 
     fn send(&mut self, to: Rank, port: u16, frame: &[u8]) {
-        self.channels.send(to, frame, || Some(("127.0.0.1:1".into(), port))).unwrap();
+        self.channels.send(to, frame, &"127.0.0.1:1".into(), port).unwrap();
     }
 
     fn turn(&mut self) {
         let mut events = Events::with_capacity(64);
         self.poll.poll(&mut events, Some(Duration::from_micros(1))).unwrap();
-        for event in &events {
-            if event.token() == LISTENER {
-                self.channels.accept();
-                continue;
-            }
-            self.channels.handle(event, &mut [0; 50_000], |arrival| match arrival {
-                Arrival::Batch { from, bytes } => self.frames.push((from, bytes.to_vec())),
-                Arrival::Broken(peer) => self.broken.push(peer),
-            });
-        }
+        events.iter().for_each(|event| self.channels.note(event));
+        let chosen = self.channels.choose_readable(|_| self.is_reading);
+        self.channels.serve(chosen, &mut [0; 50_000], |arrival| match arrival {
+            Arrival::Batch { from, bytes } => self.frames.push((from, bytes.to_vec())),
+            Arrival::Broken(peer) => self.broken.push(peer),
+        });
+    }
+
+    fn unsent_bytes(&self) -> usize {
+        self.channels.backlog().map(|(_, bytes)| bytes).sum()
     }
 }
 
@@ -77,7 +78,7 @@ fn two_workers_end_up_on_one_connection_whoever_dials_when() {
         run_until(&mut ends, |ends| ends.iter().all(settled));
         for (end, peer) in ends.iter().zip([1, 0]) {
             assert!(end.frames == frames.clone().map(|frame| (peer, frame)));
-            assert_eq!((end.broken.len(), end.channels.buffered_bytes()), (0, 0));
+            assert_eq!((end.broken.len(), end.unsent_bytes()), (0, 0));
         }
     }
 }
@@ -107,6 +108,20 @@ fn a_peer_that_dies_is_reported_after_its_last_frame() {
     let mut ends = [survivor];
     run_until(&mut ends, |[end]| end.broken == [0]);
     assert_eq!(ends[0].frames.len(), 2);
+}
+
+#[test]
+fn a_channel_that_is_not_read_holds_its_sender_back_and_loses_nothing() {
+    let credentials = credentials();
+    let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+    let port = ends[1].port;
+    ends[1].is_reading = false;
+    (0..64).for_each(|_| ends[0].send(1, port, &[7; 1 << 20]));
+    run_until(&mut ends, |ends| ends[1].channels.has_unread() && ends[1].channels.channels.contains_key(&0));
+    (0..100).for_each(|_| ends.iter_mut().for_each(End::turn));
+    assert!(ends[1].frames.is_empty() && ends[0].unsent_bytes() > 0);
+    ends[1].is_reading = true;
+    run_until(&mut ends, |ends| ends[1].frames.len() == 64);
 }
 
 #[test]

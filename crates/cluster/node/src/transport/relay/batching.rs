@@ -1,19 +1,12 @@
-//! When the frames that workers have posted for other machines are worth a packet.
-//!
-//! Workers that share cores finish a step one after another. The batch goes when the last of them has posted or gone to
-//! sleep, since by then nothing more is coming. The workers decide this among themselves, so the relay wakes only once.
+//! The batch that workers are posting to, as they and the relay see it in shared memory.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+use tidewarp_protocol::{OVERDUE_BATCH, is_batch_ready};
 
 use crate::transport::shared::{Segment, Signal};
-
-/// A worker with much more to do than the others holds up their frames no longer than this.
-const LONGEST_WAIT: Duration = Duration::from_millis(4);
-/// If that worker is not even running, nobody notices the time, and the relay goes by its own clock.
-pub(super) const OVERDUE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Batching<'a>(pub &'a Segment);
@@ -24,18 +17,16 @@ impl Batching<'_> {
         self.0.unrelayed_since().compare_exchange(0, now_ns(), SeqCst, SeqCst).ok();
     }
 
-    /// A worker calls this after each slice of work, and once it has prepared to sleep.
     pub(crate) fn wake_relay_if_ready(self) {
         let (segment, Some(age)) = (self.0, self.age()) else { return };
         let is_done = |worker| segment.has_posted(worker).load(SeqCst) != 0 || segment.bell(worker).is_idle();
-        // Where each worker has a core, a packet costs less than the wait.
-        if !segment.layout.is_crowded || age > LONGEST_WAIT || (0..segment.layout.workers).all(is_done) {
+        if is_batch_ready(age, segment.layout.is_crowded, (0..segment.layout.workers).map(is_done)) {
             segment.signal(segment.layout.relay(), Signal::Frames);
         }
     }
 
     pub(super) fn is_overdue(self) -> bool {
-        self.age().is_some_and(|age| age >= OVERDUE)
+        self.age().is_some_and(|age| age >= OVERDUE_BATCH)
     }
 
     /// The relay calls this before it empties its inbox, so that a frame which comes too late starts another batch.

@@ -12,7 +12,7 @@ const ASLEEP: u32 = 1;
 pub(crate) enum Signal {
     /// There is something in its inbox.
     Frames = 2,
-    /// There is something on its socket from the agent.
+    /// The agent has a poll for it, or for the relay the ports.
     Orders = 4,
     /// The epoch is over.
     Stop = 8,

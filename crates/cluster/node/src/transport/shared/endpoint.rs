@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 
 use tidewarp_model::WorkerId;
+use tidewarp_protocol::{Origin, Packet};
 
 use super::{Segment, Signal};
-use crate::transport::packet::{self, Packet};
 
 const ANY: WorkerId = WorkerId::MAX;
 /// A buffer that a large frame has stretched past this is given back once it is empty.
@@ -29,8 +29,7 @@ pub(crate) struct Endpoint {
 struct Unsent {
     bytes: Vec<u8>,
     written: usize,
-    /// Whose frames they are, with [`ANY`] if one is urgent.
-    senders: Vec<WorkerId>,
+    origins: Vec<Origin>,
 }
 
 impl Endpoint {
@@ -46,8 +45,7 @@ impl Endpoint {
             self.addressees.push(receiver);
         }
         packet.append_to(&mut unsent.bytes);
-        let sender = if packet.is_urgent { ANY } else { packet.from };
-        unsent.senders.extend((unsent.senders.last() != Some(&sender)).then_some(sender));
+        unsent.origins.extend(Some(packet.origin).filter(|origin| unsent.origins.last() != Some(origin)));
     }
 
     /// Writes what fits into each inbox, and signals the workers that wait for it. Says whether it wrote to the relay, which is left
@@ -55,7 +53,7 @@ impl Endpoint {
     pub(crate) fn flush(&mut self) -> bool {
         let (segment, mut has_posted) = (&self.segment, false);
         self.addressees.retain(|&receiver| {
-            let (Unsent { bytes, written, senders }, inbox) =
+            let (Unsent { bytes, written, origins }, inbox) =
                 (&mut self.unsent[receiver], segment.inbox(receiver));
             while let count @ 1.. = inbox.write(self.me, &bytes[*written..]) {
                 *written += count;
@@ -64,9 +62,8 @@ impl Endpoint {
             has_posted |= is_relay;
             // Pairs with the fence in `prepare_to_sleep`: either it sees these frames, or this sees whom it awaits.
             fence(SeqCst);
-            let awaited = segment.awaited(receiver).load(Relaxed);
-            let is_awaited =
-                awaited == ANY || senders.iter().any(|&sender| sender == ANY || sender == awaited);
+            let awaited = Some(segment.awaited(receiver).load(Relaxed)).filter(|&awaited| awaited != ANY);
+            let is_awaited = origins.iter().any(|origin| origin.wakes(awaited));
             if (is_awaited && !is_relay) || 2 * inbox.used_bytes() > inbox.capacity_bytes() {
                 segment.signal(receiver, Signal::Frames);
             }
@@ -75,7 +72,7 @@ impl Endpoint {
                 bytes.shrink_to(KEPT_BYTES.max(2 * bytes.len()));
             }
             if bytes.is_empty() {
-                senders.clear();
+                origins.clear();
             }
             !bytes.is_empty()
         });
@@ -115,10 +112,10 @@ impl Endpoint {
         while let Some((sender, bytes)) = inbox.read(&mut self.buffer) {
             let partial = &mut self.partial[sender];
             if partial.is_empty() {
-                partial.extend_from_slice(packet::split(bytes, &mut deliver));
+                partial.extend_from_slice(Packet::split(bytes, &mut deliver));
             } else {
                 partial.extend_from_slice(bytes);
-                let whole = partial.len() - packet::split(partial, &mut deliver).len();
+                let whole = partial.len() - Packet::split(partial, &mut deliver).len();
                 partial.drain(..whole);
                 partial.shrink_to(KEPT_BYTES.max(2 * partial.len()));
             }

@@ -1,8 +1,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_protocol::{Origin, Packet};
+
 use super::{Endpoint, Layout, Segment};
-use crate::transport::packet::Packet;
 
 const SENDERS: u32 = 5;
 const FRAMES: u32 = 3000;
@@ -26,7 +27,14 @@ fn each_senders_frames_arrive_whole_and_in_order() {
                 let mut endpoint =
                     Endpoint::new(Segment::open(layout, descriptors).unwrap().into(), from as usize);
                 for number in 0..FRAMES {
-                    endpoint.queue(0, Packet { from, to: 0, is_urgent: false, frame: &frame(from, number) });
+                    endpoint.queue(
+                        0,
+                        Packet {
+                            origin: Origin { from, is_urgent: false },
+                            to: 0,
+                            frame: &frame(from, number),
+                        },
+                    );
                     endpoint.flush();
                 }
                 while endpoint.is_blocked() {
@@ -46,8 +54,12 @@ fn each_senders_frames_arrive_whole_and_in_order() {
             bell.take();
             if endpoint.has_frames() {
                 endpoint.receive(|packet| {
-                    let number = &mut received[packet.from as usize - 1];
-                    assert!(packet.frame == frame(packet.from, *number), "frame {number} of {}", packet.from);
+                    let number = &mut received[packet.origin.from as usize - 1];
+                    assert!(
+                        packet.frame == frame(packet.origin.from, *number),
+                        "frame {number} of {}",
+                        packet.origin.from
+                    );
                     *number += 1;
                 });
             }
