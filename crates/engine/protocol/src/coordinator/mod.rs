@@ -440,10 +440,10 @@ impl Coordinator {
 
     /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
     fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
-        // A challenger finds only the hosts, so one that ties on those may yet reach what is lacking here.
+        // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
+        let hosts_to_match = self.roster.living_hosts() + usize::from(has_had_turn);
         let may_do_better = recorded.challenge.map(|reach| reach as usize).is_some_and(|reach| {
-            reach > self.roster.alive().len()
-                || (self.is_short && !has_had_turn && reach >= self.roster.living_hosts())
+            reach > self.roster.alive().len() || (self.is_short && reach >= hosts_to_match)
         });
         // It counts as a contest even if a write that is due anyway will answer it.
         if may_do_better {
