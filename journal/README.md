@@ -60,6 +60,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [synthetic-city](synthetic-city.md) | How is a real morning made without tables? |
 | [imported-routes](imported-routes.md) | Where do routes come from when the files have none? |
 | [import-checks](import-checks.md) | How is a file caught that parses, but does not mean what it seems to? |
+| [import-guesses](import-guesses.md) | How is a guess of an import kept from deciding a verdict unseen? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |
 | [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |

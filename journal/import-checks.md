@@ -5,6 +5,8 @@ the mean trip take 430 hours. Times that were not minutes gave 2 km/h. Miles wer
 through centroids. The order of a table's rows moved total delay by -5% to +10%, while the seed moved nothing. And a run
 in gridlock said "Finished" with a quarter of its trips arrived. Each case was first written as a test that failed.
 
+Some of what follows was later tightened: see [import-guesses.md](import-guesses.md).
+
 ## What the public files are like
 
 We read the beginnings of published files before choosing any rule. None of those below was at hand in full, so the

@@ -109,3 +109,19 @@ def test_helsinki_agrees_with_another_reader_and_runs(helsinki):
             assert link.lanes == int(tags.get("lanes:forward", tags.get("lanes", 1)))
     report = run.report.read_text()
     assert "Mannerheimintie" in report and "made up" in report
+
+
+def test_guesses_and_what_is_not_used_are_listed_and_warned_of(helsinki):
+    network = tidewarp.import_network("osm", helsinki, out="city", gravity=200)
+    assert any("made-up plan" in guess for guess in network.guesses)
+    assert any("turn bans" in unused and "give-way signs" in unused for unused in network.unused)
+    with pytest.warns(tidewarp.ResultWarning, match="turn bans"):
+        tidewarp.run(network, out="morning", sequential=True)
+
+
+def test_a_zone_that_is_placed_twice_is_refused():
+    write_crossroads(None)
+    Path("demand.csv").write_text("origin,destination,trips\na,b,1\n")
+    Path("zone.csv").write_text("zone_id,longitude,latitude\na,10,60\nb,10.004,60\na,9.996,60\n")
+    with pytest.raises(tidewarp.BadInput, match="zone `a` appears twice"):
+        tidewarp.import_network("osm", ".", out="town")

@@ -42,6 +42,7 @@ def test_a_project_is_judged_alike_from_a_sample_once_it_is_scaled_up(town, stud
     quick = {"project": town.project, "seeds": 2, "sequential": True}
     whole = tidewarp.compare(study, out="whole", **quick)
     assert whole.effect == "saves" and "saves" in repr(tidewarp.open("whole"))
+    assert list(whole.changes.link_id) == ["Garden Bridge"] * 2
     with pytest.warns(tidewarp.ResultWarning) as warnings:
         half = tidewarp.import_network("gmns", town.path / "network", out="half", sample=0.5)
         half_study = tidewarp.assign(half, out="half/study", sequential=True)

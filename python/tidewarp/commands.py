@@ -28,7 +28,7 @@ def import_network(
     progress: Progress = True,
     **options: Unpack[ImportOptions],
 ) -> Network:
-    """Turns a network and its demand into a scenario. Read the result's `notes`: each is a guess or a repair."""
+    """Turns a network and its demand into a scenario. Read the result's `guesses`, and what is `unused`."""
     program.call("import", [format, path], {"out": out, **options}, progress)
     return Network(Path(out).absolute())
 

@@ -2,6 +2,7 @@
 
 import html
 import json
+import tomllib
 from dataclasses import dataclass
 from importlib.util import find_spec
 from itertools import takewhile
@@ -35,6 +36,19 @@ class Network:
         """What the import made, and what it guessed, repaired or left out."""
         lines = self.scenario.read_text(encoding="utf-8").splitlines()
         return [line.lstrip("# ") for line in takewhile(lambda line: line.startswith("#"), lines)]
+
+    @property
+    def guesses(self) -> list[str]:
+        """What the files left open and the results depend on. Each names the option that settles it, if one does."""
+        return [guess["text"] for guess in self._caveats("guesses")]
+
+    @property
+    def unused(self) -> list[str]:
+        """What the files give that bears on traffic, and that the model does without."""
+        return self._caveats("unused")
+
+    def _caveats(self, key: str) -> list[Any]:
+        return list(tomllib.loads(self.scenario.read_text(encoding="utf-8")).get("import", {}).get(key, []))
 
     def links(self) -> pd.DataFrame:
         """The links as they were read."""
@@ -223,6 +237,11 @@ class Comparison(Results):
         return Interval(**self.summary["vehicle_hours_saved"])
 
     @property
+    def changes(self) -> pd.DataFrame:
+        """A row for each link that the project changes, with the `change` in words."""
+        return pd.DataFrame(self.summary.get("changes", []))
+
+    @property
     def base(self) -> Run:
         """The last loading without the project, under the first seed."""
         return Run(self.path / "base")
@@ -236,8 +255,9 @@ class Comparison(Results):
         mean, low, high = self.vehicle_hours_saved
         if self.effect == "costs":
             return f"costs {-mean:,.0f} vehicle-hours ({-high:,.0f} to {-low:,.0f})"
-        verdict = "saves" if self.effect == "saves" else "has no clear effect, and saves"
-        return f"{verdict} {mean:,.0f} vehicle-hours ({low:,.0f} to {high:,.0f})"
+        if self.effect == "saves":
+            return f"saves {mean:,.0f} vehicle-hours ({low:,.0f} to {high:,.0f})"
+        return f"has no clear effect, between a cost of {abs(low):,.0f} and a saving of {high:,.0f} vehicle-hours"
 
 
 def open(folder: StrPath) -> Run | Study | Comparison:

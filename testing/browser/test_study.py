@@ -16,6 +16,7 @@ from playwright.sync_api import expect
 from rig import BRIDGE, ROOT, SMALL, card, colours, figure, number, rows, tidewarp
 
 GREY = (0x55, 0x60, 0x6E)
+PINK = (0xFF, 0x5F, 0xD2)
 # Published networks, laid out as FORMAT/NAME, if the variable names a folder of them.
 NETWORKS = sorted(Path(folder).glob("*/*/")) if (folder := os.environ.get("TIDEWARP_NETWORKS")) else []
 SECOND_BRIDGE = """
@@ -155,7 +156,7 @@ def test_a_comparison_colours_only_what_stands_out_from_the_noise(page, comparis
     page.goto((comparison / "report.html").as_uri())
     saved = json.loads((comparison / "comparison.json").read_text())["vehicle_hours_saved"]
     expect(figure(page, "The project")).to_have_text("Saves time")
-    assert number(figure(page, "Vehicle-hours saved").inner_text()) == pytest.approx(saved["mean"], abs=0.5)
+    assert number(figure(page, "Vehicle-hours").inner_text()) == pytest.approx(saved["mean"], abs=0.5)
 
     # Student's t is 4.604 for 99% and five seeds.
     own = """SELECT link, abs(avg(change)) > 4.6041 * greatest(stddev(change), sqrt(1 / 12)) / sqrt(5)
@@ -171,3 +172,19 @@ def test_a_comparison_colours_only_what_stands_out_from_the_noise(page, comparis
     assert sum(count for colour, count in faint if math.dist(colour, GREY) < 5) > 100
     assert any(red > 240 and blue < 100 for red, _, blue in drawn) and any(red < 100 and blue > 240 for red, _, blue in drawn)
     expect(page.locator("#map-note")).to_have_text("Grey is within the noise.")
+
+
+def test_a_comparison_lists_and_marks_its_changes_and_calls_a_cost_a_cost(page, study, tmp_path):
+    (tmp_path / "shut.toml").write_text('[[close]]\nlinks = ["new bridge"]\n')
+    options = ["--project", tmp_path / "shut.toml", "--iterations", "6", "--sequential", "--out", tmp_path / "out"]
+    tidewarp("compare", study, *options)
+    page.goto((tmp_path / "out/report.html").as_uri())
+    expect(figure(page, "Vehicle-hours")).to_have_text(re.compile(r"^costs [\d,.]+$"))
+    assert not re.search("saved|[-−]\\d", page.locator("#study-figures").inner_text())
+    assert sorted(rows(page, "What the project changes")) == [
+        [["new bridge", ends], ["0.30 km"], ["closed"]] for ends in ("n4-2 → n5-2", "n5-2 → n4-2")
+    ]
+    assert colours(page.locator("#map")).get(PINK, 0) > 50
+
+    page.goto((study / "report.html").as_uri())
+    assert PINK not in colours(page.locator("#map"))

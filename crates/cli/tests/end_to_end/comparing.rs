@@ -6,18 +6,23 @@ use serde_json::Value;
 
 use crate::rig::Rig;
 
+const LINKS: &str = "link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes\n\
+                     in,home,fork,true,1,60,1800,4\nout,join,work,true,1,60,1800,4\n-1,fork,join,true,6,60,1200,1\n\
+                     long,fork,join,true,12,60,1800,3\nspare,fork,join,true,30,60,1800,1\n";
+
 /// 2,400 trips in an hour choose between `-1` (6 minutes, 1,200 an hour) and `long` (12 minutes, and ample). The queue
 /// on `-1` grows until it costs the 6 minutes that it saves, and stays there. Nobody wants `spare` (30 minutes).
 fn study() -> Rig {
+    study_of(LINKS, "--length-unit km --speed-unit kph")
+}
+
+fn study_of(links: &str, units: &str) -> Rig {
     let rig = Rig::new();
     fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/node.csv", "node_id,x_coord,y_coord\nhome,0,0\nfork,1000,0\njoin,7000,0\nwork,8000,0\n");
-    let links = "link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes\n\
-                 in,home,fork,true,1,60,1800,4\nout,join,work,true,1,60,1800,4\n-1,fork,join,true,6,60,1200,1\n\
-                 long,fork,join,true,12,60,1800,3\nspare,fork,join,true,30,60,1800,1\n";
     rig.write("files/link.csv", links);
     rig.write("files/demand.csv", "o_zone_id,d_zone_id,volume\nhome,work,2400\n");
-    rig.ok("import gmns files --period 07:00-08:00 --out roads");
+    rig.ok(&format!("import gmns files --period 07:00-08:00 {units} --out roads"));
     rig.ok("assign roads/scenario.toml --set end=12:00 --gap 2% --sequential --out study");
     rig
 }
@@ -40,6 +45,7 @@ fn projects_save_what_they_should_on_paper() {
         ("[[close]]\nlinks = [-1]", "costs", all_take(14.0)),
         ("[[widen]]\nlinks = ['-1']\nlanes = 2", "saves", all_take(8.0)),
         ("[[change]]\nlinks = [-1]\ncapacity = 4000\nspeed_kph = 120", "saves", all_take(5.0)),
+        ("[[change]]\nlinks = [-1]\ncapacity_factor = 3\nspeed_factor = 2", "saves", all_take(5.0)),
         (
             "[[add]]\nid = 'bypass'\nfrom = 'home'\nto = 'work'\nlength_m = 8000\nspeed_kph = 120\nlanes = 2",
             "saves",
@@ -91,6 +97,7 @@ fn a_bad_project_is_refused_with_its_line() {
             "[[change]]\nlinks = [-1]\ncapacity = 900\nspeed = 30",
             "project.toml:4: change[0].speed: unknown key",
         ),
+        ("[[widen]]\nlinks = [-1, '-1 from fork to join']", "names the link twice"),
         ("[[add]]\nid = 'long'", "has the id \"long\" already"),
         ("[[close]]\nlinks = ['out']", "2400 trips with no way"),
     ] {
@@ -101,4 +108,54 @@ fn a_bad_project_is_refused_with_its_line() {
         assert!(!rig.path("out/chain.json").exists(), "{project}");
     }
     rig.start("compare roads --project project.toml --out out").exits_with(2).says("holds no study");
+}
+
+const QUICK: &str = "compare study --project project.toml --seeds 2 --iterations 2 --sequential --out out";
+
+#[test]
+fn a_project_in_absolute_units_waits_until_a_guessed_unit_is_confirmed() {
+    let rig = study_of(LINKS, "--speed-unit kph");
+    let warns_of_lengths =
+        |file| rig.json(file)["warnings"].to_string().contains("lengths are read as kilometres");
+    assert!(warns_of_lengths("study/study.json") && warns_of_lengths("study/final/summary.json"));
+
+    let faster = "[[change]]\nlinks = [-1]\nspeed_kph = 90\n";
+    let bypass = "[[add]]\nid = 'bypass'\nfrom = 'home'\nto = 'work'\nlength_m = 8000\nspeed_kph = 120";
+    for (project, complaint) in [
+        (faster, "project.toml:3: change[0].speed_kph: this is in absolute units"),
+        (bypass, "this is in absolute units"),
+        (&format!("{faster}[confirm]\nlength_unit = 'mi'"), "import again with --length-unit miles"),
+    ] {
+        rig.write("project.toml", project);
+        rig.start(QUICK).exits_with(2).says(complaint);
+    }
+    compare(&rig, &format!("{faster}[confirm]\nlength_unit = 'km'"), "--iterations 2 --sequential");
+    assert!(!warns_of_lengths("out/comparison.json"));
+    compare(
+        &rig,
+        "[[change]]\nlinks = [-1]\nspeed_factor = 1.5\ncapacity = 900",
+        "--iterations 2 --sequential",
+    );
+    assert!(warns_of_lengths("out/comparison.json"));
+}
+
+#[test]
+fn an_ambiguous_id_is_refused_and_what_a_project_changes_is_listed() {
+    let rig = study_of(&LINKS.replace("out,", "in,"), "");
+    rig.write("project.toml", "[[widen]]\nlinks = ['in']");
+    rig.start(QUICK).exits_with(2).says("the id \"in\" is ambiguous");
+    rig.write("counts.csv", "link_id,count\nin,2400\n");
+    rig.start("assign roads/scenario.toml --counts counts.csv --out other").exits_with(2).says("ambiguous");
+
+    rig.write("project.toml", "[[widen]]\nlinks = ['in from join to work']\n[[close]]\nlinks = [-1]");
+    let printed = rig.ok(QUICK);
+    for line in [
+        "changes  2 links",
+        "`in` from join to work, 1.00 km: lanes 4 → 5, capacity 7200 → 9000 an hour",
+        "`-1` from fork to join, 6.00 km: closed",
+    ] {
+        assert!(printed.contains(line), "{printed}");
+    }
+    let seeds = printed.lines().find(|line| line.contains("seeds")).unwrap();
+    assert!(!seeds.contains('-') && !printed.contains("saved"), "{printed}");
 }

@@ -74,15 +74,21 @@ fn gridlock_and_unfinished_trips_are_warned_of_everywhere() {
     let rig = Rig::new();
     // A one-way ring whose trips each go most of the way round, so that its queues close on themselves.
     let each = |row: fn(u32) -> String| (0..6).map(row).collect::<String>();
-    let links = each(|n| format!("{n},{},0.1,600\n", (n + 1) % 6));
-    rig.write("node.csv", &format!("node_id\n{}", each(|n| format!("{n}\n"))));
-    rig.write("link.csv", &format!("from_node_id,to_node_id,length,capacity\n{links}"));
+    let links = each(|n| format!("{n},{},0.1,600,50,1\n", (n + 1) % 6));
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/node.csv", &format!("node_id\n{}", each(|n| format!("{n}\n"))));
     rig.write(
-        "od.csv",
+        "files/link.csv",
+        &format!("from_node_id,to_node_id,length,capacity,free_speed,lanes\n{links}"),
+    );
+    rig.write(
+        "files/od.csv",
         &format!("origin,destination,trips\n{}", each(|n| format!("{n},{},250\n", (n + 5) % 6))),
     );
-    rig.ok("import gmns . --out ring");
-    rig.ok("import gmns . --demand-scale 0.1 --out quiet");
+    // With nothing left to guess, the import adds no warnings of its own.
+    let import = "import gmns files --length-unit km --speed-unit kph --period 07:00-08:00";
+    rig.ok(&format!("{import} --out ring"));
+    rig.ok(&format!("{import} --demand-scale 0.1 --out quiet"));
 
     for (out, options, expected) in [
         ("locked", "ring/scenario.toml --workers 2", &["gridlock"][..]),

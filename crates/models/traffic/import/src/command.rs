@@ -8,14 +8,16 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use tidewarp_model::{Time, format_clock};
 
+use crate::caveats::Caveats;
 use crate::checks::load::Load;
 use crate::compiled::{Compiled, compile};
 use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
 use crate::labels::{Labels, csv_table};
 use crate::network::FILE_KEY;
+use crate::notes::Notes;
 use crate::options::Options;
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::progress::Progress;
 use crate::provenance::Provenance;
 use crate::routing::assign;
@@ -35,6 +37,7 @@ pub struct Summary {
     pub trips: usize,
     pub skipped: BTreeMap<Reason, u64>,
     pub notes: Vec<String>,
+    pub caveats: Caveats,
 }
 
 /// Shows its progress on standard error.
@@ -51,7 +54,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
             Place::whole(&taken).error("this file exists already", "remove it, or give another --out")
         );
     }
-    let mut notes = Notes::new(options.settled_checks());
+    let mut notes = Notes::new(&options.accept);
     progress.begin("Reading the files");
     let Dataset { mut roads, mut demand, factors } = formats::read(options, &mut notes)?;
     assign(&roads, &mut demand, options.rounds, factors.flow, progress);
@@ -59,7 +62,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     roads.restore_unwanted();
     let (input, load) = (Place::whole(&options.path), Load::of(&roads, &demand, factors.flow));
     load.check(&roads, &demand, &input, &mut notes)?;
-    let too_large = |limit| input.clone().error(limit, "simplify the network, or use --sample");
+    let too_large = |limit| input.clone().error(limit, "simplify the network, or import fewer trips");
     let compiled = Bytes::from(compile(&roads, &demand).map_err(too_large)?);
 
     let mut skipped = BTreeMap::new();
@@ -67,20 +70,20 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let start =
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
-    let provenance = Provenance { sample: factors.flow.min(1.0), made_up: options.gravity.is_some() };
-    let settings =
-        |end| scenario_settings([start, end], factors, provenance, &roads.links[load.worst_link()].id);
+    let (mut notes, caveats) = notes.finish();
+    let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
+    let provenance = Provenance { sample, made_up, caveats: caveats.clone() };
+    let example = roads.unique_name(load.worst_link());
+    let settings = |end| scenario_settings([start, end], factors, &provenance, &example);
     // The trial needs the memory more.
     demand.trips = Vec::new();
     std::mem::take(&mut demand.routes).into_par_iter().for_each(drop);
     let trial = Trial::run(&settings(start + LATEST), compiled.clone(), load.traversals, progress)
         .map_err(|error| input.error(format!("a trial run failed: {error}"), "check the links' figures"))?;
-    for warning in &trial.warnings {
-        notes.remark(format!("a trial run warns: {warning} (--period, --demand-scale)"));
-    }
+    notes.extend(trial.warnings.iter().map(|warning| format!("a trial run warns: {warning}")));
     let end = start + (trial.length + 1).next_multiple_of(HOUR).min(LATEST);
 
-    let summary = Summary { scenario, intersections, links, trips, skipped, notes: notes.lines() };
+    let summary = Summary { scenario, intersections, links, trips, skipped, notes, caveats };
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
     let text = summary.to_string().lines().map(comment).collect::<String>() + &settings(end);
     write_folder(&options.out, compiled, &demand, &text)
@@ -104,11 +107,11 @@ fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str)
 fn scenario_settings(
     span: [Time; 2],
     Factors { flow, storage }: Factors,
-    provenance: Provenance,
+    provenance: &Provenance,
     example: &str,
 ) -> String {
     let [start, end] = span.map(format_clock);
-    let provenance = provenance.settings();
+    let (caveats, provenance) = (provenance.caveats.settings(), provenance.settings());
     format!(
         r#"
 model = "traffic"
@@ -116,6 +119,7 @@ seed = 1
 start = "{start}"
 end = "{end}"
 
+{caveats}
 [files]
 {FILE_KEY} = "{COMPILED_FILE}"
 
@@ -140,6 +144,8 @@ impl fmt::Display for Summary {
         for (reason, count) in &self.skipped {
             write!(out, "\n  skipped: {count} trips that {}, listed in {SKIPPED_FILE}", reason.describe())?;
         }
+        self.caveats.guesses.iter().try_for_each(|guess| write!(out, "\n  guess: {}", guess.text))?;
+        self.caveats.unused.iter().try_for_each(|unused| write!(out, "\n  not used: {unused}"))?;
         self.notes.iter().try_for_each(|note| write!(out, "\n  note: {note}"))
     }
 }

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 
 use crate::demand::{Demand, Period};
+use crate::notes::Notes;
 use crate::od_table::{OdTable, Zone};
 use crate::options::Options;
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::profile::Profile;
 use crate::roads::{Link, Roads, bounds};
 use crate::routing::Trees;

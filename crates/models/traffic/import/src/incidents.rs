@@ -1,14 +1,16 @@
 //! The links that a scenario's incidents affect, by the user's own ids or coordinates.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use rstar::PointDistance;
 use rstar::primitives::Line;
-use tidewarp_model::{ScenarioError, Setting};
+use tidewarp_model::{LpId, ScenarioError, Setting};
 use tidewarp_traffic::Incident;
 
 use crate::compiled::Compiled;
 use crate::labels::Labels;
+use crate::link_names::find_links;
 use crate::network::file_error;
 use crate::roads::{Point, bounds, is_in_degrees, metres_per_degree};
 
@@ -18,26 +20,34 @@ pub fn read(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, BTreeSet<u
         |table: &Setting| table.get("radius").optional().is_some() && table.get("links").optional().is_none();
     // Unpacking these is costly, and every worker does it.
     let damaged = |problem| file_error(root, problem);
-    let labels =
-        tables.iter().any(is_circle).then(|| Labels::read(file.clone())).transpose().map_err(damaged)?;
+    let labels = LazyCell::new(|| Labels::read(file.clone()));
     let ids = if tables.iter().all(is_circle) { Vec::new() } else { file.link_ids().map_err(damaged)? };
-    let links = |table: &Setting| match &labels {
-        Some(labels) if is_circle(table) => links_in_circle(table, labels),
-        _ => links_named(&table.get("links"), &ids),
+    let node_id = |lp: LpId| {
+        labels.as_ref().map_or_else(|_| lp.to_string(), |labels| labels.intersections[lp as usize].id.clone())
+    };
+    let links = |table: &Setting| {
+        if is_circle(table) {
+            return links_in_circle(table, labels.as_ref().map_err(|&problem| damaged(problem))?);
+        }
+        links_named(&table.get("links"), file, &ids, node_id)
     };
     tables.iter().map(|table| Ok((Incident::read(table)?, links(table)?))).collect()
 }
 
-fn links_named(list: &Setting, ids: &[String]) -> Result<BTreeSet<u32>, ScenarioError> {
-    let mut numbers = BTreeSet::new();
-    for link in list.list()? {
-        let id = link.identifier()?;
-        if !ids.contains(&id) {
-            return Err(
-                link.error(format!("no link open to cars has the id {id:?}; expected one from links.csv"))
-            );
-        }
-        numbers.extend((0..).zip(ids).filter(|(_, other)| **other == id).map(|(number, _)| number));
+fn links_named(
+    list: &Setting,
+    file: &Compiled,
+    ids: &[String],
+    node_id: impl Fn(LpId) -> String,
+) -> Result<BTreeSet<u32>, ScenarioError> {
+    let items = list.list()?;
+    let names = items.iter().map(Setting::identifier).collect::<Result<Vec<_>, _>>()?;
+    let links = (0..)
+        .zip(ids)
+        .map(|(number, id)| (number, id.clone(), [file.link(number).from, file.link(number).to]));
+    let (found, mut numbers) = (find_links(names.clone(), links, node_id), BTreeSet::new());
+    for (item, name) in items.iter().zip(&names) {
+        numbers.extend(found[name].as_ref().map_err(|bad| item.error(bad))?);
     }
     if numbers.is_empty() {
         return Err(list.error("expected a list of link ids, or else x, y and radius"));

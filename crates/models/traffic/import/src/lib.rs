@@ -4,6 +4,7 @@
 //! into one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
 //! user's ids and coordinates for the numbers in its output. `docs/guide/importing.md` is the user's guide.
 
+mod caveats;
 mod checks;
 mod command;
 mod compiled;
@@ -13,7 +14,9 @@ mod gravity;
 mod incidents;
 mod labels;
 mod layout;
+mod link_names;
 mod network;
+mod notes;
 mod od_table;
 mod options;
 mod problem;
@@ -25,9 +28,11 @@ mod routing;
 mod trial;
 mod units;
 
+pub use caveats::{Caveats, Guess, Unit};
 pub use command::{Summary, import};
 pub use demand::{Leg, Reason};
 pub use labels::{IntersectionLabel, Labels, LinkLabel, ZoneLabel};
+pub use link_names::{BadName, find_links};
 pub use network::{Imported, ImportedTraffic};
 pub use options::Options;
 pub use problem::{InputError, Place};

@@ -95,6 +95,13 @@ impl OdTable {
         Ok(())
     }
 
+    /// How many pairs of zones the table being added has more than one cell for.
+    pub fn repeated_pairs(&mut self) -> usize {
+        let first = self.cells.partition_point(|cell| cell.profile as usize + 1 < self.profiles.len());
+        self.cells[first..].par_sort_unstable();
+        self.cells[first..].chunk_by(|a, b| a.ends == b.ends).filter(|cells| cells.len() > 1).count()
+    }
+
     /// The zones must be in an order that does not depend on the tables'. `unknown` makes the error for a
     /// name that has trips but is not among them.
     pub fn into_trips(

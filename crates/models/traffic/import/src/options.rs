@@ -91,7 +91,7 @@ pub struct Options {
     /// The unit of a TNTP file's free-flow times: seconds, minutes, hours, or a number of seconds
     #[arg(long, value_name = "UNIT", value_parser = time_unit)]
     pub time_unit: Option<TimeUnit>,
-    /// What the capacities of a GMNS file are for
+    /// What the capacities of a GMNS or TNTP file are for
     #[arg(long, value_name = "WHAT")]
     pub capacity_per: Option<CapacityPer>,
     /// Multiplies capacities that are not in vehicles an hour
@@ -100,7 +100,7 @@ pub struct Options {
     /// The nodes that routes may not pass through, instead of those that the files mark or imply
     #[arg(long, value_name = "WHICH")]
     pub centroids: Option<Centroids>,
-    /// Goes on, with a note, although the files fail these checks
+    /// Goes on although the files fail these checks. Every result then warns of it
     #[arg(long, value_name = "CHECKS", value_delimiter = ',')]
     pub accept: Vec<Check>,
     /// The column of node.csv that a GMNS demand table's zones refer to
@@ -109,22 +109,6 @@ pub struct Options {
     /// The coordinate system, such as EPSG:31468, if the files do not give it
     #[arg(long)]
     pub crs: Option<String>,
-}
-
-impl Options {
-    /// The checks that may fail without stopping the import: those that the user accepts, and those whose
-    /// question another option answers.
-    pub(crate) fn settled_checks(&self) -> Vec<Check> {
-        let answered = [
-            (Check::Lengths, self.length_unit.is_some()),
-            (Check::Speeds, self.speed_unit.is_some() || self.time_unit.is_some()),
-            (Check::Capacities, self.capacity_scale.is_some()),
-            (Check::Demand, self.period.is_some() || self.demand_scale.is_some()),
-            (Check::Routes, !self.without_link.is_empty()),
-        ];
-        let answered = answered.into_iter().filter_map(|(check, answered)| answered.then_some(check));
-        self.accept.iter().copied().chain(answered).collect()
-    }
 }
 
 fn time_unit(text: &str) -> Result<TimeUnit, &'static str> {

@@ -1,9 +1,7 @@
-//! What an import tells its user: errors that stop it, and notes on what it assumed.
+//! The errors that stop an import, each with its place and its fix.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-
-use crate::checks::Check;
 
 /// No real coordinate, length or capacity comes near this, and single precision holds it with room to spare.
 const LARGEST_NUMBER: f64 = 1e15;
@@ -81,56 +79,5 @@ pub trait Located {
 impl Located for Place {
     fn place(&self) -> Place {
         self.clone()
-    }
-}
-
-/// The assumptions and repairs of an import, so that none is silent.
-#[derive(Debug)]
-pub struct Notes {
-    settled: Vec<Check>,
-    remarks: Vec<String>,
-    tallies: Vec<Tally>,
-}
-
-#[derive(Debug)]
-struct Tally {
-    what: &'static str,
-    count: u64,
-    first: Place,
-}
-
-impl Notes {
-    pub fn new(settled: Vec<Check>) -> Self {
-        Self { settled, remarks: Vec::new(), tallies: Vec::new() }
-    }
-
-    /// A check has failed. That stops the import, unless the user has settled its question.
-    pub fn doubt(&mut self, check: Check, mut error: InputError) -> Result<()> {
-        if self.settled.contains(&check) {
-            self.remark(format!("accepted, although {}", error.problem));
-            return Ok(());
-        }
-        error.fix += &format!(
-            "; if the files are right as they are, give --accept {}",
-            format!("{check:?}").to_lowercase()
-        );
-        Err(error)
-    }
-
-    pub fn remark(&mut self, remark: impl ToString) {
-        self.remarks.push(remark.to_string());
-    }
-
-    /// Counts one more case of a quirk, and remembers where one was.
-    pub fn tally(&mut self, what: &'static str, at: &impl Located) {
-        match self.tallies.iter_mut().find(|tally| tally.what == what) {
-            Some(tally) => tally.count += 1,
-            None => self.tallies.push(Tally { what, count: 1, first: at.place() }),
-        }
-    }
-
-    pub fn lines(&self) -> Vec<String> {
-        let tally = |Tally { what, count, first }: &Tally| format!("{what}: {count} (such as {first})");
-        self.remarks.iter().cloned().chain(self.tallies.iter().map(tally)).collect()
     }
 }

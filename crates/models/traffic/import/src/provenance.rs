@@ -1,18 +1,21 @@
-//! What a scenario says of where its trips came from. It changes no run, but how results must be read.
+//! What a scenario says of where its roads and trips came from. It changes no run, but how results must be read.
 
 use tidewarp_model::{Scenario, ScenarioError, Setting};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+use crate::caveats::Caveats;
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct Provenance {
     /// The share of the real trips that is simulated.
     pub sample: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
+    pub caveats: Caveats,
 }
 
 impl Default for Provenance {
     fn default() -> Self {
-        Self { sample: 1.0, made_up: false }
+        Self { sample: 1.0, made_up: false, caveats: Caveats::default() }
     }
 }
 
@@ -26,15 +29,16 @@ impl Provenance {
         Ok(Self {
             sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
+            caveats: Caveats::read(root)?,
         })
     }
 
     /// The real vehicles that each simulated one stands for.
-    pub fn expansion(self) -> f64 {
+    pub fn expansion(&self) -> f64 {
         1.0 / self.sample
     }
 
-    pub fn warnings(self) -> Vec<String> {
+    pub fn warnings(&self) -> Vec<String> {
         let made_up =
             "The demand is made up by a gravity model, so these results say nothing of real traffic.";
         let [percent, factor] = [100.0 * self.sample, self.expansion()].map(|number| number as f32);
@@ -46,17 +50,18 @@ impl Provenance {
             .then(|| made_up.into())
             .into_iter()
             .chain((self.sample < 1.0).then_some(sampled))
+            .chain(self.caveats.warnings())
             .collect()
     }
 
     /// The name and contents of a file for a results folder, so that programs need not read the scenario.
-    pub fn file(self) -> (&'static str, Vec<u8>) {
+    pub fn file(&self) -> (&'static str, Vec<u8>) {
         let json = serde_json::json!({ "expansion": self.expansion(), "made_up": self.made_up });
         ("demand.json", format!("{json}\n").into_bytes())
     }
 
     /// The lines of a scenario's `[network]`, for whatever differs from the defaults.
-    pub(crate) fn settings(self) -> String {
+    pub(crate) fn settings(&self) -> String {
         let sample = format!("sample = {:?}  # reports divide their totals by this\n", self.sample);
         let lines = [(self.sample < 1.0, sample.as_str()), (self.made_up, "made_up_demand = true\n")];
         lines.into_iter().filter_map(|(differs, line)| differs.then_some(line)).collect()

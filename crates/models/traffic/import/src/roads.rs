@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use tidewarp_model::Time;
 use tidewarp_traffic::Signal;
 
-use crate::problem::{Located, Notes, Result};
+use crate::link_names::{are_one_road, long_name};
+use crate::notes::{Kind, Notes};
+use crate::problem::{Located, Place, Result};
 
 /// Vehicles an hour on one lane, wherever a file gives only one of capacity and lanes.
 pub const LANE_CAPACITY: f64 = 1800.0;
@@ -15,7 +17,7 @@ const LONGEST_LINK_M: f64 = 4_000_000.0;
 
 pub type Point = [f64; 2];
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Node {
     pub id: String,
     pub position: Option<Point>,
@@ -44,6 +46,10 @@ pub struct Link {
 }
 
 impl Link {
+    fn figures(&self) -> [f64; 4] {
+        [self.length_m, self.free_flow_s, self.capacity, self.lanes]
+    }
+
     /// The mean time to drive it alone, with the wait at its signal.
     pub fn empty_s(&self) -> f64 {
         self.free_flow_s + f64::from(self.signal.map_or(0, Signal::mean_wait_ms)) / 1000.0
@@ -111,6 +117,46 @@ impl Roads {
         self.link_numbers.get(id).map(Vec::as_slice)
     }
 
+    /// A name by which an incident or a project can refer to a link.
+    pub fn unique_name(&self, link: usize) -> String {
+        let Link { id, from, to, .. } = &self.links[link];
+        let namesakes = self.links.iter().filter(|other| other.id == *id);
+        if are_one_road(namesakes.map(|other| [other.from, other.to])) {
+            return id.clone();
+        }
+        long_name(id, [from, to].map(|&node| self.nodes[node].id.clone()))
+    }
+
+    /// Notes the ids that different roads share, and refuses to take out all the links of such an id.
+    pub fn check_repeated_ids(&self, place: &Place, notes: &mut Notes) -> Result<()> {
+        for id in &self.unwanted {
+            let ends = Vec::from_iter(
+                self.left_out.iter().filter(|link| link.id == *id).map(|link| [link.from, link.to]),
+            );
+            if !are_one_road(ends.iter().copied()) {
+                let problem =
+                    format!("--without-link names `{id}`, the id of {} links of different roads", ends.len());
+                return Err(place
+                    .clone()
+                    .error(problem, "give the link an id of its own, or close it in a project"));
+            }
+        }
+        let ends = |&link: &usize| [self.links[link].from, self.links[link].to];
+        let repeated = Vec::from_iter(
+            self.link_numbers.iter().filter(|(_, links)| !are_one_road(links.iter().map(ends))),
+        );
+        if let Some((id, links)) = repeated.iter().max_by_key(|(id, links)| (links.len(), *id)) {
+            notes.remark(format!(
+                "ids that different roads share: {} (such as `{id}`, which {} links have). Projects, counts and \
+                 incidents must name such a link with its nodes, as in {:?}",
+                repeated.len(),
+                links.len(),
+                self.unique_name(links[0])
+            ));
+        }
+        Ok(())
+    }
+
     /// Numbers the nodes and links by their ids, so that nothing depends on the order of the files' rows.
     pub fn sort(&mut self) {
         let mut nodes: Vec<(usize, Node)> = self.nodes.drain(..).enumerate().collect();
@@ -149,11 +195,12 @@ impl Roads {
 
     pub fn add_node(&mut self, node: Node, at: &impl Located, notes: &mut Notes) -> Result<()> {
         match self.node(&node.id) {
-            Some(known) if self.nodes[known].position == node.position => {
-                notes.tally("repeated nodes, read once", at);
+            Some(known) if self.nodes[known] == node => {
+                notes.tally(Kind::Remark, "repeated nodes, read once", at);
             }
             Some(_) => {
-                let problem = format!("node `{}` appears twice, in different places", node.id);
+                let problem =
+                    format!("node `{}` appears twice, with different places, zones or types", node.id);
                 return Err(at.error(problem, "give each node its own id"));
             }
             None => {
@@ -178,14 +225,23 @@ impl Roads {
         notes: &mut Notes,
     ) -> Result<()> {
         let namesakes = self.link_numbers.entry(link.id.clone()).or_default();
-        let reason_to_leave_out = if self.unwanted.contains(&link.id) {
-            "links that no route may use, by --without-link"
+        let twin = namesakes
+            .iter()
+            .map(|&n| &self.links[n])
+            .find(|twin| (twin.from, twin.to) == (link.from, link.to));
+        let (kind, reason_to_leave_out) = if self.unwanted.contains(&link.id) {
+            (Kind::Remark, "links that no route may use, by --without-link")
         } else if !for_cars {
-            "links left out because cars may not use them"
+            (Kind::Remark, "links left out because cars may not use them")
         } else if link.capacity == 0.0 || link.lanes == 0.0 {
-            "links left out because they have no capacity or no lanes"
-        } else if namesakes.iter().any(|&n| (self.links[n].from, self.links[n].to) == (link.from, link.to)) {
-            "links left out because they repeat the id and the ends of another"
+            (Kind::Guess, "links that are taken to be closed, because they have no capacity or no lanes")
+        } else if twin.is_some_and(|twin| twin.figures() == link.figures()) {
+            (Kind::Remark, "links left out because they repeat the id, the ends and the figures of another")
+        } else if twin.is_some() {
+            (
+                Kind::Unused,
+                "links with the id and the ends of another but other figures, which need ids of their own",
+            )
         } else if link.length_m <= LONGEST_LINK_M && link.free_flow_s <= LONGEST_FREE_FLOW_S {
             namesakes.push(self.links.len());
             self.links.push(link);
@@ -195,7 +251,7 @@ impl Roads {
             let problem = format!("link `{id}` is {length_m:.0} m long and takes {free_flow_s:.0} s");
             return Err(at.error(problem, "correct its length and speed, or their units (--length-unit)"));
         };
-        notes.tally(reason_to_leave_out, at);
+        notes.tally(kind, reason_to_leave_out, at);
         self.left_out.push(link);
         Ok(())
     }

@@ -6,6 +6,9 @@ const CHANGE = new Ramp("#4fd1ff", "#3083b8", "#33435a", "#cf6a3c", "#ffb04a");
 /** The change in speed, in points of the free-flow speed, that gets the strongest colour. */
 const STRONG_CHANGE = 40;
 const WITHIN_NOISE = "#55606e";
+const CHANGED = "#ff5fd2";
+/** A changed link that is drawn shorter than this many pixels would be missed without a ring. */
+const RING_DIAMETER = 22;
 const LONGEST_SCALE_BAR = 140;
 const FRAME_MS = 600;
 
@@ -51,11 +54,16 @@ class Camera {
 class CongestionMap {
   view = 0;
 
-  /** `mornings` are the run's and then any baseline's. `pins` are places to number. A comparison gives `effects`. */
-  constructor({ map, periods, mornings, effects }, pins) {
-    Object.assign(this, { map, effects, periods, pins, canvas: byId("map"), slider: byId("period") });
+  /** `mornings` are the run's and then any baseline's. `pins` are places to number. A comparison gives `effects`,
+   * and the links that its project has `changed`. */
+  constructor({ map, periods, mornings, effects, changed = [] }, pins) {
+    Object.assign(this, { map, effects, changed, periods, pins, canvas: byId("map"), slider: byId("period") });
     this.marks = map.ids ? new Lines(map) : new Cells(map);
-    this.camera = new Camera(this.canvas, this.marks.extent());
+    // The first view leaves out remote links, but never one that the project changes.
+    const extent = this.marks.extent().map((ends, axis) =>
+      changed.reduce(([low, high], { at }) => [Math.min(low, at[axis]), Math.max(high, at[axis])], ends),
+    );
+    this.camera = new Camera(this.canvas, extent);
     this.frames = mornings.map(({ flows }) => flows.map((flow) => this.decode(flow)));
     // It opens where traffic is both heavy and delayed, or where that differs most from the baseline.
     const [now, then = []] = mornings.map(({ flows }) =>
@@ -65,6 +73,8 @@ class CongestionMap {
     this.slider.max = periods.count - 1;
     this.slider.value = interest.indexOf(Math.max(...interest));
     this.views = this.makeViews();
+    byId("map-key").hidden = !changed.length;
+    byId("map-key").style.color = CHANGED;
     this.listen();
     new ResizeObserver(() => this.draw()).observe(this.canvas);
   }
@@ -257,9 +267,31 @@ class CongestionMap {
     ramp.showLegend(byId("map-legend"), ...ends);
     const context = freshContext(this.canvas);
     this.camera.measure();
+    this.outlineChanged(context);
     this.marks.draw(context, this.camera, { ramp, ...look(...this.shownFrames()) });
+    this.ringChanged(context);
     if (!isForWholeRun) this.drawPins(context);
     this.showScale();
+  }
+
+  /** A pink band with a dark middle, on which the link's own colour is then drawn. */
+  outlineChanged(context) {
+    const path = new Path2D();
+    for (const { mark } of this.changed) this.marks.outline(path, mark, this.camera);
+    context.lineCap = context.lineJoin = "round";
+    for (const [strokeStyle, lineWidth] of [[CHANGED, 16], ["#0e1621", 11]]) {
+      Object.assign(context, { strokeStyle, lineWidth }).stroke(path);
+    }
+  }
+
+  ringChanged(context) {
+    Object.assign(context, { strokeStyle: CHANGED, lineWidth: 2.5 });
+    for (const { mark, at } of this.changed) {
+      if (this.marks.length(mark) * this.camera.scale >= RING_DIAMETER) continue;
+      context.beginPath();
+      context.arc(this.camera.x(at[0]), this.camera.y(at[1]), RING_DIAMETER / 2 + 2, 0, 2 * Math.PI);
+      context.stroke();
+    }
   }
 
   showScale() {

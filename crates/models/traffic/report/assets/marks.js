@@ -29,14 +29,22 @@ class Lines {
     this.streets = streets;
     this.count = ids.length;
     this.sorted = [0, 1].map((axis) => Uint32Array.from(this.courses, (course) => course[axis]).sort());
-    const lengths = Float64Array.from(this.courses, (c) =>
-      Math.hypot(c[0] - c.at(-2), c[1] - c.at(-1)),
-    ).sort();
+    const lengths = Float64Array.from(this.courses, (_, mark) => this.length(mark)).sort();
     this.typicalLength = lengths[this.count >> 1];
   }
 
   name(mark) {
     return `${this.streets[mark] ? `${this.streets[mark]}, link` : "Link"} ${this.ids[mark]}`;
+  }
+
+  /** From end to end. */
+  length(mark) {
+    const course = this.courses[mark];
+    return Math.hypot(course[0] - course.at(-2), course[1] - course.at(-1));
+  }
+
+  outline(path, mark, camera) {
+    this.trace(path, this.courses[mark], camera, 0);
   }
 
   /** The lowest and highest on each axis, leaving out a few links that lie far from the rest. */
@@ -114,6 +122,13 @@ class Cells {
   name() {
     return "The links in this cell";
   }
+
+  /** A cell shows no link's course, so it has nothing to outline. */
+  length() {
+    return 0;
+  }
+
+  outline() {}
 
   extent() {
     return this.size.map((length) => [0, length]);

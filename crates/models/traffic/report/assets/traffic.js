@@ -280,5 +280,5 @@ class TrafficReport {
 
 /** The page calls this. */
 function showSection({ traffic, runs }) {
-  new TrafficReport(traffic, runs);
+  return new TrafficReport(traffic, runs);
 }

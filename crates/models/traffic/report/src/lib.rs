@@ -53,6 +53,11 @@ impl Summed {
         self.0.map.mark(self.roads(), link) as usize
     }
 
+    /// Where the middle of a link is, in the map's own coordinates.
+    pub fn middle(&self, link: &Link) -> [u32; 2] {
+        self.0.map.on_page(self.roads().middle(link))
+    }
+
     pub fn section(&self) -> Section {
         section(&self.0)
     }

@@ -58,16 +58,36 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   if (counts) showCounts(counts);
 }
 
-function showComparison({ comparison, effects }) {
+/** A figure of hours saved, without a sign. */
+const hoursInWords = (saved) => `${saved < 0 ? "costs" : "saves"} ${hoursText(Math.abs(saved))}`;
+
+function rangeInWords({ low, high }) {
+  if (low > 0) return `${hoursText(low)} to ${hoursText(high)}`;
+  if (high < 0) return `${hoursText(-high)} to ${hoursText(-low)}`;
+  return `from a cost of ${hoursText(Math.abs(low))} to a saving of ${hoursText(high)}`;
+}
+
+function showChanges(changes, places, map) {
+  if (!changes.length) return;
+  const rows = changes.map((change, index) => ({ ...change, ...places[index] }));
+  const note = `${format.counted(rows.length, "link")}, marked in pink on the map. Check these figures against the real roads.`;
+  const columns = [
+    ["Link", (row) => withRemark(row.street ? `${row.link_id}, ${row.street}` : row.link_id, `${row.from} → ${row.to}`)],
+    ["Length", (row) => `${(row.length_m / 1000).toFixed(2)} km`],
+    ["Change", (row) => row.change],
+  ];
+  table(card(byId("project"), "What the project changes", note), rows, columns, { visit: (row) => map?.visit(row.at) });
+}
+
+function showComparison({ comparison, effects, changed }) {
   const { project, effect, vehicle_hours_saved: saved, seeds, iterations, base_vehicle_hours } = comparison;
   const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
   showHeader(project, `A project against its base · ${work}`, comparison.warnings, "The project's last loading under the first seed, against the base's");
   const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", "Within the noise"] };
-  const signed = (hours) => format.signed(hours, hoursText);
   const meanGap = (name) => gapText(sum(seeds, (seed) => seed[name].gap) / seeds.length);
   byId("study-figures").append(
     figure("The project", element(...verdicts[effect]), `${format.percent(Math.abs(saved.mean) / base_vehicle_hours || 0)} of all travel time`),
-    figure("Vehicle-hours saved", signed(saved.mean), `${signed(saved.low)} to ${signed(saved.high)}, with ${100 * comparison.confidence}% confidence`),
+    figure("Vehicle-hours", effect === "none" ? "no clear change" : hoursInWords(saved.mean), `${rangeInWords(saved)}, with ${100 * comparison.confidence}% confidence`),
     figure("Base", hoursText(base_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("base")}`),
     figure("With the project", hoursText(comparison.project_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("project")}`),
   );
@@ -79,15 +99,17 @@ function showComparison({ comparison, effects }) {
     { label: "base", colour: COLOURS.grey, dashed: true, values: means("base") },
   ]);
   const withZero = (plot, low, high) => aroundValues(plot, Math.min(0, low), Math.max(0, high));
-  const series = [{ label: "saved", colour: COLOURS.blue }];
+  const [label, sign, colour] = saved.mean < 0 ? ["lost", -1, COLOURS.red] : ["saved", 1, COLOURS.blue];
+  const series = [{ label, colour }];
   const x = AXES.named((index) => (seeds[index] ? `seed ${index + 1}` : null));
-  chart(card(byId("study"), "Vehicle-hours saved", "Under each seed"), { ...options, x, yRange: withZero, series, bars: true }).setData([
+  chart(card(byId("study"), `Vehicle-hours ${label}`, "Under each seed"), { ...options, x, yRange: withZero, series, bars: true }).setData([
     [...seeds.keys()],
-    seeds.map((seed) => seed.vehicle_hours_saved),
+    seeds.map((seed) => sign * seed.vehicle_hours_saved),
   ]);
-  report.traffic.effects = effects;
+  Object.assign(report.traffic, { effects, changed });
 }
 
 if (report.study) showStudy(report);
 else showComparison(report);
-showSection(report);
+const { map } = showSection(report);
+if (report.comparison) showChanges(report.comparison.changes, report.changed, map);

@@ -12,6 +12,7 @@ use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Iteration, Rule
 use tidewarp_import::Provenance;
 use tidewarp_traffic::link_stats_table;
 
+use crate::changed_links::{ChangedLink, listing};
 use crate::interval::{Confidence, Interval, mean};
 use crate::project::Project;
 use crate::runner::ChainRunner;
@@ -42,6 +43,8 @@ pub struct Comparison {
 pub struct ComparisonRecord {
     pub state: State,
     pub project: String,
+    #[serde(default)]
+    pub changes: Vec<ChangedLink>,
     pub study: String,
     pub effect: Effect,
     /// Positive if the project saves time.
@@ -93,6 +96,7 @@ impl ComparisonRecord {
 
 impl Comparison {
     pub(crate) fn carry_out(&self, chain: Chain) -> Result<()> {
+        note(format_args!("The project changes {}", listing(&self.project.changed_links)));
         let mut runner = ChainRunner::new(chain, self.keeps_iterations);
         for run in self.study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
             runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
@@ -187,7 +191,7 @@ impl Comparison {
     fn record(&self, seeds: Vec<Seed>, runner: &ChainRunner) -> ComparisonRecord {
         let saved = Confidence::new(CONFIDENCE, seeds.len())
             .interval(seeds.iter().map(|seed| seed.vehicle_hours_saved));
-        let of_demand = Provenance::of(runner.chain.scenario()).unwrap_or_default().warnings();
+        let of_demand = self.project.warnings(runner.chain.scenario());
         let warnings = [
             self.warning(BASE, seeds.iter().map(|seed| &seed.base)),
             self.warning(PROJECT, seeds.iter().map(|seed| &seed.project)),
@@ -195,6 +199,7 @@ impl Comparison {
         ComparisonRecord {
             state: State::Finished,
             project: self.project.name.clone(),
+            changes: self.project.changed_links.clone(),
             study: self.study.digest.clone(),
             effect: match saved {
                 Interval { low, .. } if low > 0.0 => Effect::Saves,
@@ -253,6 +258,10 @@ fn volumes(
     Ok(volumes)
 }
 
+fn in_words(hours_saved: f64) -> String {
+    format!("{} {:.1}", if hours_saved < 0.0 { "costs" } else { "saves" }, hours_saved.abs())
+}
+
 fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
     let ComparisonRecord {
         project,
@@ -264,23 +273,31 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         ..
     } = record;
     let Interval { mean, low, high } = record.vehicle_hours_saved;
-    let verdict = match record.effect {
-        Effect::Saves => format!("saves {mean:.1} vehicle-hours"),
-        Effect::Costs => format!("costs {:.1} vehicle-hours", -mean),
-        Effect::None => "has no effect that can be told from the noise".into(),
+    let (verdict, range) = match record.effect {
+        Effect::Saves => {
+            (format!("{} vehicle-hours", in_words(mean)), format!("saves {low:.1} to {high:.1}"))
+        }
+        Effect::Costs => {
+            (format!("{} vehicle-hours", in_words(mean)), format!("costs {:.1} to {:.1}", -high, -low))
+        }
+        Effect::None => (
+            "has no effect that can be told from the noise".into(),
+            format!("lies between a cost of {:.1} and a saving of {high:.1}", low.abs()),
+        ),
     };
-    let seeds: Vec<String> =
-        record.seeds.iter().map(|seed| format!("{:.1}", seed.vehicle_hours_saved)).collect();
+    let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.vehicle_hours_saved)));
     format!(
         "The project `{project}` {verdict}\n  \
-         saved    {mean:.1} vehicle-hours, and from {low:.1} to {high:.1} with {:.0}% confidence\n  \
+         effect   {range} vehicle-hours, with {:.0}% confidence\n  \
          seeds    {}\n  \
+         changes  {}\n  \
          totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project\n  \
          work     {iterations} iterations of each case and seed, in {wall_s:.1} s\n  \
          digest   {digest}\n  \
          results  {}",
         100.0 * CONFIDENCE,
         seeds.join(", "),
+        listing(&record.changes),
         folder.path().display()
     )
 }

@@ -75,8 +75,8 @@ impl Counts {
         let roads = roads_of(scenario)?;
         let named = links_named(&roads, rows.iter().map(|row| row.link_id.clone()));
         let count = |row: Row| {
-            let links: Vec<u32> = named[&row.link_id].iter().map(|link| link.id).collect();
-            ensure!(!links.is_empty(), "no link has the id {:?}", row.link_id);
+            let links = named[&row.link_id].as_ref().map_err(|bad| anyhow!("{bad}"))?;
+            let links = links.iter().map(|link| link.id).collect();
             ensure!(row.count.is_finite() && row.count >= 0.0, "expected a count of 0 or more");
             Ok(Count { period: period(&row, &roads)?, links, vehicles: row.count, link_id: row.link_id })
         };

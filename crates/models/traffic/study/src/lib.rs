@@ -3,8 +3,10 @@
 //! Both are a [`Chain`] of runs. Neither keeps a state of its own to resume from: it is gone through again from
 //! its start, and the chain answers at once for the runs that have finished.
 
+mod changed_links;
 mod comparison;
 mod counts;
+mod guessed_units;
 mod interval;
 mod names;
 mod outputs;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use tidewarp::Scenario;
+use tidewarp_import::{BadName, find_links};
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 
@@ -11,13 +12,13 @@ pub fn roads_of(scenario: &Scenario) -> Result<Roads> {
     Roads::of(scenario)?.context("route choice needs a scenario with `model = \"traffic\"`")
 }
 
-/// The links that bear each of these ids. That is two for a road that its files give as one row.
-pub fn links_named(roads: &Roads, ids: impl IntoIterator<Item = String>) -> HashMap<String, Vec<Link>> {
-    let mut named: HashMap<_, _> = ids.into_iter().map(|id| (id, Vec::new())).collect();
-    for link in roads.links() {
-        named.entry(roads.link_id(link.id)).and_modify(|links| links.push(link));
-    }
-    named
+/// The link that each of these names stands for, or the two directions of a road.
+pub fn links_named(
+    roads: &Roads,
+    names: impl IntoIterator<Item = String>,
+) -> HashMap<String, Result<Vec<Link>, BadName>> {
+    let links = roads.links().map(|link| (link, roads.link_id(link.id), [link.from, link.to]));
+    find_links(names, links, |lp| roads.intersection_name(lp))
 }
 
 /// What a network's capacities and storage are multiplied by, because its trips are a sample.

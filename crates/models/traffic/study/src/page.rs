@@ -1,7 +1,7 @@
 //! `report.html` of a study or a comparison: a section of its own, above the traffic of its last loading.
 //! It is made from the folder's files alone, so it can be made again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -13,6 +13,7 @@ use tidewarp::report::{Run, replace};
 use tidewarp::{Exit, Folder, Models};
 use tidewarp_report::Summed;
 
+use crate::changed_links::ChangedLink;
 use crate::comparison::{BASE, ComparisonRecord, PROJECT};
 use crate::counts::Counts;
 use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, link_confidence};
@@ -43,7 +44,9 @@ pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
     let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.path().join(case)));
     let (project, base) = (project?, base?);
     let traffic = Summed::read(&project, Some(&base))?;
-    let data = json!({ "effects": effects(folder, &traffic, record.seeds.len())?, "comparison": record });
+    let (effects, changed) =
+        (effects(folder, &traffic, record.seeds.len())?, places(&record.changes, &traffic)?);
+    let data = json!({ "effects": effects, "changed": changed, "comparison": record });
     write(folder, &traffic, &[&project, &base], data)
 }
 
@@ -73,6 +76,18 @@ fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
         }
     }
     Ok(sums.into_iter().map(|(middle, [own, best])| (middle, (own - best) / best.max(1.0))).collect())
+}
+
+/// Where the map shows each of the links that a project changes.
+fn places(changes: &[ChangedLink], traffic: &Summed) -> Result<Vec<Value>> {
+    let numbers = HashSet::<u32>::from_iter(changes.iter().map(|change| change.link));
+    let links = traffic.roads().links().filter(|link| numbers.contains(&link.id));
+    let links = HashMap::<_, _>::from_iter(links.map(|link| (link.id, link)));
+    let place = |change: &ChangedLink| {
+        let link = links.get(&change.link).context("the project changes an unknown link")?;
+        Ok(json!({ "mark": traffic.mark(link), "at": traffic.middle(link) }))
+    };
+    changes.iter().map(place).collect()
 }
 
 /// For each line or cell of the map, the mean change in its vehicles and the margin of that.

@@ -1,18 +1,23 @@
 //! Capacities against lanes, and against the curves that go with them.
 
 use super::{Check, Sample};
-use crate::problem::{Notes, Place, Result};
+use crate::caveats::Unit;
+use crate::notes::Notes;
+use crate::options::CapacityPer;
+use crate::problem::{Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Roads};
 
 /// No lane carries more vehicles an hour.
-pub const MOST_FOR_A_LANE: f64 = 2700.0;
+const MOST_FOR_A_LANE: f64 = 2700.0;
 /// For a link that is never to hold anything up.
 const UNLIMITED: f64 = 100_000.0;
 const LEAST_MEDIAN: f64 = 100.0;
 const LARGEST_MEDIAN: f64 = 15_000.0;
+const SCALE_FIX: &str = "find out what unit the capacities are in, and give the --capacity-scale that makes them \
+                         vehicles an hour";
 
 /// Makes the capacities of a static model fit for queues, which cannot take them as mere constants of a curve.
-pub fn repair(roads: &mut Roads, scale: f64, notes: &mut Notes) {
+pub fn repair(roads: &mut Roads, scale: Option<f64>, notes: &mut Notes) {
     let has_curves = roads.links.iter().any(|link| link.curve.rises());
     let [mut unfolded, mut unlimited, mut flat, mut widened] = [0; 4];
     for link in &mut roads.links {
@@ -34,35 +39,74 @@ pub fn repair(roads: &mut Roads, scale: f64, notes: &mut Notes) {
             }
             link.curve = Curve::USUAL;
         }
-        link.capacity *= scale;
+        link.capacity *= scale.unwrap_or(1.0);
         if link.capacity > link.lanes * MOST_FOR_A_LANE {
             link.lanes = (link.capacity / LANE_CAPACITY).round();
             widened += usize::from(!is_nominal && !is_connector);
         }
     }
+    if unfolded > 0 {
+        let text = format!(
+            "{unfolded} links have a capacity of 1, so each gets the volume at which its B and power double its time"
+        );
+        match scale {
+            Some(_) => notes.guess(text),
+            None => notes.guess_unit(Unit::CapacityScale, "1", text),
+        }
+    }
     let repairs = [
-        (unfolded, "links with a capacity of 1, given the volume at which B and the power double their time"),
         (unlimited, "links whose B or power is 0, given no limit of capacity"),
         (flat, "roads whose B or power is 0, which keep their capacity and are routed by the usual curve"),
         (widened, "roads with more capacity than their lanes can have, given a lane for each 1800 an hour"),
     ];
     for (count, repair) in repairs.into_iter().filter(|(count, _)| *count > 0) {
-        notes.remark(format!("{repair}: {count}"));
+        notes.guess(format!("{repair}: {count}"));
     }
 }
 
-pub fn check(roads: &Roads, place: Place, notes: &mut Notes) -> Result<()> {
+/// Whether links of several lanes, given as their capacities and lanes, have capacities that are for one lane or
+/// for all. `None` if there are no such links, so that it makes no difference.
+pub fn likely_per(
+    links: impl Iterator<Item = (f64, f64)>,
+    scale: Option<f64>,
+    place: &Place,
+    notes: &mut Notes,
+) -> Result<Option<CapacityPer>> {
+    let wide = Vec::from_iter(links.filter(|&(_, lanes)| lanes > 1.0));
+    let most = MOST_FOR_A_LANE / scale.unwrap_or(1.0);
+    let too_large = wide.iter().filter(|&&(capacity, _)| capacity > most).count();
+    let even_when_shared = wide.iter().filter(|&&(capacity, lanes)| capacity > most * lanes).count();
+    if 2 * even_when_shared > wide.len() {
+        let problem = "most capacities are more than all of a link's lanes can carry in an hour";
+        notes.doubt(Check::Capacities, place.clone().error(problem, SCALE_FIX))?;
+    }
+    let per =
+        if 5 * (too_large - even_when_shared) > wide.len() { CapacityPer::Link } else { CapacityPer::Lane };
+    Ok((!wide.is_empty()).then_some(per))
+}
+
+pub fn note_guess(per: CapacityPer, notes: &mut Notes) {
+    let (name, text) = match per {
+        CapacityPer::Lane => {
+            ("lane", "capacities are read as one lane's, since few are too large for a lane")
+        }
+        CapacityPer::Link => {
+            ("link", "capacities are read as the whole link's, since many are too large for a lane")
+        }
+    };
+    notes.guess_unit(Unit::CapacityPer, name, text);
+}
+
+pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes) -> Result<()> {
     let capacities = Sample::of(roads.without_connectors().map(|link| link.capacity));
     let Some(median) = capacities.map(|sample| sample.median()) else { return Ok(()) };
     let problem = format!("the median road carries {median:.0} vehicles an hour");
     if median < LEAST_MEDIAN {
-        let fix = "give --capacity-scale, to turn the capacities into vehicles an hour";
-        return notes.doubt(Check::Capacities, place.error(problem, fix));
+        return notes.doubt(Check::Capacities, place.error(problem, SCALE_FIX));
     }
-    if median > LARGEST_MEDIAN {
-        notes.remark(format!(
-            "{problem}, so capacities may be for a longer time (--capacity-scale, --period)"
-        ));
+    if median > LARGEST_MEDIAN && scale.is_none() {
+        let text = format!("capacities are read as vehicles an hour, although {problem}");
+        notes.guess_unit(Unit::CapacityScale, "1", text);
     }
     Ok(())
 }

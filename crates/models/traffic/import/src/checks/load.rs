@@ -4,7 +4,8 @@ use rayon::prelude::*;
 
 use super::{Check, Sample};
 use crate::demand::{Demand, Reason};
-use crate::problem::{Notes, Place, Result};
+use crate::notes::Notes;
+use crate::problem::{Place, Result};
 use crate::roads::Roads;
 use crate::routing::volumes;
 
@@ -13,6 +14,7 @@ use crate::routing::volumes;
 const HOPELESS_LOAD: f64 = 3.0;
 /// Fewer trips without a route are not worth stopping for, whatever their share.
 const FEW_TRIPS: u64 = 100;
+const HOURS_IN_A_DAY: f64 = 24.0;
 
 /// What the routed trips ask of the roads.
 pub struct Load {
@@ -42,8 +44,16 @@ impl Load {
         let (unrouted, routed) = (unrouted.sum::<u64>(), demand.trips.len() as u64);
         if unrouted >= FEW_TRIPS && 4 * unrouted > routed {
             let problem = format!("{unrouted} of the {} trips have no route", unrouted + routed);
-            let fix = "check that links run both ways and are open to cars, or give --centroids none";
+            let mut fix =
+                String::from("check that the roads are connected, run both ways and are open to cars");
+            if roads.nodes.iter().any(|node| node.centroid) {
+                fix += "; if the zones are ordinary junctions that traffic drives through, give --centroids none";
+            }
             notes.doubt(Check::Routes, place.clone().error(problem, fix))?;
+        }
+
+        if unrouted > 0 {
+            notes.unused(format!("{unrouted} trips that have no route"));
         }
 
         let worst_of = |links: &Vec<usize>| links.iter().map(|&link| self.ratios[link]).fold(0.0, f64::max);
@@ -53,19 +63,34 @@ impl Load {
         let met = Sample::of(from_tables.filter_map(|trip| Some(worst_by_route[trip.route?])));
         if let Some(load) = met.map(|met| met.median()).filter(|&load| load > HOPELESS_LOAD) {
             let problem = format!("half of the trips meet a link with {load:.1} times its capacity, or more");
-            let fix = "give the --period that the table covers, such as 06:00-22:00 for a day's trips; or the \
-                       share of it that leaves in this one, such as --demand-scale 0.1";
+            let fix = overload_fix(load / demand.peak_hour_share());
             notes.doubt(Check::Demand, place.clone().error(problem, fix))?;
         }
 
         let overloaded = self.ratios.iter().filter(|&&ratio| ratio > 1.0).count();
         if overloaded > 0 {
-            let (worst, id) = (self.ratios[self.worst_link()], &roads.links[self.worst_link()].id);
+            let (worst, id) = (self.ratios[self.worst_link()], roads.unique_name(self.worst_link()));
             notes.remark(format!(
                 "in the peak hour {overloaded} links get more than their capacity, up to {worst:.1} times on \
-                 `{id}`, so expect queues (--period, --demand-scale, --sample)"
+                 `{id}`, so expect queues"
             ));
         }
         Ok(())
+    }
+}
+
+/// `hours` is how long the median trip's worst link would take to pass all that the table sends it.
+fn overload_fix(hours: f64) -> String {
+    let needs = format!("those links would need {hours:.0} hours to pass these trips");
+    if hours > HOURS_IN_A_DAY {
+        format!(
+            "{needs}, so no period within a day can cure this. Check the unit of the capacities (--capacity-scale, \
+             --capacity-per), and whether the table counts the vehicles of one day"
+        )
+    } else {
+        format!(
+            "{needs}. Find out what time the table covers, and give that as --period; or check the unit of the \
+             capacities (--capacity-scale, --capacity-per)"
+        )
     }
 }

@@ -6,7 +6,8 @@ use clap::ValueEnum;
 
 use super::readings::Readings;
 use super::{Check, Sample};
-use crate::problem::{Notes, Place, Result};
+use crate::notes::Notes;
+use crate::problem::{Place, Result};
 use crate::roads::{Coordinates, Roads, distance_along};
 use crate::units::LengthUnit;
 
@@ -87,7 +88,8 @@ impl MapScale {
     /// Rules out the units that do not fit, if the map's evidence has one of these weights.
     pub fn narrow(&self, weights: &[Weight], readings: &mut Readings<impl Copy + PartialEq>) {
         if weights.contains(&self.weight) {
-            readings.keep("the coordinates", |unit, _| self.fitting.contains(&unit));
+            readings
+                .keep("that fits the distances between the nodes", |unit, _| self.fitting.contains(&unit));
         }
     }
 
@@ -99,14 +101,14 @@ impl MapScale {
         let (problem, fix) = match self.fitting.first().map(|other| other.name()) {
             Some(other) => (
                 format!("lengths are taken to be {}, but match the coordinates as {other}", unit.name()),
-                format!("give --length-unit {other}, or --length-unit {}", unit.name()),
+                format!("if they are {other}, give --length-unit {other}"),
             ),
             None => (
                 format!(
                     "by the coordinates one unit of length is {:.3} m, which is no known unit",
                     1.0 / self.ratio
                 ),
-                "correct the lengths or the coordinates, or give --length-unit".into(),
+                "correct the lengths, the coordinates, or their system (--crs)".into(),
             ),
         };
         notes.doubt(Check::Lengths, place.error(problem, fix))

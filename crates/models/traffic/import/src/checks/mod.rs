@@ -2,7 +2,7 @@
 //!
 //! Files that parse can still be in other units than they seem. Each check compares one part of them with
 //! another, or with what roads are like. Where the evidence is clear it repairs them, with a note. Otherwise
-//! it raises a doubt, which stops the import unless the user has settled the matter.
+//! it raises a doubt, which stops the import unless the user accepts it by name.
 
 pub mod capacity;
 pub mod load;

@@ -1,14 +1,18 @@
 //! Settling units by elimination.
 
 use super::Sample;
-use crate::problem::Notes;
+use crate::caveats::Unit;
+use crate::notes::Notes;
 use crate::units::LengthUnit;
+
+/// The reason for a unit that no evidence has settled.
+pub const MOST_USUAL: &str = "that is the most usual unit, and nothing rules it out";
 
 /// The pairs of a unit of length and another unit, of speed or of time, that no evidence has ruled out.
 pub struct Readings<Other> {
     /// Never empty, and the most usual first.
     left: Vec<(LengthUnit, Other)>,
-    /// The evidence that left only one unit of length, and only one of the other kind.
+    /// Why only one unit of length is left, and only one of the other kind, in words that follow "because".
     settled_by: [Option<&'static str>; 2],
 }
 
@@ -43,7 +47,7 @@ impl<Other: Copy + PartialEq> Readings<Other> {
         // A sketch of a corridor may well be made of a few very long links.
         let longest_m = if lengths.len() < 50 { 100_000.0 } else { 30_000.0 };
         let usual = |unit: LengthUnit, _| (10.0..longest_m).contains(&(lengths.median() * unit.metres()));
-        self.keep("the size of the numbers", usual);
+        self.keep("in any other unit the median link would be too short or too long for a road", usual);
     }
 
     /// Whether only one unit of length is left, and whether only one of the other kind.
@@ -62,24 +66,27 @@ impl<Other: Copy + PartialEq> Readings<Other> {
         self.keep(evidence, |length, other| Some((length, other)) == best);
     }
 
-    /// Notes each unit that neither the user nor the files gave. `other` is what the other unit measures,
-    /// and its option.
+    /// Notes as a guess each unit that matters and that neither the user nor the files gave. `other` is what the
+    /// other unit measures.
     pub fn explain(
         &self,
         stated: (Option<LengthUnit>, Option<Other>),
-        (other, option): (&str, &str),
+        other: (&str, Unit),
         name: impl Fn(Other) -> String,
+        matters: [bool; 2],
         notes: &mut Notes,
     ) {
         let units = [
-            ("lengths", "--length-unit", self.first().0.name(), stated.0.map(LengthUnit::name)),
-            (other, option, name(self.first().1), stated.1.map(&name)),
+            (("lengths", Unit::Length), self.first().0.name(), stated.0.map(LengthUnit::name)),
+            (other, name(self.first().1), stated.1.map(&name)),
         ];
-        for ((what, option, unit, stated), evidence) in units.into_iter().zip(self.settled_by) {
-            if let Some(evidence) = evidence.filter(|_| stated.as_ref() != Some(&unit)) {
-                let not = stated.map(|stated| format!(", and not the {stated} that the files state"));
-                let not = not.unwrap_or_default();
-                notes.remark(format!("{what} are read as {unit}, by {evidence}{not} ({option})"));
+        for (at, ((what, unit), chosen, stated)) in units.into_iter().enumerate() {
+            if let Some(reason) =
+                self.settled_by[at].filter(|_| matters[at] && stated.as_ref() != Some(&chosen))
+            {
+                let files = stated.unwrap_or_else(|| "no unit".into());
+                let text = format!("{what} are read as {chosen}, because {reason}; the files state {files}");
+                notes.guess_unit(unit, &chosen, text);
             }
         }
     }

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::{Check, Sample};
-use crate::problem::{Notes, Place, Result};
+use crate::notes::Notes;
+use crate::options::Format;
+use crate::problem::{Place, Result};
 use crate::roads::{Link, Roads};
 
 /// Where the median speed of any network lies, from an old town to a motorway.
@@ -15,13 +17,32 @@ pub fn expected_kph(length_m: f64) -> f64 {
     50.0 * libm::pow(length_m / 1000.0, 0.2)
 }
 
-/// `option` is the one that sets the speeds of this format.
-pub fn check(roads: &Roads, option: &str, place: Place, notes: &mut Notes) -> Result<()> {
+/// Real networks come within this factor of the expected speed.
+const LARGEST_MISFIT: f64 = 3.0;
+
+pub fn check(roads: &Roads, format: Format, place: Place, notes: &mut Notes) -> Result<()> {
     let kph = |link: &Link| link.length_m / link.free_flow_s * 3.6;
-    let Some(speeds) = Sample::of(roads.without_connectors().map(kph)) else { return Ok(()) };
-    if !USUAL_KPH.contains(&speeds.median()) {
-        let problem = format!("the median road has a speed of {:.1} km/h", speeds.median());
-        return notes.doubt(Check::Speeds, place.error(problem, format!("give {option}")));
+    let lengths = Sample::of(roads.without_connectors().map(|link| link.length_m));
+    let Some((speeds, lengths)) = Sample::of(roads.without_connectors().map(kph)).zip(lengths) else {
+        return Ok(());
+    };
+    let (speed, length_m) = (speeds.median(), lengths.median());
+    let problem = format!("the median road is {length_m:.0} m long, and has a speed of {speed:.1} km/h");
+    if !USUAL_KPH.contains(&speed) {
+        let fix = match format {
+            Format::Tntp => {
+                "find out the units of the times and lengths, and give --time-unit and --length-unit"
+            }
+            Format::Gmns | Format::Matsim => "find out the unit of the speeds, and give it as --speed-unit",
+            Format::Osm => "correct the map's speed limits",
+        };
+        return notes.doubt(Check::Speeds, place.error(problem, fix));
+    }
+    // Only where speeds are worked out from two units can a wrong one hide in the usual range.
+    if format == Format::Tntp && speed > LARGEST_MISFIT * expected_kph(length_m) {
+        notes.guess(format!(
+            "the units are taken to be right, although {problem} (--time-unit, --length-unit)"
+        ));
     }
     let odd: Vec<&Link> = roads
         .without_connectors()

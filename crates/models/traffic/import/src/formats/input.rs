@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use flate2::bufread::MultiGzDecoder;
 
-use crate::problem::{InputError, Located, Notes, Place, Result};
+use crate::notes::{Notes, file_name};
+use crate::problem::{InputError, Located, Place, Result};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -46,26 +47,25 @@ impl Folder {
         notes: &mut Notes,
     ) -> Result<PathBuf> {
         if let (None, [first, _, ..]) = (choice, &candidates[..]) {
-            notes.remark(format!(
-                "of several files that may be {wanted}, only {} was read ({option})",
-                first.display()
-            ));
+            let first = file_name(first);
+            notes.guess(format!("of several files that may be {wanted}, only {first} was read ({option})"));
         }
-        match choice {
-            Some(path) if self.path.join(path).is_file() => Ok(self.path.join(path)),
-            Some(path) => Ok(path.into()),
+        let chosen = match choice {
+            Some(path) if self.path.join(path).is_file() => self.path.join(path),
+            Some(path) => path.into(),
             None => candidates.into_iter().next().ok_or_else(|| {
                 let fix = format!("add the file, or name it with {option}");
                 Place::whole(&self.path).error(format!("found no {wanted}"), fix)
-            }),
-        }
+            })?,
+        };
+        notes.mark_read(&chosen);
+        Ok(chosen)
     }
 }
 
 /// A file's name in lower case, without `.gz`.
 pub fn plain_name(path: &Path) -> String {
-    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-    name.trim_end_matches(".gz").into()
+    file_name(path).to_lowercase().trim_end_matches(".gz").into()
 }
 
 /// A text file that yields UTF-8 and buffers one line at a time, so it always knows the line.

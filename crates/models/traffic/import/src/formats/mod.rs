@@ -7,14 +7,16 @@ mod matsim;
 mod osm;
 mod table;
 mod tntp;
+mod unused;
 
 use std::ops::RangeInclusive;
 
 use crate::checks::{capacity, speed};
 use crate::demand::Demand;
 use crate::gravity;
+use crate::notes::Notes;
 use crate::options::{Format, Options};
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::roads::{Roads, standard_crs};
 use input::Folder;
 
@@ -42,6 +44,7 @@ impl Factors {
 }
 
 pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
+    unused::refuse_options(options)?;
     let extract = options.format == Format::Osm && options.path.is_file();
     let folder = if extract { Folder::around(&options.path)? } else { Folder::open(&options.path)? };
     let mut roads = Roads::without(&options.without_link);
@@ -61,21 +64,27 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
     if let Some(id) = options.without_link.iter().find(|id| roads.links_named(id).is_none()) {
         return Err(place.error(format!("there is no link `{id}`"), "correct --without-link"));
     }
-    let scale = options.capacity_scale.unwrap_or(1.0);
+    roads.check_repeated_ids(&place, notes)?;
+    let scale = options.capacity_scale;
     match options.format {
         // These capacities are made for queues already.
-        Format::Matsim | Format::Osm => roads.links.iter_mut().for_each(|link| link.capacity *= scale),
+        Format::Matsim | Format::Osm => {
+            roads.links.iter_mut().for_each(|link| link.capacity *= scale.unwrap_or(1.0))
+        }
         Format::Gmns | Format::Tntp => capacity::repair(&mut roads, scale, notes),
     }
-    let option = if options.format == Format::Tntp { "--time-unit" } else { "--speed-unit" };
-    speed::check(&roads, option, place.clone(), notes)?;
-    capacity::check(&roads, place, notes)?;
+    speed::check(&roads, options.format, place.clone(), notes)?;
+    capacity::check(&roads, scale, place, notes)?;
     if roads.crs.is_none() && roads.in_degrees() {
         notes.remark("the coordinates look like longitudes and latitudes, so the CRS is EPSG:4326 (--crs)");
         roads.crs = standard_crs("4326");
     }
     if let Some(trips) = options.gravity {
         demand = gravity::demand(trips, &roads, options, notes)?;
+    }
+    // The folder around an extract may hold anything.
+    if !extract {
+        unused::note_files(&folder, notes);
     }
     Ok(Dataset { roads, demand, factors })
 }

@@ -143,20 +143,20 @@ fn miles_are_recognised_by_any_evidence() {
         assert_eq!(each_link(&files.import(&[])), (1609, 60), "case {number}");
     }
     assert_eq!(each_link(&no_map("length,free_speed", "1,45").import(&[])), (1609, 80));
-    assert!(road().import(&[]).has_note("lengths are read as miles, by the coordinates"));
+    assert!(road().import(&[]).has_note("lengths are read as miles, because that fits the distances"));
 }
 
 #[test]
 fn stated_units_that_the_map_contradicts_are_not_believed() {
     let metric = |files: Files| files.with("config.csv", "long_length,speed\nkm,kph\n");
     let import = metric(gmns_road("length,free_speed", "1,45")).import(&[]);
-    assert!(import.has_note("not the kilometres") && each_link(&import) == (1609, 80));
+    assert!(import.has_note("the files state kilometres") && each_link(&import) == (1609, 80));
     assert!(fix_of(&metric(gmns_road("length,free_speed", "1,60"))).contains("--speed-unit"));
     // A flat map of unknown kind is only reason to ask.
     let flat = metric(with_nodes(gmns_road("length,free_speed", "1,60"), Some(5280)));
     assert!(fix_of(&flat).contains("--length-unit"));
-    assert_eq!(each_link(&flat.import(&["--length-unit", "km"])), (1000, 60));
-    assert!(fix_of(&gmns_road("length,free_speed", "3,60")).contains("--length-unit"));
+    assert_eq!(each_link(&flat.import(&["--accept", "lengths"])), (1000, 60));
+    assert!(fix_of(&gmns_road("length,free_speed", "3,60")).contains("correct the lengths"));
 }
 
 #[test]
@@ -247,6 +247,26 @@ fn a_days_trips_in_one_hour_are_refused() {
     let files = tntp_road(5000, |_| "500 1 1".into());
     assert!(fix_of(&files).contains("--period"));
     assert!(longest_delay_s(&files.import(&["--period", "06:00-22:00"])) < 10);
+}
+
+#[test]
+fn an_option_that_does_not_cure_a_failed_check_does_not_excuse_it() {
+    let refusal =
+        |files: &Files, arguments| files.try_import(arguments).err().expect("this should be refused");
+    let crowded = tntp_road(40_000, |_| "500 1 1".into());
+    assert!(refusal(&crowded, &["--period", "06:00-22:00"]).problem.contains("times its capacity"));
+    assert!(refusal(&crowded, &["--demand-scale", "0.1"]).problem.contains("times its capacity"));
+    assert!(!fix_of(&crowded).contains("--period"), "no period can cure 80 hours of traffic");
+
+    let slow = tntp_road(1, |_| "2000 108 4 1 4".into());
+    assert!(refusal(&slow, &["--time-unit", "minutes"]).problem.contains("1.6 km/h"));
+    assert!(!fix_of(&slow).contains(|c: char| c.is_ascii_digit()), "the advice must not make up a unit");
+    let narrow = tntp_road(1, |_| "1.8 1 1".into());
+    assert!(refusal(&narrow, &["--capacity-scale", "2"]).problem.contains("median road"));
+    assert!(refusal(&gmns_road("length", "1"), &["--length-unit", "km"]).problem.contains("as miles"));
+
+    let accepted = slow.import(&["--accept", "speeds"]).summary.caveats;
+    assert!(accepted.warnings()[0].contains("may be nonsense"));
 }
 
 #[test]

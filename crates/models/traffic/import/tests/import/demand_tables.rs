@@ -54,6 +54,7 @@ fn a_matrix_that_cannot_be_used_is_refused() {
         (omx(&[], &[cars, ("minutes", [9.0; 4])]), &[][..], r#"among ["cars", "minutes"] with --matrix"#),
         (whole.clone(), &["--matrix", "vans"], "no matrix `vans`"),
         (omx(&[1, 9], &[cars]), &[], "no node has the node_id `9`"),
+        (omx(&[1, 1], &[cars]), &[], "names zone 1 twice"),
         (omx(&[1, 2, 3], &[cars]), &[], "does not name the matrix's 2 zones"),
         (omx(&[], &[("cars", [0.0, -1.0, 0.0, 0.0])]), &[], "-1 trips from zone 1 to 2"),
         (whole[..whole.len() / 2].to_vec(), &[], "am.omx"),
@@ -96,4 +97,10 @@ fn a_mistake_in_a_list_is_named_by_its_line() {
         let error = town().with("demand.toml", list).try_import(&[]).err().unwrap();
         assert!(error.place.path.ends_with("demand.toml") && error.place.line == Some(line), "{error}");
     }
+}
+
+#[test]
+fn the_matrices_that_are_not_read_are_listed() {
+    let files = two_zones().with("am.omx", omx(&[], &[("cars", [1.0; 4]), ("trucks", [1.0; 4])]));
+    assert!(files.import(&["--matrix", "cars"]).has_note("not used: matrices of am.omx: trucks"));
 }

@@ -1,6 +1,7 @@
 //! Small networks of each format, imported and run on the sequential engine.
 
 mod broken_input;
+mod caveats;
 mod checks;
 mod compiled_file;
 mod demand_tables;
@@ -8,6 +9,7 @@ mod gmns;
 mod gravity;
 mod matsim;
 mod numbering;
+mod repeated_ids;
 mod reproducibility;
 mod rig;
 mod scenarios;

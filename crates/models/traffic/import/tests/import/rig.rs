@@ -96,7 +96,7 @@ impl Import {
     }
 
     pub fn has_note(&self, text: &str) -> bool {
-        self.summary.notes.iter().any(|note| note.contains(text))
+        self.summary.to_string().contains(text)
     }
 
     /// The scenario, with more text at its end.

@@ -63,3 +63,34 @@ fn coordinates_may_come_from_geojson() {
     assert!(import.text("intersections.csv").contains(",4,-117.875,33.75\n"));
     assert!(import.text("intersections.csv").contains(",5,,\n"));
 }
+
+/// One link of five lanes, with a column of its own before that of the lanes.
+fn motorway(capacity_heading: &str, capacity: u32) -> Files {
+    let heading = format!(
+        "from\tto\t{capacity_heading}\tlength (km)\ttime (min)\tb\tpower\tfree speed\tjam speed\tlanes"
+    );
+    Files::new("tntp")
+        .with("coast_network_2020.tntp", format!("~ {heading}\n1 2 {capacity} 2 1 0.15 4 120 80 5 ;\n"))
+        .with("coast_trips.tntp", "Origin 1\n2 : 1;\n")
+}
+
+#[test]
+fn a_column_of_lanes_is_read_and_multiplies_a_lanes_capacity() {
+    for (files, arguments, expected, is_guess) in [
+        (motorway("capacity (per lane)", 1800), &[][..], ",9000.0,5.0,", false),
+        (motorway("capacity", 1800), &[], ",9000.0,5.0,", true),
+        (motorway("capacity", 8000), &[], ",8000.0,5.0,", true),
+        (motorway("capacity (per lane)", 1800), &["--capacity-per", "link"], ",1800.0,5.0,", false),
+    ] {
+        let import = files.import(arguments);
+        assert!(import.text("links.csv").contains(expected), "{}", import.text("links.csv"));
+        assert_eq!(import.has_note("--capacity-per"), is_guess);
+        assert!(import.has_note("`jam speed`") && !import.has_note("toll"), "{}", import.summary);
+    }
+}
+
+#[test]
+fn columns_in_another_order_are_refused() {
+    let files = corridor().edit("Corridor_net.tntp", "capacity length (miles)", "length (miles) capacity");
+    assert!(files.try_import(&[]).err().unwrap().problem.contains("`capacity` as column 4"));
+}

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use crate::formats::table::Table;
+use crate::notes::Notes;
 use crate::od_table::OdTable;
 use crate::problem::Result;
 
@@ -12,11 +13,11 @@ const DESTINATIONS: [&str; 7] =
     ["d_zone_id", "dest_taz", "destination", "to_zone_id", "destination_zone_id", "d_node_id", "to_node_id"];
 const VOLUMES: [&str; 6] = ["volume", "total", "trips", "demand", "flow", "count"];
 
-pub fn read(path: &Path, trips: &mut OdTable) -> Result<()> {
+pub fn read(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
     let mut table = Table::open(path)?;
     let ends = [table.required_column(&ORIGINS)?, table.required_column(&DESTINATIONS)?];
     let volume = table.required_column(&VOLUMES)?;
-    trips.names_nodes |= table.column(&["o_node_id", "from_node_id"]) == ends[0];
+    trips.names_nodes |= table.heading(ends[0]).ends_with("node_id");
     while table.advance()? {
         let [origin, destination] = ends.map(|end| Ok(trips.zone(table.required_id(end)?)));
         let volume = table.amount_in(volume)?.ok_or_else(|| table.empty(volume))?;
@@ -24,5 +25,6 @@ pub fn read(path: &Path, trips: &mut OdTable) -> Result<()> {
             trips.add([origin?, destination?], volume, &table)?;
         }
     }
+    table.note_unused(notes);
     Ok(())
 }

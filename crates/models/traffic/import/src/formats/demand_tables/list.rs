@@ -8,7 +8,8 @@ use toml::Spanned;
 
 use super::DemandFile;
 use crate::demand::Period;
-use crate::problem::{Notes, Place, Result};
+use crate::notes::Notes;
+use crate::problem::{Place, Result};
 use crate::profile::Profile;
 
 pub const NAME: &str = "demand.toml";

@@ -9,9 +9,10 @@ use std::path::PathBuf;
 use super::input::{Folder, plain_name};
 use super::tntp;
 use crate::demand::Period;
+use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::{Format, Options};
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::profile::Profile;
 
 /// A table, and when its trips leave. What is left open is taken from the options.
@@ -62,7 +63,17 @@ pub fn choose(
 pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Result<OdTable> {
     let mut trips = OdTable::default();
     for file in files {
-        let period = file.period.or(options.period).unwrap_or(Period::MORNING);
+        let (name, period) =
+            (file_name(&file.path), file.period.or(options.period).unwrap_or(Period::MORNING));
+        match (file.period, options.period) {
+            (None, None) => notes
+                .guess(format!("the trips of {name} leave in {period}, since nothing says when (--period)")),
+            (Some(_), Some(_)) => {
+                notes.remark(format!("{name} keeps its own period, {period}, in spite of --period"))
+            }
+            _ => {}
+        }
+        notes.mark_read(&file.path);
         let weights = if file.profile.is_empty() { &options.profile } else { &file.profile };
         let profile = Profile::new(period, weights)
             .map_err(|problem| Place::whole(&file.path).error(problem, "correct the profile"))?;
@@ -70,10 +81,17 @@ pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Resul
         match plain_name(&file.path).rsplit('.').next() {
             Some("omx" | "h5" | "hdf5") => omx::read(file, options, &mut trips, notes)?,
             Some("tntp") => tntp::read_trips(&file.path, &mut trips, notes)?,
-            Some("csv") => columns::read(&file.path, &mut trips)?,
+            Some("csv") => columns::read(&file.path, &mut trips, notes)?,
             _ if options.format == Format::Tntp => tntp::read_trips(&file.path, &mut trips, notes)?,
-            _ => columns::read(&file.path, &mut trips)?,
+            _ => columns::read(&file.path, &mut trips, notes)?,
+        }
+        let repeated = trips.repeated_pairs();
+        if repeated > 0 {
+            notes.guess(format!(
+                "pairs of zones that {name} gives more than once, whose trips are added up: {repeated}"
+            ));
         }
     }
+    omx::note_unused(files, options, notes);
     Ok(trips)
 }

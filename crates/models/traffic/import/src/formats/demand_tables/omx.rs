@@ -1,11 +1,14 @@
 //! The Open Matrix format: square matrices under `/data` in an HDF5 file, and the zones' ids under `/lookup`.
 
+use std::collections::BTreeSet;
+
 use rust_hdf5::{H5Dataset, H5File};
 
 use super::DemandFile;
+use crate::notes::{Kind, Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 
 /// The cells that are read at a time, so that a large matrix is never held whole.
 const BLOCK_CELLS: u64 = 1 << 22;
@@ -35,10 +38,16 @@ pub fn read(table: &DemandFile, options: &Options, trips: &mut OdTable, notes: &
         }
         Some((_, lookup)) => zone_ids(&lookup).map_err(damaged)?,
         None => {
-            notes.remark(format!("{} has no lookup, so its zones are numbered from 1", table.path.display()));
+            notes
+                .guess(format!("{} has no lookup, so its zones are numbered from 1", file_name(&table.path)));
             (1..=size).map(|number| number.to_string()).collect()
         }
     };
+    let mut seen = BTreeSet::new();
+    if let Some(id) = ids.iter().find(|id| !seen.insert(*id)) {
+        let fix = "choose a lookup that gives each zone its own id (--lookup)";
+        return Err(place.error(format!("the lookup names zone {id} twice"), fix));
+    }
     let zones: Vec<u32> = ids.iter().map(|id| trips.zone(id)).collect();
 
     let block_rows = BLOCK_CELLS / size;
@@ -48,7 +57,7 @@ pub fn read(table: &DemandFile, options: &Options, trips: &mut OdTable, notes: &
         for (cell, volume) in (first * size..).zip(volumes) {
             let ends = [cell / size, cell % size].map(|zone| zone as usize);
             if volume.is_nan() {
-                notes.tally("cells that are not a number, read as 0", &place);
+                notes.tally(Kind::Guess, "cells that are not a number, read as 0", &place);
             } else if volume < 0.0 {
                 let [origin, destination] = ends.map(|zone| &ids[zone]);
                 let problem = format!("`{name}` has {volume} trips from zone {origin} to {destination}");
@@ -61,6 +70,28 @@ pub fn read(table: &DemandFile, options: &Options, trips: &mut OdTable, notes: &
     Ok(())
 }
 
+/// Lists the matrices that no table takes from the OMX files, which may hold further trips.
+pub fn note_unused(tables: &[DemandFile], options: &Options, notes: &mut Notes) {
+    for path in BTreeSet::from_iter(tables.iter().map(|table| &table.path)) {
+        let Ok(file) = H5File::options().no_locking().open(path) else { continue };
+        let own = tables.iter().filter(|table| table.path == *path);
+        let chosen =
+            Vec::from_iter(own.filter_map(|table| table.matrix.as_ref().or(options.matrix.as_ref())));
+        let mut others = names_in(&file, "data");
+        others.retain(|name| !chosen.contains(&name));
+        // With no choice, the file has only the matrix that was read.
+        if !chosen.is_empty() && !others.is_empty() {
+            notes.unused(format!("matrices of {}: {}", file_name(path), others.join(", ")));
+        }
+    }
+}
+
+fn names_in(file: &H5File, group: &str) -> Vec<String> {
+    let mut names = file.root_group().group(group).and_then(|group| group.link_names()).unwrap_or_default();
+    names.sort();
+    names
+}
+
 /// The chosen dataset of a group, or its only one. Guessing among several could take skims for trips.
 fn one_of(
     file: &H5File,
@@ -69,8 +100,7 @@ fn one_of(
     key: &str,
     place: &Place,
 ) -> Result<Option<(String, H5Dataset)>> {
-    let mut names = file.root_group().group(group).and_then(|group| group.link_names()).unwrap_or_default();
-    names.sort();
+    let names = names_in(file, group);
     let fix = format!("choose among {names:?} with --{key}, or with `{key}` in demand.toml");
     let name = match (choice, &names[..]) {
         (None, []) => return Ok(None),

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use super::links::LinkRow;
 use super::settings::{Settings, names_connector};
+use crate::notes::Notes;
 use crate::options::Centroids;
-use crate::problem::Notes;
 use crate::roads::{Node, Roads};
 
 pub fn mark(
@@ -33,10 +33,28 @@ pub fn mark(
                 .collect()
         }
     };
-    let count = centroids.iter().filter(|&&centroid| centroid).count();
-    if count > 0 {
-        notes
-            .remark(format!("routes do not pass through the {count} nodes that are centroids (--centroids)"));
+    let count = |was: bool, is: bool| {
+        roads
+            .nodes
+            .iter()
+            .zip(&centroids)
+            .filter(|&(node, &centroid)| (node.centroid, centroid) == (was, is))
+            .count()
+    };
+    let (inferred, overruled) = (count(false, true), count(true, false));
+    let all = inferred + count(true, true);
+    if choice.is_none() && settings.first_through_node.is_none() && inferred > 0 {
+        notes.guess(format!(
+            "{inferred} nodes are taken for centroids by their links or their numbers, so no route passes through them \
+             (--centroids)"
+        ));
+    } else if all > 0 {
+        notes.remark(format!("routes do not pass through the {all} nodes that are centroids (--centroids)"));
+    }
+    if overruled > 0 {
+        notes.unused(format!(
+            "the node_type of {overruled} centroids, so routes may take short cuts through them (--centroids)"
+        ));
     }
     roads.nodes.iter_mut().zip(centroids).for_each(|(node, centroid)| node.centroid = centroid);
 }

@@ -4,15 +4,18 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use crate::formats::table::Table;
+use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Result};
 use crate::roads::Point;
 
-pub fn read_geometry(path: &Path) -> Result<HashMap<String, Vec<Point>>> {
+pub fn read_geometry(path: &Path, notes: &mut Notes) -> Result<HashMap<String, Vec<Point>>> {
     let (mut table, mut shapes) = (Table::open(path)?, HashMap::new());
     let (id, geometry) = (table.required_column(&["geometry_id"])?, table.required_column(&["geometry"])?);
     while table.advance()? {
-        if let Some(text) = table.text(geometry) {
-            shapes.insert(table.required_id(id)?.into(), line_string(text, &table)?);
+        if let Some(text) = table.text(geometry)
+            && shapes.insert(table.required_id(id)?.into(), line_string(text, &table)?).is_some()
+        {
+            notes.tally(Kind::Remark, "shapes that replace an earlier one with the same geometry_id", &table);
         }
     }
     Ok(shapes)

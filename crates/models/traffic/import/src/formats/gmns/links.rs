@@ -6,8 +6,9 @@ use std::path::Path;
 use super::geometry::{line_string, read_geometry};
 use super::units::Units;
 use crate::formats::table::{Column, Table};
+use crate::notes::{Kind, Notes};
 use crate::options::CapacityPer;
-use crate::problem::{Located, Notes, Place, Result};
+use crate::problem::{Located, Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Link, Point, Roads, distance_along};
 use crate::units::{LengthUnit, SpeedUnit};
 
@@ -54,17 +55,28 @@ impl Located for LinkRow {
     }
 }
 
-pub fn read(path: &Path, geometry: Option<&Path>, roads: &Roads) -> Result<Vec<LinkRow>> {
-    let shapes = geometry.map(read_geometry).transpose()?.unwrap_or_default();
+pub fn read(path: &Path, geometry: Option<&Path>, roads: &Roads, notes: &mut Notes) -> Result<Vec<LinkRow>> {
+    let shapes = geometry.map(|path| read_geometry(path, notes)).transpose()?.unwrap_or_default();
     let (mut table, mut rows) = (Table::open(path)?, Vec::new());
-    let columns = Columns::find(&table)?;
+    let columns = Columns::find(&mut table)?;
     while table.advance()? {
         rows.push(columns.row(&table, &shapes, roads)?);
+        if table.text(columns.uses).is_some_and(is_for_car_pools) {
+            notes.tally(Kind::Guess, "links for car pools only, opened to every car", &table);
+        }
     }
+    table.note_unused(notes);
     // Of rows that repeat an id and its ends, the one that is kept must not depend on their order.
     let figures =
         |row: &LinkRow| [row.length, row.speed, row.capacity, row.lanes].map(|n| n.map(f64::to_bits));
     rows.sort_by_key(|row| (row.ends, figures(row)));
+    // Parallel links without ids are named as those of TNTP are.
+    for parallel in rows.chunk_by_mut(|a, b| a.ends == b.ends) {
+        for (row, count) in parallel.iter_mut().filter(|row| row.id.is_empty()).zip(1..) {
+            let [from, to] = row.ends.map(|node| &roads.nodes[node].id);
+            row.id = if count == 1 { format!("{from}-{to}") } else { format!("{from}-{to}-{count}") };
+        }
+    }
     Ok(rows)
 }
 
@@ -75,7 +87,13 @@ pub fn add(rows: &[LinkRow], units: &Units, roads: &mut Roads, notes: &mut Notes
         let implied =
             row.direction == Direction::BothWaysUnlessListed && !listed.contains(&[link.to, link.from]);
         if implied {
-            notes.tally("links that run both ways, by a dir_flag of 0", row);
+            notes.tally(Kind::Guess, "links that run both ways, by a dir_flag of 0", row);
+        }
+        if row.direction == Direction::BothWays
+            && link.from != link.to
+            && listed.contains(&[link.to, link.from])
+        {
+            notes.tally(Kind::Guess, "links that run both ways, although another row runs against them", row);
         }
         let opposite = (implied || row.direction == Direction::BothWays).then(|| Link {
             from: link.to,
@@ -99,12 +117,13 @@ impl LinkRow {
             |(speed, minutes): (f64, f64)| !(0.8..1.25).contains(&(minutes * 60.0 * speed / length_m));
         if speed.zip(self.minutes).is_some_and(differs) && length_m > 0.0 {
             notes.tally(
+                Kind::Unused,
                 "links whose VDF_fftt is ignored, because it disagrees with their length and speed",
                 self,
             );
         }
         let mut default = |value, note| {
-            notes.tally(note, self);
+            notes.tally(Kind::Guess, note, self);
             value
         };
         let free_flow_s = speed.map(|speed| length_m / speed).or(self.minutes.map(|minutes| minutes * 60.0));
@@ -117,6 +136,10 @@ impl LinkRow {
         let capacity = capacity.unwrap_or_else(|| {
             default(LANE_CAPACITY * lanes, "links without a capacity, given 1800 an hour a lane")
         });
+        if self.link_capacity.is_some_and(|other| other > 0.0 && !(0.8..1.25).contains(&(other / capacity))) {
+            let what = "links whose VDF_cap or link_capacity is ignored, because it disagrees with their capacity and lanes";
+            notes.tally(Kind::Unused, what, self);
+        }
         let (id, shape) = (self.id.clone(), self.shape.clone());
         Ok(Link {
             id,
@@ -141,7 +164,7 @@ impl LinkRow {
         let [Some(tail), Some(head)] = self.ends.map(|node| roads.nodes[node].position) else {
             return Err(self.error("this link has no length", "give its length, or its nodes' coordinates"));
         };
-        notes.tally("links without a length, measured on the map", self);
+        notes.tally(Kind::Guess, "links without a length, measured on the map", self);
         let line = [&[tail], &self.shape[..], &[head]].concat();
         Ok(distance_along(&line, units.map.is_none()) * units.map.map_or(1.0, LengthUnit::metres))
     }
@@ -169,7 +192,7 @@ struct Columns {
 }
 
 impl Columns {
-    fn find(table: &Table) -> Result<Self> {
+    fn find(table: &mut Table) -> Result<Self> {
         Ok(Self {
             id: table.column(&["link_id"]),
             name: table.column(&["name"]),
@@ -206,7 +229,7 @@ impl Columns {
         let lower = |column| row.id(column).unwrap_or_default().to_lowercase();
         Ok(LinkRow {
             place: row.place(),
-            id: row.id(self.id).map_or_else(|| format!("{from}-{to}"), String::from),
+            id: row.id(self.id).unwrap_or_default().into(),
             street: row.text(self.name).unwrap_or_default().into(),
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
             direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {
@@ -235,6 +258,15 @@ impl Columns {
     }
 }
 
+/// Those of a link's allowed uses that are kinds of car.
+fn car_uses(uses: &str) -> impl Iterator<Item = String> {
+    uses.split([',', ';', '|', ' ']).map(str::to_lowercase).filter(|name| CAR_USES.contains(&name.as_str()))
+}
+
 fn allows_cars(uses: &str) -> bool {
-    uses.to_lowercase().split([',', ';', '|', ' ']).any(|name| CAR_USES.contains(&name))
+    car_uses(uses).next().is_some()
+}
+
+fn is_for_car_pools(uses: &str) -> bool {
+    allows_cars(uses) && car_uses(uses).all(|name| name.starts_with("hov"))
 }

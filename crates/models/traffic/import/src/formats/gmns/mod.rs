@@ -13,8 +13,9 @@ use super::demand_tables::{self, DemandFile};
 use super::input::Folder;
 use super::table::Table;
 use crate::demand::Demand;
+use crate::notes::{Notes, file_name};
 use crate::options::Options;
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::roads::{Node, Roads};
 use settings::Settings;
 use units::Units;
@@ -28,7 +29,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
 
     let candidates = Vec::from_iter(table_named(folder, "link"));
     let path = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network", notes)?;
-    let links = links::read(&path, table_named(folder, "geometry").as_deref(), roads)?;
+    let links = links::read(&path, table_named(folder, "geometry").as_deref(), roads, notes)?;
 
     let trips = demand_tables::read(&demand_files(folder, &settings, options, notes)?, options, notes)?;
     let (mut zones, column) = zones::find(&trips, options, roads, notes);
@@ -67,7 +68,7 @@ fn demand_files(
         file.period = file.period.or_else(|| listed(&file.path)?.period).or(settings.period);
         if let Some(period) = file.period {
             let times = file.scale.filter(|&scale| scale != 1.0).map(|scale| format!(", times {scale},"));
-            let (path, times) = (file.path.display(), times.unwrap_or_default());
+            let (path, times) = (file_name(&file.path), times.unwrap_or_default());
             notes.remark(format!("by the settings, {path}{times} leaves in {period} (--period)"));
         }
     }
@@ -82,6 +83,7 @@ fn table_named(folder: &Folder, table: &str) -> Option<PathBuf> {
 
 fn read_nodes(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
     let mut table = Table::open(path)?;
+    notes.mark_read(path);
     let id = table.required_column(&["node_id"])?;
     let [x, y, kind, zone] = ["x_coord", "y_coord", "node_type", "zone_id"].map(|name| table.column(&[name]));
     while table.advance()? {
@@ -93,5 +95,6 @@ fn read_nodes(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
         };
         roads.add_node(node, &table, notes)?;
     }
+    table.note_unused(notes);
     Ok(())
 }

@@ -16,8 +16,9 @@ use super::table_named;
 use crate::demand::Period;
 use crate::formats::demand_tables::DemandFile;
 use crate::formats::input::{Folder, Input, plain_name};
-use crate::formats::table::Table;
-use crate::problem::{Located, Notes, Result};
+use crate::formats::table::{Table, says_something};
+use crate::notes::{Notes, file_name};
+use crate::problem::{Located, Result};
 use crate::roads::standard_crs;
 use crate::units::{HOUR, LengthUnit, SpeedUnit};
 
@@ -55,9 +56,11 @@ impl Settings {
             let read = if plain_name(&path).ends_with(".csv") { read_csv } else { read_yaml };
             // These are other programs' files, and the network may do without them.
             if let Err(error) = read(&path, &mut records) {
-                notes.remark(format!("{} is ignored: {error}", path.display()));
+                notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error));
             }
+            notes.mark_read(&path);
         }
+        note_unused(&records, notes);
         let first = |key| records.iter().find_map(|record| record.get(&[key]));
         let connectors = records.iter().filter(|record| record.is_connector_type());
         let mut settings = Self {
@@ -78,25 +81,53 @@ impl Settings {
         };
         if let Some(path) = table_named(folder, "config") {
             settings.read_config(&path)?;
+            notes.mark_read(&path);
         }
         Ok(settings)
     }
 
     fn read_config(&mut self, path: &Path) -> Result<()> {
-        fn unit<Unit: ValueEnum>(table: &Table, name: &str, fix: &str) -> Result<Option<Unit>> {
+        fn unit<Unit: ValueEnum>(table: &mut Table, name: &str, fix: &str) -> Result<Option<Unit>> {
+            let column = table.column(&[name]);
             let unknown = |text| table.error(format!("{name} is `{text}`"), fix);
             let parse = |text| Unit::from_str(text, true).map_err(|_| unknown(text));
-            table.text(table.column(&[name])).map(parse).transpose()
+            table.text(column).map(parse).transpose()
         }
         let mut table = Table::open(path)?;
         table.advance()?;
         let lengths = "write meter, kilometer, foot or mile";
-        self.short_length = unit(&table, "short_length", lengths)?;
-        self.long_length = unit(&table, "long_length", lengths)?.or(self.long_length);
-        self.speed = unit(&table, "speed", "write kph, mph or m/s")?.or(self.speed);
-        self.crs = table.id(table.column(&["crs"])).and_then(standard_crs);
+        self.short_length = unit(&mut table, "short_length", lengths)?;
+        self.long_length = unit(&mut table, "long_length", lengths)?.or(self.long_length);
+        self.speed = unit(&mut table, "speed", "write kph, mph or m/s")?.or(self.speed);
+        let crs = table.column(&["crs"]);
+        self.crs = table.id(crs).and_then(standard_crs);
         Ok(())
     }
+}
+
+/// Lists what the settings would have their own program do, and this one does not.
+fn note_unused(records: &[Record], notes: &mut Notes) {
+    let has_trips =
+        |mode: &Record| records.iter().any(|file| file.file_name().is_some() && file.mode() == mode.mode());
+    let is_not_one = |record: &Record, key| record.get(&[key]).is_some_and(|value| value.parse() != Ok(1.0));
+    let mut note = |what: &str, is_case: &dyn Fn(&Record) -> bool| {
+        if records.iter().any(is_case) {
+            notes.unused(format!("in the settings, {what}"));
+        }
+    };
+    // Its keys are minutes of the day, as in `T0420`.
+    note("the profile of departures (--profile)", &|record| record.0.keys().any(|key| key.starts_with("t0")));
+    note("the pce of a mode, so each of its vehicles is one car", &|mode| {
+        is_not_one(mode, "pce") && has_trips(mode)
+    });
+    note("the occupancy of a mode", &|mode| is_not_one(mode, "person_occupancy") && has_trips(mode));
+    note("the uses that a type of link allows", &|record| {
+        record.0.iter().any(|(key, value)| key.starts_with("allowed_uses") && says_something(value))
+    });
+    note("a subarea, sensors or traffic management", &|record| {
+        record.get(&["activate"]) == Some("1")
+            && record.get(&["subarea_geometry", "sensor_id", "dtm_type"]).is_some()
+    });
 }
 
 /// Keys and values, in lower case.
@@ -121,6 +152,14 @@ impl Record {
         self.get(&["type_code"]) == Some("c") || self.get(&["link_type_name"]).is_some_and(names_connector)
     }
 
+    fn file_name(&self) -> Option<&str> {
+        self.get(&["file_name", "demand_file"])
+    }
+
+    fn mode(&self) -> Option<&str> {
+        self.get(&["mode_type", "agent_type"])
+    }
+
     fn period_name(&self) -> Option<&str> {
         self.get(&["period", "demand_period"])
     }
@@ -138,8 +177,7 @@ impl Record {
     }
 
     fn demand_file(&self, records: &[Self], folder: &Folder, notes: &mut Notes) -> Option<DemandFile> {
-        let (name, mode) =
-            (self.get(&["file_name", "demand_file"])?, self.get(&["mode_type", "agent_type"])?);
+        let (name, mode) = (self.file_name()?, self.mode()?);
         let in_base_case =
             self.get(&["scenario_index_vector"]).is_none_or(|list| list.split(';').any(|n| n == "0"));
         if OTHER_MODES.contains(&mode) || self.get(&["activate"]) == Some("0") || !in_base_case {
@@ -148,8 +186,8 @@ impl Record {
         let path = folder.named(|other| other == name).pop();
         let path = path.filter(|_| self.get(&["format_type"]).is_none_or(|format| format == "column"));
         if path.is_none() {
-            notes.remark(format!(
-                "the settings name {name}, which is missing or not a table of columns (--demand)"
+            notes.unused(format!(
+                "{name}, which the settings name, but which is missing or not a table of columns (--demand)"
             ));
         }
         let mut periods = records.iter().filter(|other| other.period_name() == self.period_name());

@@ -2,19 +2,21 @@
 
 use super::links::LinkRow;
 use super::settings::Settings;
-use crate::checks::capacity::MOST_FOR_A_LANE;
+use crate::caveats::Unit;
 use crate::checks::map::{MapScale, Weight};
-use crate::checks::readings::Readings;
+use crate::checks::readings::{MOST_USUAL, Readings};
 use crate::checks::speed::USUAL_KPH;
-use crate::checks::{Check, Sample};
+use crate::checks::{Check, Sample, capacity};
+use crate::notes::Notes;
 use crate::options::{CapacityPer, Options};
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::roads::{Roads, roads_among};
 use crate::units::{LengthUnit, SpeedUnit};
 
 /// How far two columns that hold the same thing may differ, by rounding.
 const ROUNDING: f64 = 0.04;
 const FASTEST_MPH: f64 = 85.0;
+const SPEED_FIX: &str = "find out whether they are kph or mph, and give that as --speed-unit";
 
 pub struct Units {
     pub length: LengthUnit,
@@ -40,12 +42,13 @@ impl Units {
         let mut readings = Readings::new(options.length_unit, options.speed_unit, &speeds);
         Evidence { rows: &rows, settings, map: map.as_ref(), place }.narrow(&mut readings, notes)?;
 
-        readings.explain(
-            (settings.long_length, settings.speed),
-            ("speeds", "--speed-unit"),
-            SpeedUnit::name,
-            notes,
-        );
+        // Links without a length are measured on the map, whose unit follows that of the lengths unless it is degrees.
+        let matters = [
+            links.iter().any(|row| row.length.is_some() || (row.miles.is_none() && !roads.in_degrees())),
+            links.iter().any(|row| row.speed.is_some()),
+        ];
+        let stated = (settings.long_length, settings.speed);
+        readings.explain(stated, ("speeds", Unit::Speed), SpeedUnit::name, matters, notes);
         let (length, speed) = readings.first();
         map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
         let usual_on_maps = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
@@ -75,29 +78,33 @@ impl Evidence<'_> {
         self.sample(|row| row.length).iter().for_each(|lengths| readings.keep_usual_lengths(lengths));
         self.compare_columns(readings);
 
-        readings.keep("the settings", |length, _| Some(length) == long_length);
-        readings.keep("the size of the numbers", |length, _| {
-            long_length.is_some() && Some(length) == short_length
-        });
+        readings.keep("the settings say so", |length, _| Some(length) == long_length);
+        readings.keep(
+            "the unit that the files give for long lengths does not fit, and this is their unit for short ones",
+            |length, _| long_length.is_some() && Some(length) == short_length,
+        );
         // Settings that are wrong about the system of lengths cannot be trusted with that of speeds.
         let discredited = !length_given
             && readings.settled()[0]
             && long_length.is_some_and(|stated| stated.is_imperial() != readings.first().0.is_imperial());
-        readings.keep("the settings", |_, speed| !discredited && Some(speed) == stated_speed);
+        readings.keep("the settings say so", |_, speed| !discredited && Some(speed) == stated_speed);
         self.map.iter().for_each(|map| map.narrow(&[Weight::Likely, Weight::Hint], readings));
 
         if let Some(speeds) = self.sample(|row| row.speed) {
             let kph = |unit: SpeedUnit| speeds.median() * unit.metres_a_second() * 3.6;
-            readings.keep("the size of the numbers", |_, unit| {
+            readings.keep("any other unit would make the median road too slow or too fast", |_, unit| {
                 unit != SpeedUnit::Mps && USUAL_KPH.contains(&kph(unit))
             });
             if are_limits_in_mph(&speeds) {
-                readings.keep("the speed limits", |_, speed| speed == SpeedUnit::Mph);
+                readings
+                    .keep("most of them end in 5, as limits in mph do", |_, speed| speed == SpeedUnit::Mph);
             }
             self.doubt_what_is_left(readings, &speeds, discredited, notes)?;
         }
-        readings.keep("the other unit", |length, speed| length.is_imperial() == (speed == SpeedUnit::Mph));
-        readings.keep_best("custom", |_, _| 0.0);
+        readings.keep("lengths and speeds are usually both metric or both imperial", |length, speed| {
+            length.is_imperial() == (speed == SpeedUnit::Mph)
+        });
+        readings.keep_best(MOST_USUAL, |_, _| 0.0);
         Ok(())
     }
 
@@ -108,19 +115,21 @@ impl Evidence<'_> {
         };
         let is_one = |ratio: f64| (ratio - 1.0).abs() < ROUNDING;
         if let Some(ratio) = ratio(|row| Some(row.length? / row.miles?)) {
-            readings.keep("the column in miles", |unit, _| {
+            readings.keep("that agrees with the column in miles", |unit, _| {
                 is_one(ratio * unit.metres() / LengthUnit::Miles.metres())
             });
         }
         if let Some(ratio) = ratio(|row| Some(row.speed? / row.mph?)) {
             let mph = SpeedUnit::Mph.metres_a_second();
-            readings.keep("the column in mph", |_, unit| is_one(ratio * unit.metres_a_second() / mph));
+            readings.keep("that agrees with the column in mph", |_, unit| {
+                is_one(ratio * unit.metres_a_second() / mph)
+            });
         }
         if let Some(ratio) = ratio(|row| Some(row.length? / row.speed? / row.minutes?)) {
             let fits = |length: LengthUnit, speed: SpeedUnit| {
                 is_one(ratio * length.metres() / speed.metres_a_second() / 60.0)
             };
-            readings.keep("the free-flow times", fits);
+            readings.keep("that agrees with the free-flow times", fits);
         }
     }
 
@@ -139,17 +148,17 @@ impl Evidence<'_> {
                     "lengths are in {}, against the settings, so the unit of speed is in doubt",
                     length.name()
                 );
-                notes.doubt(Check::Speeds, self.place.clone().error(problem, "give --speed-unit mph, or kph"))
+                notes.doubt(Check::Speeds, self.place.clone().error(problem, SPEED_FIX))
             }
             [_, false] if length == LengthUnit::Metres && may_be_mph(speeds) => {
                 let problem = "no file gives the unit of speed, and the speeds are low enough to be mph";
-                notes.doubt(Check::Speeds, self.place.clone().error(problem, "give --speed-unit kph, or mph"))
+                notes.doubt(Check::Speeds, self.place.clone().error(problem, SPEED_FIX))
             }
             [false, true] if length == LengthUnit::Metres && speed == SpeedUnit::Mph => {
                 let problem = "speeds are in mph, and lengths may be in metres or in feet";
                 notes.doubt(
                     Check::Lengths,
-                    self.place.clone().error(problem, "give --length-unit metres, or feet"),
+                    self.place.clone().error(problem, "find out which, and give it as --length-unit"),
                 )
             }
             _ => Ok(()),
@@ -176,21 +185,10 @@ fn capacity_per(
     place: &Place,
     notes: &mut Notes,
 ) -> Result<CapacityPer> {
-    let wide: Vec<(f64, f64)> =
-        rows.iter().filter_map(|row| row.capacity.zip(row.lanes.filter(|&lanes| lanes > 1.0))).collect();
-    let most = MOST_FOR_A_LANE / options.capacity_scale.unwrap_or(1.0);
-    let too_large = wide.iter().filter(|&&(capacity, _)| capacity > most).count();
-    let even_when_shared = wide.iter().filter(|&&(capacity, lanes)| capacity > most * lanes).count();
-    if 2 * even_when_shared > wide.len() {
-        let problem = "most capacities are more than all of a link's lanes can carry in an hour";
-        let fix = "give --capacity-scale to make them hourly, such as 0.1 if they are for a day";
-        notes.doubt(Check::Capacities, place.clone().error(problem, fix))?;
+    let links = rows.iter().filter_map(|row| row.capacity.zip(row.lanes));
+    let per = capacity::likely_per(links, options.capacity_scale, place, notes)?.unwrap_or(CapacityPer::Lane);
+    if per == CapacityPer::Link {
+        capacity::note_guess(per, notes);
     }
-    if 5 * (too_large - even_when_shared) > wide.len() {
-        notes.remark(
-            "capacities are too large for one lane, so they are read as the whole link's (--capacity-per)",
-        );
-        return Ok(CapacityPer::Link);
-    }
-    Ok(CapacityPer::Lane)
+    Ok(per)
 }

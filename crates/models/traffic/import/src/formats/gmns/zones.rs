@@ -3,9 +3,10 @@
 use std::collections::{BTreeSet, HashMap};
 
 use crate::demand::Demand;
+use crate::notes::Notes;
 use crate::od_table::{OdTable, Zone};
 use crate::options::{Options, ZoneColumn};
-use crate::problem::{Notes, Result};
+use crate::problem::Result;
 use crate::roads::{Roads, id_order};
 
 /// The zones, in the order of their ids, and the column of `node.csv` that names them.
@@ -13,8 +14,13 @@ pub fn find(trips: &OdTable, options: &Options, roads: &Roads, notes: &mut Notes
     let names: BTreeSet<String> = trips.names().cloned().collect();
     let column = options.zones.or(trips.names_nodes.then_some(ZoneColumn::NodeId));
     let column = column.unwrap_or_else(|| likely_column(&names, roads));
-    if options.gravity.is_none() {
-        notes.remark(format!("the zones of the demand table are matched to {} (--zones)", heading(column)));
+    let text = format!("the zones of the demand table are matched to {}", heading(column));
+    if options.zones.is_none() && !trips.names_nodes && fit_both_columns(&names, roads) {
+        notes.guess(format!(
+            "{text}, although node_id and zone_id both fit, and give different nodes (--zones)"
+        ));
+    } else if options.gravity.is_none() {
+        notes.remark(format!("{text} (--zones)"));
     }
     let mut zones: Vec<Zone> = match column {
         ZoneColumn::NodeId => names
@@ -57,6 +63,14 @@ fn likely_column(names: &BTreeSet<String>, roads: &Roads) -> ZoneColumn {
     } else {
         ZoneColumn::ZoneId
     }
+}
+
+/// Whether nearly all the names are found in both columns, and the choice makes a difference.
+fn fit_both_columns(names: &BTreeSet<String>, roads: &Roads) -> bool {
+    let by_zone = nodes_by_zone(roads);
+    let both =
+        Vec::from_iter(names.iter().filter_map(|name| roads.node(name).zip(by_zone.get(name.as_str()))));
+    10 * both.len() >= 9 * names.len() && both.iter().any(|(node, nodes)| nodes[..] != [*node])
 }
 
 fn nodes_by_zone(roads: &Roads) -> HashMap<&str, Vec<usize>> {

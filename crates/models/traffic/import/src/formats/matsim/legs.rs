@@ -2,7 +2,7 @@
 //!
 //! As in MATSim, a car starts at the downstream end of its departure link and drives all of its arrival link.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use fast_paths::PathCalculator;
 use rstar::RTree;
@@ -11,13 +11,17 @@ use tidewarp_model::Time;
 
 use super::plans::{Activity, Plan, PlannedLeg, Route};
 use crate::demand::{Demand, Journey, Leg, Period, Reason, Target, Trip};
-use crate::problem::{Located, Notes, Place, Result};
+use crate::notes::{Kind, Notes};
+use crate::problem::{Located, Place, Result};
 use crate::roads::{Point, Roads};
 use crate::routing::Router;
 use crate::units::LATEST;
 
 pub struct Legs<'a> {
-    pub demand: Demand,
+    demand: Demand,
+    persons: HashSet<String>,
+    /// The legs of each mode but the car.
+    other_modes: BTreeMap<String, u64>,
     roads: &'a Roads,
     notes: &'a mut Notes,
     /// The fastest link from one node to another.
@@ -40,11 +44,30 @@ impl<'a> Legs<'a> {
         }
         let left_out = roads.left_out.iter().map(|link| (link.id.as_str(), roads.nodes[link.to].position));
         let (demand, left_out) = (Demand::default(), left_out.collect());
-        Self { demand, roads, notes, between, left_out, map: None, router: None }
+        let (persons, other_modes) = Default::default();
+        Self { demand, persons, other_modes, roads, notes, between, left_out, map: None, router: None }
+    }
+
+    pub fn finish(self) -> Demand {
+        let modes = Vec::from_iter(self.other_modes.iter().map(|(mode, legs)| format!("{mode} ({legs})")));
+        if !modes.is_empty() {
+            self.notes.unused(format!(
+                "legs that are not by car, even if they use the roads: {}",
+                modes.join(", ")
+            ));
+        }
+        self.demand
     }
 
     /// Departures are fixed here, by playing the plan through on an empty network.
     pub fn add(&mut self, plan: Plan) -> Result<()> {
+        if let Some(first) = plan.activities.first().filter(|_| !self.persons.insert(plan.person.clone())) {
+            self.notes.tally(
+                Kind::Guess,
+                "persons who repeat another's id, and are taken for others",
+                &first.place,
+            );
+        }
         let mut arrival = 0;
         for (index, (planned, ends)) in plan.legs.iter().zip(plan.activities.windows(2)).enumerate() {
             let Activity { end, duration, .. } = ends[0];
@@ -54,9 +77,10 @@ impl<'a> Legs<'a> {
             })?;
             let depart = depart.max(arrival);
             let leg = Leg { person: plan.person.clone(), number: index as u32 + 1 };
-            let travel = if planned.by_car {
+            let travel = if planned.mode == "car" {
                 self.drive(planned, ends, depart, leg)?
             } else {
+                *self.other_modes.entry(planned.mode.clone()).or_default() += 1;
                 self.skip(Reason::OtherMode, ends, leg);
                 planned.travel.unwrap_or(0)
             };
@@ -94,7 +118,11 @@ impl<'a> Legs<'a> {
             return Ok(0);
         }
         if planned.route.is_some() && given.is_none() {
-            self.notes.tally("routes replaced because they use a link that was left out", planned);
+            self.notes.tally(
+                Kind::Guess,
+                "routes replaced because they use a link that was left out",
+                planned,
+            );
         }
         let journey = Journey { origin: self.roads.links[first].to, target: Target::Link(last) };
         let roads = self.roads;
@@ -125,6 +153,11 @@ impl<'a> Legs<'a> {
         if let Some(link) = named.map(|id| self.usable_link(id, &activity.place)).transpose()?.flatten() {
             return Ok((link, false));
         }
+        self.notes.tally(
+            Kind::Guess,
+            "ends of trips without a link for cars, put on the nearest",
+            &activity.place,
+        );
         let roads = self.roads;
         let map = self.map.get_or_insert_with(|| {
             let lines = roads.links.iter().enumerate().filter_map(|(number, link)| {

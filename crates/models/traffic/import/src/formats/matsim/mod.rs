@@ -12,11 +12,23 @@ use std::path::{Path, PathBuf};
 
 use super::Factors;
 use super::input::{Folder, Input, plain_name};
+use super::table::says_something;
 use crate::demand::Demand;
+use crate::notes::{Notes, file_name};
 use crate::options::Options;
-use crate::problem::{Notes, Result};
+use crate::problem::Result;
 use crate::roads::{Roads, id_order, standard_crs};
 use xml::{Tag, Xml};
+
+/// Parameters of a configuration that bear on traffic, and what they bring in.
+const UNUSED_PARAMETERS: [(&str, &str); 6] = [
+    ("tollLinksFile", "tolls"),
+    ("inputChangeEventsFile", "changes to links during the day"),
+    ("laneDefinitionsFile", "turning lanes"),
+    ("signalsystems", "signals"),
+    ("useTransit", "public transport"),
+    ("vehiclesFile", "the sizes and speeds of vehicles"),
+];
 
 pub fn read(
     folder: &Folder,
@@ -25,8 +37,10 @@ pub fn read(
     factors: &mut Factors,
     notes: &mut Notes,
 ) -> Result<Demand> {
-    let config = match with_root(folder, &["config"]).first() {
-        Some(path) => read_config(path)?,
+    let mut configs = with_root(folder, &["config"]);
+    configs.sort_by_key(|path| plain_name(path) != "config.xml");
+    let config = match configs.first() {
+        Some(path) => read_config(path, notes)?,
         None => HashMap::new(),
     };
     let mut choose = |choice: &Option<PathBuf>, roots, key: &str, wanted: &str, option: &str| {
@@ -50,15 +64,12 @@ pub fn read(
     roads.sort();
     roads.crs = roads.crs.take().or_else(|| standard_crs(config.get("coordinateSystem")?));
     let Some(plans) = plans else { return Ok(Demand::default()) };
-    if options.sample.is_none()
-        && let Some((sampled, source)) = sample(&config, &plans)
-    {
-        *factors = sampled;
-        notes.remark(format!("by {source}, the plans are a sample of {} (--sample)", sampled.flow));
+    if options.sample.is_none() {
+        *factors = sample(&config, &plans, notes);
     }
     let mut legs = legs::Legs::new(roads, notes);
     plans::read(&plans, |plan| legs.add(plan))?;
-    let mut demand = legs.demand;
+    let mut demand = legs.finish();
     demand.trips.sort_by_key(|trip| trip.leg.map(|leg| id_order(&demand.legs[leg].person)));
     Ok(demand)
 }
@@ -75,26 +86,40 @@ fn text_bytes(path: &Path) -> Option<u64> {
 }
 
 /// The first value of each parameter, whatever its module.
-fn read_config(path: &Path) -> Result<HashMap<String, String>> {
+fn read_config(path: &Path, notes: &mut Notes) -> Result<HashMap<String, String>> {
     let (mut xml, mut parameters) = (Xml::open(path)?, HashMap::new());
     while let Some(tag) = xml.next_tag()? {
         if let (Tag::Open(_), Some(name), Some(value)) = (tag, xml.get("name"), xml.get("value")) {
             parameters.entry(name.into()).or_insert_with(|| value.into());
         }
     }
+    notes.mark_read(path);
+    let is_set = |key: &str| parameters.get(key).is_some_and(|value: &String| says_something(value));
+    let unused =
+        Vec::from_iter(UNUSED_PARAMETERS.into_iter().filter(|(key, _)| is_set(key)).map(|(_, what)| what));
+    if !unused.is_empty() {
+        notes.unused(format!("in {}: {}", file_name(path), unused.join(", ")));
+    }
     Ok(parameters)
 }
 
 /// The factors of the configuration, or else those for the customary `10pct` in the name of the plans.
-fn sample(config: &HashMap<String, String>, plans: &Path) -> Option<(Factors, &'static str)> {
-    let usable = |factor: &f64| Factors::RANGE.contains(factor);
-    let factor = |name: &str| config.get(name)?.parse().ok().filter(usable);
+fn sample(config: &HashMap<String, String>, plans: &Path, notes: &mut Notes) -> Factors {
+    let factor = |name: &str| config.get(name)?.parse().ok().filter(|factor| Factors::RANGE.contains(factor));
     if let Some(flow) = factor("flowCapacityFactor") {
-        let storage = factor("storageCapacityFactor").unwrap_or(1.0);
-        return Some((Factors { flow, storage }, "the configuration"));
+        notes.remark(format!("by the configuration, the plans are a sample of {flow} (--sample)"));
+        return Factors { flow, storage: factor("storageCapacityFactor").unwrap_or(1.0) };
     }
-    let name = plain_name(plans);
+    let share = share_in(&plain_name(plans));
+    notes.guess(match share {
+        Some(share) => format!("by their file's name, the plans are a sample of {share} (--sample)"),
+        None => "the plans are taken for the whole population, since nothing says that they are a sample (--sample)".into(),
+    });
+    Factors::for_sample(share.unwrap_or(1.0))
+}
+
+fn share_in(name: &str) -> Option<f64> {
     let digits = name.split_once("pct")?.0.rsplit(|c: char| !c.is_ascii_digit() && c != '.').next()?;
-    let share = Some(digits.trim_start_matches('.').parse::<f64>().ok()? / 100.0).filter(usable)?;
-    Some((Factors::for_sample(share), "their file's name"))
+    Some(digits.trim_start_matches('.').parse::<f64>().ok()? / 100.0)
+        .filter(|share| Factors::RANGE.contains(share))
 }

@@ -1,19 +1,35 @@
 //! A MATSim network.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use super::xml::{Tag, Xml};
 use crate::checks::map::MapScale;
+use crate::formats::table::says_something;
+use crate::notes::{Kind, Notes, file_name};
 use crate::options::Options;
-use crate::problem::{Located, Notes, Place, Result};
+use crate::problem::{Located, Place, Result};
 use crate::roads::{Curve, Link, Node, Roads, standard_crs};
 use crate::units::{HOUR, LengthUnit, SpeedUnit};
+
+/// Parts of the names of attributes that only describe a link or a node, or that its own figures allow for.
+const HARMLESS: [&str; 9] = [
+    "name",
+    "type",
+    "origid",
+    "way:id",
+    "highway",
+    "allowed_speed",
+    "coordinatereferencesystem",
+    "geom",
+    "surface",
+];
 
 pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
     let units =
         (options.length_unit.unwrap_or(LengthUnit::Metres), options.speed_unit.unwrap_or(SpeedUnit::Mps));
     let mut xml = Xml::open(path)?;
-    let mut capacity_period = HOUR;
+    let (mut capacity_period, mut unused) = (HOUR, BTreeMap::<String, u64>::new());
     while let Some(tag) = xml.next_tag()? {
         match tag {
             Tag::Open(name) if name == "node" => {
@@ -42,6 +58,9 @@ pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes
                 }
                 let for_cars =
                     xml.get("modes").is_none_or(|modes| modes.split(',').any(|mode| mode.trim() == "car"));
+                if for_cars && xml.get("permlanes").is_none() {
+                    notes.tally(Kind::Guess, "links without a count of lanes, given one", &xml);
+                }
                 roads.add_link(link, for_cars, &xml, notes)?;
             }
             Tag::Close(name)
@@ -49,8 +68,19 @@ pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes
             {
                 roads.crs = roads.crs.take().or_else(|| standard_crs(xml.text()));
             }
+            Tag::Close(name) if name == "attribute" && says_something(xml.text()) => {
+                let may_matter =
+                    |name: &&str| !HARMLESS.iter().any(|part| name.to_lowercase().contains(part));
+                if let Some(name) = xml.get("name").filter(may_matter) {
+                    *unused.entry(name.into()).or_default() += 1;
+                }
+            }
             _ => {}
         }
+    }
+    if !unused.is_empty() {
+        let attributes = Vec::from_iter(unused.iter().map(|(name, count)| format!("`{name}` ({count})")));
+        notes.unused(format!("attributes in {}: {}", file_name(path), attributes.join(", ")));
     }
     let lengths = roads.links.iter().map(|link| ([link.from, link.to], link.length_m / units.0.metres()));
     let lengths: Vec<_> = lengths.collect();

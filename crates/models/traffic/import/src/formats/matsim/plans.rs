@@ -27,7 +27,7 @@ pub struct Activity {
 
 pub struct PlannedLeg {
     pub place: Place,
-    pub by_car: bool,
+    pub mode: String,
     pub depart: Option<Time>,
     pub travel: Option<Time>,
     /// The first and last links, if the route names them.
@@ -103,7 +103,7 @@ impl Plan {
         }
         self.legs.push(PlannedLeg {
             place: xml.place(),
-            by_car: xml.required("mode")? == "car",
+            mode: xml.required("mode")?.into(),
             depart: xml.time("dep_time")?,
             travel: xml.time("trav_time")?,
             ends: [None, None],

@@ -2,11 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use osmpbf::{BlobDecode, BlobReader, Element};
 use rayon::prelude::*;
 
 use super::tags::Road;
+use super::unused;
 use crate::roads::Point;
 
 pub struct Extract {
@@ -14,26 +16,37 @@ pub struct Extract {
     pub ways: Vec<Way>,
     /// A way that crosses the extract's edge may have nodes that are not here.
     pub nodes: HashMap<i64, WayNode>,
+    pub turn_bans: usize,
 }
 
 pub struct Way {
     pub id: i64,
     pub nodes: Vec<i64>,
     pub road: Road,
+    /// What its tags say that the model does without.
+    pub unused: Vec<&'static str>,
 }
 
 pub struct WayNode {
     pub position: Point,
     pub has_signals: bool,
+    pub unused: Vec<&'static str>,
 }
 
 impl Extract {
     /// Goes through the file twice, since few of its nodes are on roads.
     pub fn read(path: &Path) -> osmpbf::Result<Self> {
+        let turn_bans = AtomicUsize::new(0);
         let mut ways = gather(path, |element| {
+            if let Element::Relation(relation) = &element
+                && relation.tags().any(|(key, value)| key == "type" && value.starts_with("restriction"))
+            {
+                turn_bans.fetch_add(1, Ordering::Relaxed);
+            }
             let Element::Way(way) = element else { return None };
             way.tags().find(|&(key, _)| key == "highway")?;
-            Some(Way { road: Road::of(&way.tags().collect())?, id: way.id(), nodes: way.refs().collect() })
+            let road = Road::of(&way.tags().collect())?;
+            Some(Way { road, id: way.id(), nodes: way.refs().collect(), unused: unused::of_tags(way.tags()) })
         })?;
         ways.sort_by_key(|way| way.id);
         ways.dedup_by_key(|way| way.id);
@@ -41,17 +54,16 @@ impl Extract {
         let wanted: HashSet<i64> = ways.iter().flat_map(|way| &way.nodes).copied().collect();
         let node = |id, [east, north]: [i64; 2], tags: &mut dyn Iterator<Item = (&str, &str)>| {
             let position = [east, north].map(|nanodegrees| nanodegrees as f64 / 1e9);
-            let has_signals = wanted.contains(&id).then(|| {
-                tags.filter(|&(key, _)| key == "highway").any(|(_, value)| value == "traffic_signals")
-            })?;
-            Some((id, WayNode { position, has_signals }))
+            let tags = wanted.contains(&id).then(|| Vec::from_iter(tags))?;
+            let has_signals = tags.contains(&("highway", "traffic_signals"));
+            Some((id, WayNode { position, has_signals, unused: unused::of_tags(tags.into_iter()) }))
         };
         let nodes = gather(path, |element| match element {
             Element::Node(at) => node(at.id(), [at.nano_lon(), at.nano_lat()], &mut at.tags()),
             Element::DenseNode(at) => node(at.id(), [at.nano_lon(), at.nano_lat()], &mut at.tags()),
             Element::Way(_) | Element::Relation(_) => None,
         })?;
-        Ok(Self { ways, nodes: nodes.into_iter().collect() })
+        Ok(Self { ways, nodes: nodes.into_iter().collect(), turn_bans: turn_bans.into_inner() })
     }
 }
 

@@ -4,13 +4,15 @@ mod extract;
 mod signals;
 mod streets;
 mod tags;
+mod unused;
 mod zones;
 
 use super::demand_tables;
 use super::input::Folder;
 use crate::demand::Demand;
+use crate::notes::Notes;
 use crate::options::Options;
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::roads::{Roads, standard_crs};
 use extract::Extract;
 
@@ -31,12 +33,16 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     roads.crs = standard_crs("4326");
     streets::add(&extract, &place, roads, notes)?;
     roads.sort();
-    notes.remark(format!(
-        "{} of {} ways have no speed limit, and {} no count of lanes, so they get the usual ones for their class",
+    notes.guess(format!(
+        "{} of {} ways have no speed limit, and {} no count of lanes, so they get the usual ones for their class. \
+         So does the capacity of every lane",
         extract.ways.iter().filter(|way| !way.road.states_speed).count(),
         extract.ways.len(),
         extract.ways.iter().filter(|way| !way.road.states_lanes).count(),
     ));
+    let of_ways = extract.ways.iter().flat_map(|way| &way.unused);
+    let tagged = of_ways.chain(extract.nodes.values().flat_map(|node| &node.unused)).copied();
+    unused::note(tagged.chain(std::iter::repeat_n("turn bans", extract.turn_bans)), notes);
     notes.remark("the map is © OpenStreetMap contributors, under the Open Database License");
-    zones::place_trips(demand_tables::read(&tables, options, notes)?, folder, roads)
+    zones::place_trips(demand_tables::read(&tables, options, notes)?, folder, roads, notes)
 }

@@ -11,7 +11,7 @@ use tidewarp_traffic::Signal;
 
 use super::extract::Extract;
 use super::streets::Stretch;
-use crate::problem::Notes;
+use crate::notes::Notes;
 use crate::roads::{Point, distance_along, metres_per_degree};
 
 const CYCLE_S: u8 = 60;
@@ -41,7 +41,7 @@ pub fn plan(stretches: &[Stretch], extract: &Extract, notes: &mut Notes) -> Vec<
         }
     }
     if junctions > 0 {
-        notes.remark(format!(
+        notes.guess(format!(
             "{junctions} junctions have signals, with a made-up plan: two phases in {CYCLE_S} s"
         ));
     }

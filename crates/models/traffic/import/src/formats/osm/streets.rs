@@ -8,7 +8,8 @@ use petgraph::graph::DiGraph;
 use super::extract::{Extract, Way};
 use super::signals;
 use super::tags::{Direction, SATURATION_FLOW};
-use crate::problem::{Notes, Place, Result};
+use crate::notes::Notes;
+use crate::problem::{Place, Result};
 use crate::roads::{Curve, Link, Node, Point, Roads, distance_along};
 
 /// One direction of a way, from one junction to the next.
@@ -39,8 +40,8 @@ pub fn add(extract: &Extract, place: &Place, roads: &mut Roads, notes: &mut Note
     keep_largest_network(&mut stretches);
     if stretches.len() < all {
         let stray = all - stretches.len();
-        notes.remark(format!(
-            "{stray} of {all} links are left out, since no round trip joins them to the rest"
+        notes.unused(format!(
+            "{stray} of {all} links, which are left out since no round trip joins them to the rest"
         ));
     }
     let signals = signals::plan(&stretches, extract, notes);

@@ -1,11 +1,14 @@
 //! Where a table's zones lie on a map that has none.
 
+use std::collections::HashSet;
+
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
 use crate::demand::Demand;
 use crate::formats::input::Folder;
 use crate::formats::table::Table;
+use crate::notes::Notes;
 use crate::od_table::{OdTable, Zone};
 use crate::problem::{Located, Place, Result};
 use crate::roads::{Point, Roads, id_order, metres_per_degree};
@@ -16,9 +19,15 @@ const NODES_OF_A_ZONE: usize = 8;
 const FARTHEST_ROAD_M: f64 = 50_000.0;
 
 /// The zones are those of `zone.csv`, or else the map's nodes.
-pub fn place_trips(trips: OdTable, folder: &Folder, roads: &Roads) -> Result<Demand> {
+pub fn place_trips(trips: OdTable, folder: &Folder, roads: &Roads, notes: &mut Notes) -> Result<Demand> {
     let zones = match folder.named(|name| ["zone.csv", "zones.csv"].contains(&name)).first() {
-        Some(path) => read(Table::open(path)?, roads)?,
+        Some(path) => {
+            notes.mark_read(path);
+            notes.guess(format!(
+                "each zone's trips start and end at the {NODES_OF_A_ZONE} nodes nearest to its centre"
+            ));
+            read(Table::open(path)?, roads)?
+        }
         None => Zone::for_each_node(roads),
     };
     let fix = "give its zone_id, longitude and latitude in a zone.csv beside the extract";
@@ -41,7 +50,7 @@ fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
         positions().map(|(position, node)| GeomWithData::new(flat(position), node)).collect(),
     );
 
-    let mut zones = Vec::new();
+    let (mut zones, mut ids) = (Vec::new(), HashSet::new());
     while table.advance()? {
         let [x, y] = columns.map(|column| table.number_in(column)?.ok_or_else(|| table.empty(column)));
         let nearest = nodes.nearest_neighbor_iter_with_distance_2(flat([x?, y?])).take(NODES_OF_A_ZONE);
@@ -51,6 +60,9 @@ fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
         if zone.nodes.is_empty() {
             return Err(table
                 .error(format!("zone `{}` is far from every road", zone.id), "give its place in degrees"));
+        }
+        if !ids.insert(zone.id.clone()) {
+            return Err(table.error(format!("zone `{}` appears twice", zone.id), "give each zone one row"));
         }
         zones.push(zone);
     }

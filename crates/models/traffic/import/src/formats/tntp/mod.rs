@@ -1,5 +1,6 @@
 //! TNTP, the format of the Transportation Networks for Research collection.
 
+mod columns;
 mod net;
 mod rows;
 mod units;
@@ -13,9 +14,10 @@ use serde_json::Value;
 use super::demand_tables;
 use super::input::{Folder, Input};
 use crate::demand::Demand;
+use crate::notes::{Notes, file_name};
 use crate::od_table::{OdTable, Zone};
 use crate::options::Options;
-use crate::problem::{Located, Notes, Place, Result};
+use crate::problem::{Located, Place, Result};
 use crate::roads::{Point, Roads};
 use net::Net;
 use rows::Rows;
@@ -23,17 +25,23 @@ use rows::Rows;
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {
     let named = |part: &str, ending: &str| folder.named(|name| name.contains(part) && name.ends_with(ending));
     let network = options.network.as_deref();
-    let net_path = folder.choose(network, named("net", "net.tntp"), "*_net.tntp", "--network", notes)?;
+    let networks = [named("net", "net.tntp"), named("_network_", ".tntp")].concat();
+    let net_path = folder.choose(network, networks, "*_net.tntp", "--network", notes)?;
     let tables = demand_tables::choose(folder, named("trips", ".tntp"), "*_trips.tntp", options, notes)?;
     let positions = match (named("node", ".tntp").first(), named("node", ".geojson").first()) {
         (Some(table), _) => read_node_table(table)?,
         (None, Some(geojson)) => read_geojson(geojson)?,
         (None, None) => HashMap::new(),
     };
-    let mut net = Net::read(&net_path)?;
+    [".tntp", ".geojson"]
+        .iter()
+        .flat_map(|ending| named("node", ending))
+        .for_each(|file| notes.mark_read(&file));
+    let mut net = Net::read(&net_path, notes)?;
     net.add_nodes(&positions, options.centroids, roads, notes)?;
     let units = units::settle(&mut net, &Place::whole(&net_path), options, roads, notes)?;
-    net.add_links(units, roads, notes)?;
+    let capacity_per = net.capacity_per(options, &Place::whole(&net_path), notes)?;
+    net.add_links(units, capacity_per, roads, notes)?;
     let unknown =
         |place: Place, id: &str| place.error(format!("zone {id} is not in the network"), "correct the zone");
     demand_tables::read(&tables, options, notes)?.into_trips(&Zone::for_each_node(roads), unknown)
@@ -62,7 +70,10 @@ pub fn read_trips(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result
         }
     }
     if let Some(declared) = file.declared("TOTAL OD FLOW").filter(|declared| (declared - total).abs() > 1.0) {
-        notes.remark(format!("{} declares {declared} trips, but holds {total:.1}", path.display()));
+        let name = file_name(path);
+        notes.guess(format!(
+            "{name} is taken to be whole, although it declares {declared} trips and holds {total:.1}"
+        ));
     }
     Ok(())
 }
@@ -73,7 +84,8 @@ fn read_node_table(path: &Path) -> Result<HashMap<u32, Point>> {
         match file.fields().collect::<Vec<_>>()[..] {
             [heading, ..] if positions.is_empty() && heading.starts_with(char::is_alphabetic) => {}
             [node, x, y, ..] => {
-                positions.insert(file.node_number(node)?, [file.number("x", x)?, file.number("y", y)?]);
+                let position = [file.number("x", x)?, file.number("y", y)?];
+                add_position(&mut positions, file.node_number(node)?, position, &file)?;
             }
             _ => return Err(file.error("this node has too few fields", "give its number, x and y")),
         }
@@ -93,5 +105,23 @@ fn read_geojson(path: &Path) -> Result<HashMap<u32, Point>> {
         let along = |axis: usize| input.number("a coordinate", &coordinates[axis].to_string()).ok();
         Some((number, [along(0)?, along(1)?]))
     };
-    Ok(collection["features"].as_array().into_iter().flatten().filter_map(point).collect())
+    let mut positions = HashMap::new();
+    for (node, position) in collection["features"].as_array().into_iter().flatten().filter_map(point) {
+        add_position(&mut positions, node, position, &Place::whole(path))?;
+    }
+    Ok(positions)
+}
+
+fn add_position(
+    positions: &mut HashMap<u32, Point>,
+    node: u32,
+    position: Point,
+    at: &impl Located,
+) -> Result<()> {
+    if positions.insert(node, position).is_some_and(|other| other != position) {
+        return Err(
+            at.error(format!("node {node} appears twice, in different places"), "give each node one place")
+        );
+    }
+    Ok(())
 }

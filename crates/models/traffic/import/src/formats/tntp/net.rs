@@ -3,11 +3,18 @@
 use std::collections::HashMap;
 use std::path::Path;
 
+use super::columns::{Columns, FIXED};
 use super::rows::Rows;
-use crate::options::Centroids;
-use crate::problem::{Located, Notes, Place, Result};
+use crate::checks::capacity;
+use crate::formats::table::{note_unused_columns, says_something};
+use crate::notes::{Kind, Notes};
+use crate::options::{CapacityPer, Centroids, Options};
+use crate::problem::{Located, Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Link, Node, Point, Roads};
 use crate::units::LengthUnit;
+
+/// The ways in which a header says that capacities are for one lane.
+const PER_LANE: [&str; 5] = ["per lane", "per_lane", "/lane", "/ln", "phpl"];
 
 pub struct Net {
     pub file: Rows,
@@ -23,6 +30,9 @@ pub struct NetRow {
     curve: Curve,
     /// Zero in most files.
     pub speed: f64,
+    lanes: Option<f64>,
+    /// The fields after the fixed ones.
+    rest: Vec<String>,
 }
 
 impl Located for NetRow {
@@ -49,7 +59,33 @@ impl NetRow {
                 _ => Curve::USUAL,
             },
             speed: rest.get(2).and_then(|speed| file.amount("the speed", speed).ok()).unwrap_or(0.0),
+            lanes: None,
+            rest: file.fields().skip(FIXED).map(String::from).collect(),
         })
+    }
+
+    fn capacity_and_lanes(&self, per: CapacityPer, notes: &mut Notes) -> (f64, f64) {
+        match (self.lanes, per) {
+            // A capacity of 1 only marks that the real one is folded into B.
+            (Some(lanes), CapacityPer::Lane) if self.capacity != 1.0 => (self.capacity * lanes, lanes),
+            (Some(lanes), _) => (self.capacity, lanes),
+            (None, CapacityPer::Lane) => {
+                notes.tally(
+                    Kind::Guess,
+                    "links with a lane's capacity and no count of lanes, given one",
+                    self,
+                );
+                (self.capacity, 1.0)
+            }
+            (None, CapacityPer::Link) => {
+                notes.tally(
+                    Kind::Guess,
+                    "links without a count of lanes, given one for each 1800 vehicles an hour",
+                    self,
+                );
+                (self.capacity, (self.capacity / LANE_CAPACITY).round().max(1.0))
+            }
+        }
     }
 
     pub fn nodes(&self, roads: &Roads) -> [usize; 2] {
@@ -58,19 +94,46 @@ impl NetRow {
 }
 
 impl Net {
-    pub fn read(path: &Path) -> Result<Self> {
+    pub fn read(path: &Path, notes: &mut Notes) -> Result<Self> {
         let (mut file, mut rows) = (Rows::open(path)?, Vec::new());
         while file.advance()? {
             rows.push(NetRow::read(&file)?);
         }
+        let count = rows.iter().map(|row| FIXED + row.rest.len()).max().unwrap_or(FIXED);
+        let columns = Columns::find(&file.headers, count, Place::whole(path))?;
+        for row in &mut rows {
+            let lanes = columns.lanes().and_then(|at| row.rest.get(at));
+            let lanes = lanes.map(|text| row.amount("the count of lanes", text)).transpose()?;
+            row.lanes = lanes.filter(|&lanes| lanes > 0.0);
+        }
+        let filled = |at: usize| {
+            rows.iter().filter(|row| row.rest.get(at).is_some_and(|text| says_something(text))).count()
+        };
+        note_unused_columns(
+            path,
+            columns.unused().map(|(at, name)| (name.as_str(), filled(at) as u64)),
+            notes,
+        );
+        for key in ["TOLL FACTOR", "DISTANCE FACTOR"]
+            .into_iter()
+            .filter(|key| file.declared(key).is_some_and(|factor| factor != 0.0))
+        {
+            notes.unused(format!("<{key}>, since drivers weigh nothing but time"));
+        }
         // Parallel links are named in this order.
         rows.sort_by_key(|row| {
-            (row.ends, [row.time, row.length, row.capacity, row.curve.b].map(f64::to_bits))
+            (
+                row.ends,
+                [row.time, row.length, row.capacity, row.curve.b, row.lanes.unwrap_or(0.0)].map(f64::to_bits),
+            )
         });
         match file.declared("NUMBER OF LINKS") {
             Some(declared) if declared > rows.len() as f64 => {
                 let problem = format!("the file ends after {} of its {declared} links", rows.len());
-                Err(file.error(problem, "add the rest, or correct <NUMBER OF LINKS>"))
+                Err(file.error(
+                    problem,
+                    "copy the file again; correct <NUMBER OF LINKS> only if links were taken out on purpose",
+                ))
             }
             _ => Ok(Self { file, rows }),
         }
@@ -86,10 +149,23 @@ impl Net {
         // A zone without links still exists, so that its trips are listed as having no route.
         let plausible = (2 * self.rows.len() + 10_000) as f64;
         let zones = self.file.declared("NUMBER OF ZONES").unwrap_or(0.0).min(plausible) as u32;
-        let first_through = match centroids {
-            None => self.file.declared("FIRST THRU NODE").unwrap_or(0.0) as u32,
-            Some(Centroids::Zones) => zones + 1,
-            Some(Centroids::None) => 0,
+        let first_through = match (centroids, self.file.declared("FIRST THRU NODE")) {
+            (None, Some(first)) => first as u32,
+            (None, None) => {
+                notes.guess(
+                    "routes may pass through zones, since there is no <FIRST THRU NODE> (--centroids)",
+                );
+                0
+            }
+            (Some(Centroids::Zones), _) => zones + 1,
+            (Some(Centroids::None), first) => {
+                if first.is_some_and(|first| first > 1.0) {
+                    notes.unused(
+                        "<FIRST THRU NODE>, so routes may take short cuts through zones (--centroids)",
+                    );
+                }
+                0
+            }
         };
         let mut numbers: Vec<u32> = (1..=zones).chain(self.rows.iter().flat_map(|row| row.ends)).collect();
         numbers.sort_unstable();
@@ -105,15 +181,30 @@ impl Net {
         Ok(())
     }
 
+    /// The format's capacities are the whole link's, but those that come with a column of lanes may not be.
+    pub fn capacity_per(&self, options: &Options, place: &Place, notes: &mut Notes) -> Result<CapacityPer> {
+        let stated =
+            PER_LANE.iter().any(|words| self.file.headers.contains(words)).then_some(CapacityPer::Lane);
+        if let Some(per) = options.capacity_per.or(stated) {
+            return Ok(per);
+        }
+        let links = self.rows.iter().filter_map(|row| Some((row.capacity, row.lanes?)));
+        let per = capacity::likely_per(links, options.capacity_scale, place, notes)?;
+        per.iter().for_each(|&per| capacity::note_guess(per, notes));
+        Ok(per.unwrap_or(CapacityPer::Link))
+    }
+
     pub fn add_links(
         &self,
         (length, seconds): (LengthUnit, f64),
+        capacity_per: CapacityPer,
         roads: &mut Roads,
         notes: &mut Notes,
     ) -> Result<()> {
         for parallel in self.rows.chunk_by(|a, b| a.ends == b.ends) {
             for (row, count) in parallel.iter().zip(1..) {
                 let ([tail, head], [from, to]) = (row.ends, row.nodes(roads));
+                let (capacity, lanes) = row.capacity_and_lanes(capacity_per, notes);
                 let link = Link {
                     street: String::new(),
                     signal: None,
@@ -123,8 +214,8 @@ impl Net {
                     to,
                     length_m: row.length * length.metres(),
                     free_flow_s: row.time * seconds,
-                    capacity: row.capacity,
-                    lanes: (row.capacity / LANE_CAPACITY).round().max(1.0),
+                    capacity,
+                    lanes,
                     curve: row.curve,
                     shape: Vec::new(),
                 };

@@ -10,7 +10,7 @@ use crate::problem::{Located, Place, Result};
 pub struct Rows {
     input: Input,
     metadata: HashMap<String, String>,
-    /// The comments and the original header, in lower case. They may name the units.
+    /// The comments and the original header, in lower case and a line each. They may name the units.
     pub headers: String,
 }
 
@@ -23,7 +23,7 @@ impl Rows {
         while self.input.advance()? {
             let text = self.input.text();
             if let Some((_, comment)) = text.split_once('~') {
-                self.headers += &comment.to_lowercase();
+                self.headers += &(comment.to_lowercase() + "\n");
             }
             if let Some((key, value)) = text.strip_prefix('<').and_then(|text| text.split_once('>')) {
                 self.metadata.insert(key.to_uppercase(), value.trim().into());

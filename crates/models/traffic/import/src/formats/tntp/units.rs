@@ -3,17 +3,20 @@
 use clap::ValueEnum;
 
 use super::net::{Net, NetRow};
+use crate::caveats::Unit;
 use crate::checks::map::{MapScale, Weight};
-use crate::checks::readings::Readings;
+use crate::checks::readings::{MOST_USUAL, Readings};
 use crate::checks::speed::{USUAL_KPH, expected_kph};
 use crate::checks::{Check, Sample};
+use crate::notes::Notes;
 use crate::options::Options;
-use crate::problem::{Notes, Place, Result};
+use crate::problem::{Place, Result};
 use crate::roads::{Roads, roads_among};
 use crate::units::{LengthUnit, TimeUnit};
 
 /// Times are taken for hours or seconds only if the median speed is then this close to the expected one.
 const CLOSE_FACTOR: f64 = 2.2;
+const LIKELY_SPEEDS: &str = "that gives the likeliest speeds";
 const LONG_LINK_FEET: f64 = 700.0;
 /// Real speeds do not differ so much, among the middle four fifths of the links.
 const ERRATIC_SPREAD: f64 = 10.0;
@@ -36,7 +39,7 @@ pub fn settle(
     // Several published networks merely repeat their times as lengths.
     let has_lengths = rows.iter().any(|row| row.length != row.time);
     if !has_lengths {
-        notes.remark("every length equals its link's time, so distances are only nominal");
+        notes.guess("every length equals its link's time, so distances and speeds are not real ones");
     }
     let measured: Vec<_> = rows.iter().map(|row| (row.nodes(roads), row.length)).collect();
     let map = MapScale::measure(roads, &measured).filter(|_| has_lengths);
@@ -44,18 +47,16 @@ pub fn settle(
 
     map.iter().for_each(|map| map.narrow(&[Weight::Proof], &mut readings));
     lengths.iter().for_each(|lengths| readings.keep_usual_lengths(lengths));
-    readings.keep("the header", |length, _| Some(length) == stated.0);
+    readings.keep("the header says so", |length, _| Some(length) == stated.0);
     map.iter().for_each(|map| map.narrow(&[Weight::Likely], &mut readings));
     if let Some((lengths, speeds)) = lengths.zip(Sample::of(rows.iter().map(|row| row.length / row.time))) {
         let medians = Medians { length: lengths.median(), speed: speeds.median() };
         medians.narrow(&mut readings, stated.1, place, notes)?;
     }
-    readings.keep("custom", |_, time| time == TimeUnit::MINUTES);
-    readings.keep_best("custom", |_, _| 0.0);
+    readings.keep(MOST_USUAL, |_, time| time == TimeUnit::MINUTES);
+    readings.keep_best(MOST_USUAL, |_, _| 0.0);
 
-    let stated =
-        (stated.0, stated.1.or((readings.first().1 == TimeUnit::MINUTES).then_some(TimeUnit::MINUTES)));
-    readings.explain(stated, ("times", "--time-unit"), TimeUnit::name, notes);
+    readings.explain(stated, ("times", Unit::Time), TimeUnit::name, [true; 2], notes);
     let (length, time) = readings.first();
     map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
     Ok((length, time.seconds))
@@ -94,9 +95,9 @@ impl Medians {
                 && (length_settled || length != LengthUnit::Feet || self.length > LONG_LINK_FEET)
         };
         let found = time_given
-            || readings.keep("the speeds", |length, time| Some(time) == stated && usual(length, time))
-            || readings.keep("the speeds", |length, time| time == TimeUnit::MINUTES && usual(length, time))
-            || (readings.keep("the speeds", close) && readings.settled()[1]);
+            || readings.keep(LIKELY_SPEEDS, |length, time| Some(time) == stated && usual(length, time))
+            || readings.keep(LIKELY_SPEEDS, |length, time| time == TimeUnit::MINUTES && usual(length, time))
+            || (readings.keep(LIKELY_SPEEDS, close) && readings.settled()[1]);
         if !found {
             let (length, _) = readings.first();
             let [minutes, seconds, hours] =
@@ -106,12 +107,11 @@ impl Medians {
                  {minutes:.1} km/h if they are minutes, {seconds:.0} if seconds and {hours:.2} if hours",
                 length.name()
             );
-            let fix =
-                format!("give the seconds in one unit; --time-unit {:.3} makes it 45 km/h", seconds / 45.0);
+            let fix = "ask the files' source what the unit is, and give it as --time-unit, by name or as a number of seconds";
             notes.doubt(Check::Speeds, place.clone().error(problem, fix))?;
-            readings.keep("custom", |_, time| time == TimeUnit::MINUTES);
+            readings.keep(MOST_USUAL, |_, time| time == TimeUnit::MINUTES);
         }
-        readings.keep_best("the speeds", |length, time| self.misfit(length, time));
+        readings.keep_best(LIKELY_SPEEDS, |length, time| self.misfit(length, time));
         Ok(())
     }
 }
@@ -129,7 +129,7 @@ fn take_times_from_speeds(net: &mut Net, notes: &mut Notes) -> Option<TimeUnit> 
     for row in &mut net.rows {
         row.time = row.length / if row.speed > 0.0 { row.speed } else { given.median() };
     }
-    notes.remark(
+    notes.guess(
         "the times do not go with the lengths, so they are made from the column of speeds (--time-unit)",
     );
     Some(TimeUnit::HOURS)

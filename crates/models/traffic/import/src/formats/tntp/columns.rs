@@ -1,0 +1,55 @@
+//! The columns of the file of links. The first eight are the same everywhere, and only a heading names the rest.
+
+use crate::problem::{Place, Result};
+
+/// Tail, head, capacity, length, time, B, power and speed.
+pub const FIXED: usize = 8;
+const USUAL_REST: [&str; 2] = ["toll", "link_type"];
+
+/// The names of the columns after the fixed ones.
+pub struct Columns(Vec<String>);
+
+impl Columns {
+    /// `comments` are the file's, in lower case, and `count` is the number of fields in a row.
+    pub fn find(comments: &str, count: usize, place: Place) -> Result<Self> {
+        let is_heading = |names: &Vec<String>| {
+            names.len() == count
+                && names.iter().any(|name| name.starts_with("cap") || name.starts_with("len"))
+        };
+        let Some(mut names) = comments.lines().rev().flat_map(readings).find(is_heading) else {
+            let name = |at: usize| {
+                USUAL_REST.get(at - FIXED).map_or_else(|| format!("number {}", at + 1), |&name| name.into())
+            };
+            return Ok(Self((FIXED..count).map(name).collect()));
+        };
+        for (start, usual) in [("cap", 2), ("len", 3)] {
+            if let Some(at) = names.iter().position(|name| name.starts_with(start)).filter(|&at| at != usual)
+            {
+                let problem = format!("the heading has `{}` as column {}", names[at], at + 1);
+                return Err(
+                    place.error(problem, "put tail, head, capacity, length and time first, in that order")
+                );
+            }
+        }
+        Ok(Self(names.split_off(FIXED.min(count))))
+    }
+
+    pub fn lanes(&self) -> Option<usize> {
+        let counts_lanes = |name: &String| name.contains("lanes") || name == "lane";
+        self.0.iter().position(counts_lanes)
+    }
+
+    /// Each position among the rest that the import does not read, with its name. A link's type only describes it.
+    pub fn unused(&self) -> impl Iterator<Item = (usize, &String)> {
+        self.0.iter().enumerate().filter(|&(at, name)| Some(at) != self.lanes() && !name.contains("type"))
+    }
+}
+
+/// A heading's names, without their units, as tabs divide it and as any space does.
+fn readings(line: &str) -> [Vec<String>; 2] {
+    let outside_brackets = String::from_iter(line.split(['(', ')']).step_by(2)).replace(';', "");
+    let names = |parts: Vec<&str>| {
+        parts.into_iter().map(str::trim).filter(|name| !name.is_empty()).map(String::from).collect()
+    };
+    [names(outside_brackets.split('\t').collect()), names(outside_brackets.split_whitespace().collect())]
+}

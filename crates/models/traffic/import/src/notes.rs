@@ -1,0 +1,115 @@
+//! What an import tells its user besides errors, so that no guess, repair or omission is silent.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use crate::caveats::{Caveats, Guess, Unit};
+use crate::checks::Check;
+use crate::problem::{InputError, Located, Place, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// The files leave it open, and the results depend on it.
+    Guess,
+    /// The files give it, it bears on traffic, and the model does without it.
+    Unused,
+    /// It casts no doubt on the results, so only the import says it.
+    Remark,
+}
+
+#[derive(Debug, Default)]
+pub struct Notes {
+    accepted: Vec<Check>,
+    remarks: Vec<String>,
+    caveats: Caveats,
+    tallies: Vec<Tally>,
+    files_read: BTreeSet<PathBuf>,
+}
+
+#[derive(Debug)]
+struct Tally {
+    kind: Kind,
+    what: &'static str,
+    count: u64,
+    first: Place,
+}
+
+impl Notes {
+    pub fn new(accepted: &[Check]) -> Self {
+        Self { accepted: accepted.into(), ..Self::default() }
+    }
+
+    /// A check has failed. That stops the import unless the user accepts it by name. No other option excuses it,
+    /// since an option that was meant to cure it has evidently not done so.
+    pub fn doubt(&mut self, check: Check, mut error: InputError) -> Result<()> {
+        let name = format!("{check:?}").to_lowercase();
+        if self.accepted.contains(&check) {
+            self.guess(format!(
+                "the files fail a check, and may be nonsense: {} (--accept {name})",
+                error.problem
+            ));
+            return Ok(());
+        }
+        error.fix += &format!(
+            ". If you are sure that the files mean this, --accept {name} takes them as they are, and every result \
+             will warn of it"
+        );
+        Err(error)
+    }
+
+    pub fn remark(&mut self, text: impl ToString) {
+        self.remarks.push(text.to_string());
+    }
+
+    pub fn guess(&mut self, text: impl ToString) {
+        self.caveats.guesses.push(Guess { text: text.to_string(), unit: None });
+    }
+
+    /// A project in absolute units is refused until the user confirms such a guess.
+    pub fn guess_unit(&mut self, unit: Unit, name: &str, text: impl ToString) {
+        let text = format!("{} ({})", text.to_string(), unit.option());
+        self.caveats.guesses.push(Guess { text, unit: Some((unit, name.into())) });
+    }
+
+    pub fn unused(&mut self, text: impl ToString) {
+        self.caveats.unused.push(text.to_string());
+    }
+
+    /// Counts one more case of a quirk, and remembers where one was.
+    pub fn tally(&mut self, kind: Kind, what: &'static str, at: &impl Located) {
+        match self.tallies.iter_mut().find(|tally| tally.what == what) {
+            Some(tally) => tally.count += 1,
+            None => self.tallies.push(Tally { kind, what, count: 1, first: at.place() }),
+        }
+    }
+
+    /// The files of the folder that are never named here are listed as unused.
+    pub fn mark_read(&mut self, file: &Path) {
+        self.files_read.extend(file.canonicalize());
+    }
+
+    pub fn has_read(&self, file: &Path) -> bool {
+        file.canonicalize().is_ok_and(|file| self.files_read.contains(&file))
+    }
+
+    /// The remarks, and the rest.
+    pub fn finish(mut self) -> (Vec<String>, Caveats) {
+        for Tally { kind, what, count, first } in std::mem::take(&mut self.tallies) {
+            let first = Place { path: file_name(&first.path).into(), ..first };
+            let text = format!("{what}: {count} (such as {first})");
+            match kind {
+                Kind::Guess => self.guess(text),
+                Kind::Unused => self.unused(text),
+                Kind::Remark => self.remark(text),
+            }
+        }
+        // A wrong unit does the most harm, so those come first.
+        self.caveats.guesses.sort_by_key(|guess| guess.unit.is_none());
+        (self.remarks, self.caveats)
+    }
+}
+
+/// Notes are read far from the folder that was imported, so they name files without it.
+pub fn file_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into()
+}
