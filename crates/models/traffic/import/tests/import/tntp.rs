@@ -74,11 +74,21 @@ fn motorway(capacity_heading: &str, capacity: u32) -> Files {
         .with("coast_trips.tntp", "Origin 1\n2 : 1;\n")
 }
 
+fn with_usual_heading(files: Files) -> Files {
+    files.edit(
+        "coast_network_2020.tntp",
+        "\n1 2",
+        "\n~ tail head capacity length time b power speed toll type\n1 2",
+    )
+}
+
 #[test]
 fn a_column_of_lanes_is_read_and_multiplies_a_lanes_capacity() {
     for (files, arguments, expected, is_guess) in [
         (motorway("capacity (per lane)", 1800), &[][..], ",9000.0,5.0,", false),
         (motorway("capacity", 1800), &[], ",9000.0,5.0,", true),
+        (motorway("capacity (per lane)", 8000), &[], ",8000.0,5.0,", true),
+        (with_usual_heading(motorway("capacity (per lane)", 1800)), &[], ",9000.0,5.0,", false),
         (motorway("capacity", 8000), &[], ",8000.0,5.0,", true),
         (motorway("capacity (per lane)", 1800), &["--capacity-per", "link"], ",1800.0,5.0,", false),
     ] {
@@ -93,4 +103,6 @@ fn a_column_of_lanes_is_read_and_multiplies_a_lanes_capacity() {
 fn columns_in_another_order_are_refused() {
     let files = corridor().edit("Corridor_net.tntp", "capacity length (miles)", "length (miles) capacity");
     assert!(files.try_import(&[]).err().unwrap().problem.contains("`capacity` as column 4"));
+    let files = corridor().edit("Corridor_net.tntp", "b power", "lanes power");
+    assert!(files.try_import(&[]).err().unwrap().problem.contains("column of lanes"));
 }

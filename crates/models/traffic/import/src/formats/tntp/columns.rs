@@ -16,7 +16,9 @@ impl Columns {
             names.len() == count
                 && names.iter().any(|name| name.starts_with("cap") || name.starts_with("len"))
         };
-        let Some(mut names) = comments.lines().rev().flat_map(readings).find(is_heading) else {
+        // Many files have their source's heading and then a standard one, which knows nothing of lanes.
+        let headings = comments.lines().flat_map(readings).filter(is_heading);
+        let Some(mut names) = headings.max_by_key(|names| names.iter().any(|name| counts_lanes(name))) else {
             let name = |at: usize| {
                 USUAL_REST.get(at - FIXED).map_or_else(|| format!("number {}", at + 1), |&name| name.into())
             };
@@ -31,18 +33,27 @@ impl Columns {
                 );
             }
         }
+        if names.iter().take(FIXED).any(|name| counts_lanes(name)) {
+            let fix = "move it after tail, head, capacity, length, time, B, power and speed";
+            return Err(
+                place.error("the column of lanes is among the first eight, whose meaning is fixed", fix)
+            );
+        }
         Ok(Self(names.split_off(FIXED.min(count))))
     }
 
     pub fn lanes(&self) -> Option<usize> {
-        let counts_lanes = |name: &String| name.contains("lanes") || name == "lane";
-        self.0.iter().position(counts_lanes)
+        self.0.iter().position(|name| counts_lanes(name))
     }
 
     /// Each position among the rest that the import does not read, with its name. A link's type only describes it.
     pub fn unused(&self) -> impl Iterator<Item = (usize, &String)> {
         self.0.iter().enumerate().filter(|&(at, name)| Some(at) != self.lanes() && !name.contains("type"))
     }
+}
+
+fn counts_lanes(name: &str) -> bool {
+    name.contains("lanes") || name == "lane"
 }
 
 /// A heading's names, without their units, as tabs divide it and as any space does.

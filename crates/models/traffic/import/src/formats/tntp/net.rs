@@ -31,7 +31,8 @@ pub struct NetRow {
     /// Zero in most files.
     pub speed: f64,
     lanes: Option<f64>,
-    /// The fields after the fixed ones.
+    /// How many fields it has, and those after the fixed ones.
+    fields: usize,
     rest: Vec<String>,
 }
 
@@ -60,6 +61,7 @@ impl NetRow {
             },
             speed: rest.get(2).and_then(|speed| file.amount("the speed", speed).ok()).unwrap_or(0.0),
             lanes: None,
+            fields: file.fields().count(),
             rest: file.fields().skip(FIXED).map(String::from).collect(),
         })
     }
@@ -99,8 +101,11 @@ impl Net {
         while file.advance()? {
             rows.push(NetRow::read(&file)?);
         }
-        let count = rows.iter().map(|row| FIXED + row.rest.len()).max().unwrap_or(FIXED);
+        let count = rows.iter().map(|row| row.fields).max().unwrap_or(0);
         let columns = Columns::find(&file.headers, count, Place::whole(path))?;
+        if columns.lanes().is_none() && file.headers.contains("lanes") {
+            notes.unused("the lanes that the header speaks of, since no heading has a name for each column");
+        }
         for row in &mut rows {
             let lanes = columns.lanes().and_then(|at| row.rest.get(at));
             let lanes = lanes.map(|text| row.amount("the count of lanes", text)).transpose()?;
@@ -183,15 +188,19 @@ impl Net {
 
     /// The format's capacities are the whole link's, but those that come with a column of lanes may not be.
     pub fn capacity_per(&self, options: &Options, place: &Place, notes: &mut Notes) -> Result<CapacityPer> {
-        let stated =
-            PER_LANE.iter().any(|words| self.file.headers.contains(words)).then_some(CapacityPer::Lane);
-        if let Some(per) = options.capacity_per.or(stated) {
+        if let Some(per) = options.capacity_per {
             return Ok(per);
         }
+        let is_stated = PER_LANE.iter().any(|words| self.file.headers.contains(words));
+        let stated = if is_stated { CapacityPer::Lane } else { CapacityPer::Link };
         let links = self.rows.iter().filter_map(|row| Some((row.capacity, row.lanes?)));
-        let per = capacity::likely_per(links, options.capacity_scale, place, notes)?;
-        per.iter().for_each(|&per| capacity::note_guess(per, notes));
-        Ok(per.unwrap_or(CapacityPer::Link))
+        let Some(per) = capacity::likely_per(links, options.capacity_scale, place, notes)? else {
+            return Ok(stated);
+        };
+        if !(is_stated && per == stated) {
+            capacity::note_guess(per, notes);
+        }
+        Ok(per)
     }
 
     pub fn add_links(
