@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::Disk;
@@ -41,6 +42,8 @@ struct State {
     removed: Vec<String>,
     /// Durable files that a fault took away, and the cluster's epoch at the time.
     lost: BTreeMap<String, u64>,
+    /// For some of those, when the agent that had counted on them ended.
+    exposed_at: BTreeMap<String, Duration>,
 }
 
 impl FakeDisk {
@@ -61,6 +64,16 @@ impl FakeDisk {
             .lost
             .get(name)
             .is_some_and(|&then| then >= epoch && (then != UNNOTICED || self.has_unnoticed_rot(name)))
+    }
+
+    /// Called whenever the agent is down. Its silence, or its successor, tells the cluster not to count on what is gone.
+    pub fn expose_losses(&mut self, now: Duration) {
+        let State { lost, exposed_at, .. } = self.0.get_mut();
+        lost.keys().for_each(|name| _ = exposed_at.entry(name.clone()).or_insert(now));
+    }
+
+    pub fn loss_exposed_at(&self, name: &str) -> Option<Duration> {
+        self.0.borrow().exposed_at.get(name).copied()
     }
 
     pub fn take_removed(&mut self) -> Vec<String> {
@@ -155,6 +168,7 @@ impl FakeDisk {
                 && !state.files.get(&name).is_some_and(File::has_unnoticed_rot)
                 && !state.files.get(&name).is_some_and(File::is_durable)
             {
+                state.exposed_at.remove(&name);
                 state.lost.insert(name, epoch);
             }
         }

@@ -104,6 +104,7 @@ pub enum Mark {
     /// A machine had workers of two runs.
     RunsOverlap,
     Deleted,
+    DeletionRefused,
     /// A machine that was away, or had an old disk, removed a run after its deletion was acknowledged.
     DeletedLate,
     DeadlyRunStopped,

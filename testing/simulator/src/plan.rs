@@ -104,6 +104,8 @@ pub enum Fault {
     OtherRun,
     /// An agent is restarted on a build that no other runs, and later on the usual one.
     OtherBuild,
+    /// Two agents are, on the same one, so that they have enough disks for a run of their own. It is never drawn.
+    OtherBuildOnTwo,
     /// The record is of a version that no agent reads, until the operator puts the old one back or deletes it.
     UnknownRecord,
     /// A machine is down for a minute, or until a blackout.

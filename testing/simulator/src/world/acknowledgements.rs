@@ -5,20 +5,27 @@ use tidewarp_protocol::{Command, NoAnswer, Record, RunList};
 
 use super::World;
 use super::machine::Machine;
+use super::stops::SETTLING;
 
 impl World<'_> {
-    /// A copy that a fault has taken since it was written still counts, since the system cannot know of that.
+    /// Whether a file is on the machine, or was lost so lately or so quietly that the coordinator cannot know. It must know
+    /// of a loss from before the inventory of this epoch, and must soon notice that an agent has ended.
+    pub(super) fn counts_as_copy(&self, machine: &Machine, name: &str, epoch: u64) -> bool {
+        let is_hidden = machine.disk.loss_exposed_at(name).is_none_or(|then| self.now < then + SETTLING);
+        machine.disk.holds(name) || (machine.disk.has_lost(name, epoch) && is_hidden)
+    }
+
     pub(super) fn check_acknowledgement(&mut self, command: &Command) {
         let run = match *command {
             Command::Submit { history, .. } => history.run,
             Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
             Command::Delete { .. } => unreachable!("a deletion is checked apart"),
         };
+        let opened = self.checker.manifests_of(run).map(|it| self.checker.epochs_up_to(it.id.epoch));
+        let inventory = opened.max().unwrap_or(0);
         let shows_command = |machine: &&Machine| {
-            let was_kept = |manifest: &&Manifest| {
-                let name = manifest_name(run, manifest.id);
-                machine.disk.holds(&name) || machine.disk.has_lost(&name, 0)
-            };
+            let was_kept =
+                |it: &&Manifest| self.counts_as_copy(machine, &manifest_name(run, it.id), inventory);
             let kept = self.checker.manifests_of(run).filter(was_kept);
             let latest = kept.max_by_key(|it| (self.checker.epochs_up_to(it.id.epoch), it.id.sequence));
             latest.is_some_and(|it| {

@@ -62,6 +62,9 @@ impl World<'_> {
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
         self.machines[id].tidied.extend(removed);
+        if self.deletions.has_begun() {
+            self.check_tombstones(id);
+        }
         self.read_logs(id);
         result
     }

@@ -12,8 +12,8 @@ use crate::Mark;
 const USUAL_BUILD: u64 = 1;
 
 impl Machine {
-    pub fn installed_build(&self, id: MachineId, now: Duration) -> u64 {
-        if now < self.other_build_until { USUAL_BUILD + 1 + id as u64 } else { USUAL_BUILD }
+    pub fn installed_build(&self, now: Duration) -> u64 {
+        if now < self.other_build_until { self.other_build } else { USUAL_BUILD }
     }
 
     pub fn runs_other_build(&self) -> bool {
@@ -22,11 +22,14 @@ impl Machine {
 }
 
 impl World<'_> {
-    /// It restarts at once. If it was the coordinator, the record then lets it take office unopposed.
-    pub(super) fn start_other_build(&mut self, id: MachineId, until: Duration) {
-        let machine = &mut self.machines[id];
-        machine.other_build_until = machine.other_build_until.max(until);
-        self.bring_down(id, self.now, true);
+    /// They restart at once, on a build of their own. If one was the coordinator, the record lets it take office unopposed.
+    pub(super) fn start_other_build(&mut self, ids: &[MachineId], until: Duration) {
+        for &id in ids {
+            let machine = &mut self.machines[id];
+            machine.other_build = USUAL_BUILD + 1 + ids[0] as u64;
+            machine.other_build_until = machine.other_build_until.max(until);
+            self.bring_down(id, self.now, true);
+        }
     }
 
     /// What becomes of a message between two builds.
@@ -46,15 +49,17 @@ impl World<'_> {
                 self.bring_down(life.machine, self.now, true);
             } else if coordinator == Some(life.machine) {
                 self.mark(Mark::OtherBuildInOffice);
-                assert!(!self.should_have_taken_office(), "one agent of another build shuts out the rest");
+                assert!(!self.should_have_taken_office(), "a minority on another build shuts out the rest");
             }
         }
     }
 
-    /// Whether the usual build surely has more of the listed hosts than one agent of another.
+    /// Whether the usual build surely has more of the listed hosts than any other.
     pub(super) fn is_usual_build_ahead(&self) -> bool {
-        self.machines[..self.plan.cluster.machines].iter().filter(|machine| self.is_sound(machine)).count()
-            >= 2
+        let hosts = &self.machines[..self.plan.cluster.machines];
+        let others = || hosts.iter().filter(|it| it.runs_other_build()).map(|it| it.other_build);
+        let rival = others().map(|build| others().filter(|&it| it == build).count()).max().unwrap_or(1);
+        hosts.iter().filter(|machine| self.is_sound(machine)).count() > rival
     }
 
     fn should_have_taken_office(&self) -> bool {

@@ -164,6 +164,7 @@ impl World<'_> {
             record.deleted.keys().all(|run| self.deletions.asked.contains(run)),
             "a run was deleted unasked"
         );
+        self.deletions.recorded.extend(record.deleted.keys());
         let started =
             record.runs.iter().filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued());
         assert!(

@@ -1,11 +1,11 @@
 //! A user who deletes runs, and what that is owed: the deletion is on the disks when it is acknowledged, the run does not
-//! come back, and in the end no machine has any of its files.
+//! come back, and in the end no machine has any of its files. One that is refused leaves no trace.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Disk, RunId, Tombstone};
-use tidewarp_protocol::{AgentInput, Command, Record, Refusal, RunList};
+use tidewarp_protocol::{AgentInput, Census, Command, Record, Refusal, RunList};
 
 use super::machine::{Machine, MachineId};
 use super::{RUN, World};
@@ -19,12 +19,21 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
 pub struct Deletions {
     /// Only these runs may lose files that nothing replaces, or leave the record.
     pub asked: BTreeSet<RunId>,
-    /// By request.
-    sent: Vec<RunId>,
+    /// Those that some record has held. Only they may have a tombstone on any disk.
+    pub recorded: BTreeSet<RunId>,
+    requests: u64,
+    /// By request, until that is answered.
+    in_flight: BTreeMap<u64, RunId>,
     /// When each is to be sent again.
     unanswered: BTreeMap<RunId, Duration>,
     /// In order.
     pub acknowledged: Vec<RunId>,
+}
+
+impl Deletions {
+    pub fn has_begun(&self) -> bool {
+        self.requests > 0
+    }
 }
 
 impl World<'_> {
@@ -40,20 +49,21 @@ impl World<'_> {
     pub(super) fn review_deletions(&mut self) {
         let due = self.deletions.unanswered.iter().find(|&(_, &due)| self.now >= due).map(|(&run, _)| run);
         let Some((run, life)) = due.and_then(|run| Some((run, self.find_coordinator()?))) else { return };
-        let request = DELETION_REQUEST + self.deletions.sent.len() as u64;
-        self.deletions.sent.push(run);
+        let request = DELETION_REQUEST + self.deletions.requests;
+        self.deletions.requests += 1;
+        self.deletions.asked.insert(run);
+        self.deletions.in_flight.insert(request, run);
         self.deletions.unanswered.insert(run, self.now + RESEND_INTERVAL);
         self.narrate(format_args!("request {request} to m{}: delete {run}", life.machine));
         self.tell(Duration::ZERO, life, AgentInput::Command { request, command: Command::Delete { run } });
     }
 
     pub(super) fn hear_of_deletion(&mut self, request: u64, result: &Result<(), Refusal>) {
-        let run = self.deletions.sent[(request - DELETION_REQUEST) as usize];
+        let run = self.deletions.in_flight.remove(&request).expect("a request is answered once");
         match result {
             Ok(()) => {
                 let name = self.tombstone_name(run);
-                let has_kept =
-                    |machine: &&Machine| machine.disk.holds(&name) || machine.disk.has_lost(&name, 0);
+                let has_kept = |machine: &&Machine| self.counts_as_copy(machine, &name, 0);
                 let copies = self.machines.iter().filter(has_kept).count();
                 assert!(
                     copies >= self.plan.settings.copies as usize,
@@ -62,19 +72,37 @@ impl World<'_> {
                 self.deletions.acknowledged.push(run);
                 self.mark(Mark::Deleted);
             }
-            // An earlier request whose answer was lost may have been carried out.
-            Err(Refusal::Unfinished(_))
-                if self.deletions.sent.iter().filter(|&&it| it == run).count() == 1 =>
-            {
-                self.deletions.asked.remove(&run);
+            // A request that is still on its way may yet be carried out, and one that a lost record held may have been.
+            Err(Refusal::Unfinished(_) | Refusal::UnknownRun(_)) => {
+                let Deletions { asked, recorded, in_flight, .. } = &mut self.deletions;
+                if !recorded.contains(&run) && !in_flight.values().any(|&other| other == run) {
+                    asked.remove(&run);
+                    self.mark(Mark::DeletionRefused);
+                }
             }
-            Err(Refusal::Unfinished(_) | Refusal::UnknownRun(_)) => {}
-            // The run may be on a host that will never be heard.
-            Err(Refusal::NotYet(_)) if self.is_settled() => {}
+            Err(Refusal::NotYet(_)) if self.is_settled() && self.awaits_destroyed_host(run) => {}
             Err(Refusal::NotYet(_) | Refusal::NotCoordinator) => return,
             Err(refusal) => panic!("a deletion was refused: {refusal}"),
         }
         self.deletions.unanswered.remove(&run);
+    }
+
+    /// Whether the run may be on a host that will never be heard, so that its deletion can never begin.
+    fn awaits_destroyed_host(&self, run: RunId) -> bool {
+        self.register.record.as_ref().is_some_and(|record| {
+            let is_incomplete =
+                matches!(&record.census, Census::Incomplete { unheard } if !unheard.is_empty());
+            is_incomplete && record.entry(run).is_none() && !record.deleted.contains_key(&run)
+        })
+    }
+
+    /// A coordinator that has been replaced, or dies next, must not leave a deletion half done that its successor refuses.
+    pub(super) fn check_tombstones(&self, machine: MachineId) {
+        for name in self.machines[machine].disk.list().unwrap_or_default() {
+            let is_allowed =
+                Tombstone::parse(&name).is_none_or(|it| self.deletions.recorded.contains(&it.run));
+            assert!(is_allowed, "m{machine} has {name}, though no record has held that deletion");
+        }
     }
 
     /// Each acknowledged deletion, with each machine that has its tombstone now.
@@ -104,7 +132,9 @@ impl World<'_> {
                 && self.owed_a_hearing(record).any(|machine| machine.address == holder.address);
             assert!(
                 !is_witness || list.unheard.contains(&holder.address),
-                "run {run} was deleted, and has come back"
+                "run {run} was deleted, and has come back, though {} has its tombstone: {:?}",
+                holder.address,
+                record.census
             );
         }
     }

@@ -180,7 +180,12 @@ impl World<'_> {
                 worker.into_iter().for_each(|pid| self.kill_worker(pid));
             }
             Fault::KilledAgent => self.bring_down(victim, until, true),
-            Fault::OtherBuild => self.start_other_build(victim, until),
+            Fault::OtherBuild => self.start_other_build(&[victim], until),
+            Fault::OtherBuildOnTwo => {
+                let pair = vec![victim, (victim + 1) % self.machines.len()];
+                self.start_other_build(&pair, until);
+                return pair;
+            }
             Fault::UnknownRecord => {
                 extend(&mut self.register.unknown_until, until);
                 if self.rng.one_in(2) {
@@ -318,12 +323,14 @@ impl World<'_> {
         self.bring_down(id, until, false);
         self.mark_times(Mark::KnownDecayRestored, self.machines[id].disk.backup_hides_known_rot().into());
         self.machines[id].disk.restore_backup(self.checker.epochs());
+        self.machines[id].disk.expose_losses(self.now);
         self.machines[id].disk_changed_at = self.now;
     }
 
     fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {
         self.bring_down(id, until, false);
         self.machines[id].disk.erase(self.checker.epochs());
+        self.machines[id].disk.expose_losses(self.now);
         self.machines[id].is_destroyed |= is_for_good;
     }
 }

@@ -40,6 +40,7 @@ pub struct Machine {
     pub workers_crash_until: Duration,
     pub starved_until: Duration,
     pub writes_hang_until: Duration,
+    pub other_build: u64,
     pub other_build_until: Duration,
     pub full_until: Duration,
     pub slow_disk_until: Duration,
@@ -100,7 +101,7 @@ impl World<'_> {
         let store = PieceStore(&machine.disk);
         let contents =
             store.remove_leftovers().and_then(|()| store.summary()).expect("the disk can be listed");
-        let build = machine.installed_build(id, self.now);
+        let build = machine.installed_build(self.now);
         let config = AgentConfig {
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
@@ -152,6 +153,7 @@ impl World<'_> {
             self.machines[id].disk.crash_after(None);
             self.mark_times(Mark::TaskCutShort, (changes > 0).into());
         }
+        self.machines[id].disk.expose_losses(self.now);
         if has_power {
             for peer in self.living_agents() {
                 let delay = self.latency(id, peer.machine);

@@ -31,26 +31,18 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
     sweep(plans, fault, &[Mark::CoordinatorDeposed]);
 }
 
-/// GVT is held back only at a checkpoint that lies before the end, so the piece must be lost in the midst of the run.
-#[test]
-fn workers_may_retreat_while_recomputing() {
-    for (milliseconds, may_follow_finish) in [(30_000, true), (600, false), (1500, false)] {
-        let delay = Duration::from_millis(milliseconds);
-        let fault = PlannedFault { after: None, delay, fault: Fault::LostPiece, may_follow_finish };
-        let plans = (1..).map(Plan::draw_plain).filter(|plan| {
-            let has_many_cuts =
-                plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
-            plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
-        });
-        sweep(plans, fault, &[Mark::Recomputing, Mark::Retreat]);
-    }
-}
-
 /// The first run finishes, a second takes over a minute, and the fault strikes early in that. The simulation ends once the
 /// first is in the record again with all its copies, and that must not have to wait for the second.
 #[test]
 fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
-    for (seed, fault) in (0..).zip([Fault::DestroyedMachine, Fault::FreshRegister]) {
+    use Fault::{DestroyedMachine, FreshRegister};
+    // With each set of faults come the marks which show that there was something to repair.
+    let cases: [(&[Fault], &[Mark]); 3] = [
+        (&[DestroyedMachine], &[Mark::CopyLost]),
+        (&[FreshRegister], &[Mark::RecordRestored]),
+        (&[FreshRegister, DestroyedMachine], &[Mark::RecordRestored, Mark::CopyLost]),
+    ];
+    for (seed, (faults, damage)) in (0..).zip(cases) {
         let slow_plan = || {
             let mut plan = quiet_plan(seed);
             (plan.cluster.latency, plan.cluster.work_time) =
@@ -66,11 +58,13 @@ fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
             fault,
             may_follow_finish: true,
         };
-        plan.faults = vec![planned(Fault::OtherRun, seconds), planned(fault, 5)];
+        plan.faults = vec![planned(Fault::OtherRun, seconds)];
+        plan.faults.extend(faults.iter().zip([5, 0]).map(|(&fault, seconds)| planned(fault, seconds)));
         // The seed ends as soon as the first run is repaired, and the marks show how far the other had come.
         plan.awaits_other_runs = false;
         let Story { marks, finished_at, .. } = finish(plan, &mut Unscripted);
         assert!(finished_at < Some(Duration::from_secs(seconds)), "the first run was not over");
+        assert!(damage.iter().all(|mark| marks.contains_key(mark)), "{faults:?} did no damage");
         assert!(
             marks.contains_key(&Mark::OtherRunSaved) && !marks.contains_key(&Mark::OtherRunFinished),
             "{marks:?}"

@@ -39,7 +39,7 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Evicted,
         Cured,
     ];
-    let sharing = [Queued, RunsOverlap, Deleted, DeletedLate, DeadlyRunStopped];
+    let sharing = [Queued, RunsOverlap, Deleted, DeletionRefused, DeletedLate, DeadlyRunStopped];
     for mark in
         [&endings[..], &sharing, &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat()
     {

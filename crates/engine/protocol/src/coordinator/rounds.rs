@@ -225,3 +225,30 @@ impl Rounds {
             .collect();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::manifest;
+
+    #[test]
+    fn gvt_does_not_pass_work_that_was_undone_while_it_was_held_back() {
+        let (start, now) = (manifest(1, 0), Duration::ZERO);
+        let work = Work {
+            scenario: start.scenario.id,
+            settings: start.settings,
+            gvt: 0,
+            workers_per_machine: vec![1],
+            owners: vec![0],
+            sources: Vec::new(),
+        };
+        let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
+        let mut rounds = Rounds::new(now, &start.spec, &work, geometry);
+        // The worker gets to 90, is told that GVT is only 50, and retreats to 60.
+        for (announced, earliest) in [(0, 90), (50, 60)] {
+            let poll = rounds.poll(now, announced, None, false, 1);
+            rounds.gvt.advance(now, &Report { earliest, ..Report::empty(poll.round) });
+            assert_eq!(rounds.gvt(), earliest, "GVT is not the time of the earliest work");
+        }
+    }
+}
