@@ -104,8 +104,8 @@ pub const FURTHER_TRIES: Duration = ms(15_000);
 pub const RECHECK: Duration = ms(10_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
 pub const DISK_RETRY: Duration = ms(5000);
-/// How long a deletion waits for enough disks to have it, before the client is told to ask again.
-pub const DELETION: Duration = ms(4000);
+/// How long a command waits for enough disks to show it, before the client is told to ask again.
+pub const CONFIRMATION: Duration = ms(4000);
 
 /// While a run is at work, the next saved run is looked over no sooner than this after the last, or after a machine
 /// has come or gone.

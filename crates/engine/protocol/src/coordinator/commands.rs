@@ -5,17 +5,19 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
 
 use super::Coordinator;
+use super::confirmation::Confirmation;
 use super::job::Job;
 use super::run_job::{Intent, RunJob};
 use super::stage::Stage;
 use crate::outbox::Outbox;
-use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing};
+use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, timing};
 
 /// etcd takes values of 1.5 MiB, and entries grow when their runs stop.
 const LARGEST_RECORD: usize = 1 << 20;
 
 enum Accepted {
-    Done,
+    /// It is done once the disks show what the record says.
+    AwaitsDisks,
     /// It is done once the run's job has saved its opening manifest.
     AwaitsJob,
 }
@@ -51,14 +53,14 @@ impl Coordinator {
                 )
             }
             Command::Cancel { run, reason } => (run, self.cancel(now, run, reason, outbox)),
-            Command::Delete { run } => match self.delete(now, request, run, outbox) {
-                Ok(()) => return,
-                Err(refusal) => (run, Err(refusal)),
-            },
+            Command::Delete { run } => (run, self.delete(run).map(|()| Accepted::AwaitsDisks)),
         };
         match accepted {
             Ok(Accepted::AwaitsJob) => self.requests.push((run, request)),
-            result => self.answers.push((self.record.revision, request, result.map(drop))),
+            Ok(Accepted::AwaitsDisks) => {
+                self.confirmations.push(Confirmation { request, run, deadline: now + timing::CONFIRMATION })
+            }
+            Err(refusal) => self.answers.push((self.record.revision, request, Err(refusal))),
         }
     }
 
@@ -84,14 +86,7 @@ impl Coordinator {
         match (self.record.entry(run), self.jobs.get(&run)) {
             _ if self.record.deleted.contains_key(&run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
-            // It was found on the disks, and perhaps on only one.
-            (Some(entry), _) if entry.standing == Standing::CatchingUp && !self.is_own(entry.manifest) => {
-                Err(match &entry.outcome {
-                    Outcome::Stopped { reason } => Refusal::Stopped(reason.clone()),
-                    _ => Refusal::NotYet("the run is being taken up from the disks".into()),
-                })
-            }
-            (Some(_), _) => Ok(Accepted::Done),
+            (Some(_), _) => Ok(Accepted::AwaitsDisks),
             (None, Some(Job::Run(job))) if job.history != history => Err(Refusal::OtherScenario(run)),
             (None, _) if self.record.encode().len() > LARGEST_RECORD => Err(Refusal::RecordFull),
             (None, _) => self.start(now, history, intent),
@@ -103,7 +98,7 @@ impl Coordinator {
             return Err(Refusal::BadInput(reason.into()));
         }
         match self.jobs.get(&history.run) {
-            Some(Job::Run(job)) if job.has_done(&intent) => return Ok(Accepted::Done),
+            Some(Job::Run(job)) if job.has_done(&intent) => return Ok(Accepted::AwaitsDisks),
             Some(Job::Run(job)) if job.intends(&intent) => {}
             _ => {
                 self.answer(
@@ -136,7 +131,7 @@ impl Coordinator {
         let entry = self.known(run)?.clone();
         let epoch = self.record.epoch;
         match entry.outcome {
-            Outcome::Finished => return Ok(Accepted::Done),
+            Outcome::Finished => return Ok(Accepted::AwaitsDisks),
             Outcome::Running => {
                 outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });
                 let settled = CheckpointId { epoch, sequence: u32::MAX };
@@ -153,9 +148,5 @@ impl Coordinator {
         }
         self.jobs.insert(run, Job::Repair(self.repairs.urgent(now, entry.history)));
         Ok(Accepted::AwaitsJob)
-    }
-
-    fn is_own(&self, checkpoint: CheckpointId) -> bool {
-        checkpoint.epoch.lineage == self.record.lineage()
     }
 }

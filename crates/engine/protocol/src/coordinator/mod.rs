@@ -12,6 +12,7 @@ mod attempts;
 mod census;
 mod checkpoint;
 mod commands;
+mod confirmation;
 mod context;
 mod cut_schedule;
 mod deletion;
@@ -39,8 +40,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
+use confirmation::Confirmation;
 use context::{JobContext, JobEvent};
-use deletion::Deletion;
 use job::Job;
 use queue::Queue;
 use repair_queue::RepairQueue;
@@ -70,7 +71,9 @@ pub(crate) struct Coordinator {
     repairs: RepairQueue,
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
-    deletions: Vec<Deletion>,
+    confirmations: Vec<Confirmation>,
+    /// The revision with the latest tombstone, until the register holds it.
+    unrecorded_deletion: Option<u64>,
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
@@ -104,7 +107,8 @@ impl Coordinator {
             jobs: BTreeMap::new(),
             repairs: RepairQueue::default(),
             requests: Vec::new(),
-            deletions: Vec::new(),
+            confirmations: Vec::new(),
+            unrecorded_deletion: None,
             answers: Vec::new(),
             abdicating_until: None,
             is_short: false,
@@ -153,7 +157,7 @@ impl Coordinator {
 
     pub fn resign(self, outbox: &mut Outbox) {
         let answered = self.answers.into_iter().map(|(_, request, _)| request);
-        let answered = answered.chain(self.deletions.into_iter().map(|deletion| deletion.request));
+        let answered = answered.chain(self.confirmations.into_iter().map(|waiting| waiting.request));
         for request in self.requests.into_iter().map(|(_, request)| request).chain(answered) {
             outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) });
         }
@@ -225,7 +229,8 @@ impl Coordinator {
             self.advance_job(now, run, is_review_due, recorded, outbox);
             next = self.jobs.range((Excluded(run), Unbounded)).next().map(|(&run, _)| run);
         }
-        self.answer_deletions(now);
+        self.spread_recorded_deletions(recorded, outbox);
+        self.answer_confirmations(now);
         for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
             outbox.push(AgentOutput::Answer { request, result });
         }
@@ -441,7 +446,7 @@ impl Coordinator {
     /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
     fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
         // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
-        let hosts_to_match = self.roster.living_hosts() + usize::from(has_had_turn);
+        let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
         let may_do_better = recorded.challenge.map(|reach| reach as usize).is_some_and(|reach| {
             reach > self.roster.alive().len() || (self.is_short && reach >= hosts_to_match)
         });

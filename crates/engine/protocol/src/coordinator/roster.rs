@@ -323,9 +323,8 @@ impl Roster {
             .flat_map(|held| &held.manifests)
     }
 
-    /// Once for each machine that has it.
-    pub fn tombstones(&self, run: RunId) -> impl Iterator<Item = Tombstone> {
-        self.machines.values().filter_map(move |machine| machine.holdings.get(&run)?.tombstone)
+    pub fn living_holdings(&self, run: RunId) -> impl Iterator<Item = &RunHoldings> {
+        self.machines.values().filter(|it| it.is_alive).filter_map(move |machine| machine.holdings.get(&run))
     }
 
     /// Those of the record's that the machine lacks. The record soon has all of the machine's, so counting them will do.
@@ -355,8 +354,9 @@ impl Roster {
         self.machines.get(machine).map(|machine| (machine.heartbeat.incarnation, machine.holdings_version))
     }
 
-    pub fn living_hosts(&self) -> usize {
-        self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count()
+    /// Counted as a challenger counts: itself, and the hosts that it hears.
+    pub fn reach(&self, own: &Address) -> usize {
+        1 + self.hosts.iter().filter(|&host| host != own && self.heartbeat(host).is_some()).count()
     }
 
     pub fn hosts(&self) -> &[Address] {

@@ -1,0 +1,55 @@
+//! Holds back the answer to a command that needs no epoch, until enough living machines show it on their disks.
+//!
+//! The record alone is not enough, since it may be lost, and the disks that it was written from may be gone by now.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Outcome, RunId};
+
+use super::Coordinator;
+use crate::{Refusal, RunHoldings};
+
+pub struct Confirmation {
+    pub request: u64,
+    pub run: RunId,
+    pub deadline: Duration,
+}
+
+impl Coordinator {
+    pub(super) fn answer_confirmations(&mut self, now: Duration) {
+        for confirmation in std::mem::take(&mut self.confirmations) {
+            match self.check_disks(confirmation.run) {
+                Err(_) if now < confirmation.deadline => self.confirmations.push(confirmation),
+                result => self.answers.push((self.record.revision, confirmation.request, result)),
+            }
+        }
+    }
+
+    fn check_disks(&self, run: RunId) -> Result<(), Refusal> {
+        let count = |shows: &dyn Fn(&RunHoldings) -> bool| {
+            self.roster.living_holdings(run).filter(|it| shows(it)).count()
+        };
+        let (what, disks, copies) = if let Some(tombstone) = self.record.deleted.get(&run) {
+            ("the deletion has begun, but", count(&|held| held.tombstone.is_some()), tombstone.copies)
+        } else {
+            let entry = self.known(run)?;
+            let disks = count(&|held| {
+                let mut own = held.manifests.iter().filter(|it| it.history == entry.history);
+                own.any(|it| entry.outcome != Outcome::Finished || it.outcome == Outcome::Finished)
+            });
+            if let Outcome::Stopped { reason } = &entry.outcome
+                && disks < entry.demand.copies as usize
+            {
+                return Err(Refusal::Stopped(reason.clone()));
+            }
+            ("the run", disks, entry.demand.copies)
+        };
+        if disks < copies as usize {
+            return Err(Refusal::NotYet(format!(
+                "{what} is on only {disks} of {copies} disks{}",
+                self.roster.absent()
+            )));
+        }
+        Ok(())
+    }
+}
