@@ -15,7 +15,8 @@ struct File {
     bytes: Bytes,
     is_synced: bool,
     is_damaged: bool,
-    is_sealed: bool,
+    /// See [`Disk::last_check`].
+    last_check: Option<bool>,
     /// The cluster's epoch when it came to be here.
     since: u64,
 }
@@ -112,7 +113,7 @@ impl FakeDisk {
         state.backup = state.files.clone();
     }
 
-    /// Whether the backup has a decayed file with its seal, which has since been found out.
+    /// Whether the backup has a decayed file that passed for intact, and has since been found out.
     pub fn backup_hides_known_rot(&self) -> bool {
         let hides =
             |(name, file): (&String, &File)| file.has_unnoticed_rot() && !self.has_unnoticed_rot(name);
@@ -129,6 +130,12 @@ impl FakeDisk {
         self.replace(Files::new(), epoch);
     }
 
+    pub fn lose(&mut self, names: &[String], epoch: u64) {
+        let mut files = self.0.get_mut().files.clone();
+        files.retain(|name, _| !names.contains(name));
+        self.replace(files, epoch);
+    }
+
     /// Flips a bit in a file, cuts it short or deletes it.
     pub fn damage(&mut self, name: &str, epoch: u64, rng: &mut Rng) {
         let mut files = self.0.get_mut().files.clone();
@@ -141,20 +148,40 @@ impl FakeDisk {
             1 => bytes.truncate(position),
             _ => return self.replace(files, epoch),
         }
-        files.insert(name.into(), File { bytes: bytes.into(), is_damaged: true, is_sealed: false, ..file });
+        files.insert(
+            name.into(),
+            File {
+                bytes: bytes.into(),
+                is_damaged: true,
+                last_check: file.last_check.and(Some(false)),
+                ..file
+            },
+        );
         self.replace(files, epoch);
     }
 
-    /// Flips a bit in a sealed file, and leaves the seal. The loss counts from when the file is next read.
+    /// Flips a bit in a file that is known to be intact, and leaves no sign of that. The loss counts from when the file is next read.
     pub fn rot(&mut self, name: &str, rng: &mut Rng) {
         let State { files, lost, .. } = self.0.get_mut();
-        let Some(file) = files.get_mut(name).filter(|file| file.is_sealed && file.is_durable()) else {
+        let Some(file) = files
+            .get_mut(name)
+            .filter(|file| file.last_check == Some(true) && file.is_durable() && !file.bytes.is_empty())
+        else {
             return;
         };
         let (mut bytes, position) = (file.bytes.to_vec(), rng.below(file.bytes.len()));
         bytes[position] ^= 1;
         (file.bytes, file.is_damaged) = (bytes.into(), true);
         lost.insert(name.into(), UNNOTICED);
+    }
+
+    /// For a new process, which must read a file before it vouches for it.
+    pub fn forget_checks(&mut self, epoch: u64) {
+        let State { files, lost, .. } = self.0.get_mut();
+        for (name, file) in files {
+            lost.extend(file.has_unnoticed_rot().then(|| (name.clone(), epoch)));
+            file.last_check = None;
+        }
     }
 
     pub fn has_unnoticed_rot(&self, name: &str) -> bool {
@@ -186,7 +213,7 @@ impl FakeDisk {
 
 impl File {
     fn has_unnoticed_rot(&self) -> bool {
-        self.is_damaged && self.is_sealed
+        self.is_damaged && self.last_check == Some(true)
     }
 
     fn is_durable(&self) -> bool {
@@ -203,7 +230,7 @@ impl Disk for FakeDisk {
                 bytes: Bytes::copy_from_slice(written),
                 is_synced: false,
                 is_damaged,
-                is_sealed: false,
+                last_check: None,
                 since: state.epoch,
             };
             state.files.insert(name.into(), file);
@@ -240,17 +267,17 @@ impl Disk for FakeDisk {
         })
     }
 
-    fn seal(&self, name: &str, is_intact: bool) {
+    fn note_check(&self, name: &str, is_intact: bool) {
         let State { files, lost, epoch, .. } = &mut *self.0.borrow_mut();
         let Some(file) = files.get_mut(name) else { return };
         if file.has_unnoticed_rot() {
             lost.insert(name.into(), *epoch);
         }
-        file.is_sealed = is_intact;
+        file.last_check = Some(is_intact);
     }
 
-    fn is_sealed(&self, name: &str) -> bool {
-        self.0.borrow().files.get(name).is_some_and(|file| file.is_sealed)
+    fn last_check(&self, name: &str) -> Option<bool> {
+        self.0.borrow().files.get(name)?.last_check
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -67,7 +67,7 @@ pub enum Mark {
     /// After a fault, a published piece had too few copies, or none.
     CopyLost,
     LastCopyLost,
-    /// An old disk brought back a decayed copy with its seal, after the decay had been found.
+    /// An old disk brought back a decayed copy that had passed for intact, after the decay had been found.
     KnownDecayRestored,
     /// An epoch ended for want of these.
     PiecesOutOfReach,

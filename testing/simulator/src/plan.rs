@@ -136,6 +136,12 @@ pub enum Fault {
     LossyNetwork,
     /// No fault either: other tenants take a quarter of a machine's time, in pauses of up to a fifth of a second.
     StolenTime,
+    /// One file is removed from under a living agent, or some, or all.
+    VanishedFiles,
+    /// Every worker that starts outside one zone dies, while the agents and disks there are well.
+    DyingZones,
+    /// An agent is killed every few seconds.
+    RestartingAgent,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -151,6 +157,8 @@ impl Fault {
 
     pub const OF_SICKNESS: [Self; 5] =
         [Self::DyingWorkers, Self::HungDisk, Self::StarvedWorker, Self::StarvedMachine, Self::LongEvent];
+
+    pub const OF_COPIES: [Self; 3] = [Self::VanishedFiles, Self::DyingZones, Self::RestartingAgent];
 
     #[rustfmt::skip]
     pub const ALL: [Self; 30] = {
@@ -200,6 +208,13 @@ impl Plan {
                 rng.below(plan.faults.len() + 1),
                 draw_fault(rng, &[Fault::BitRot, Fault::LossyNetwork, Fault::StolenTime]),
             );
+        }
+        for _ in 0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 3]) {
+            let planned = draw_fault(rng, &Fault::OF_COPIES);
+            if planned.fault == Fault::DyingZones && plan.zones == 0 {
+                plan.zones = rng.pick(&[2, 3]);
+            }
+            plan.faults.insert(rng.below(plan.faults.len() + 1), planned);
         }
         plan
     }

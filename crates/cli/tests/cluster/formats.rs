@@ -6,7 +6,7 @@ use std::path::Path;
 use reqwest::Method;
 use tidewarp_format::MANIFEST;
 
-use crate::job::{Job, settings};
+use crate::job::{Job, settings, submission};
 use crate::rig::{Cluster, eventually};
 use crate::samples::{copy, copy_as_format_77, files, manifest_in, sample};
 
@@ -48,6 +48,8 @@ fn assert_left_untouched(fill_disk: impl Fn(&Path), refusal: &str) {
     let (cluster, run) = cluster_on(fill_disk);
     Job::submit(&cluster, &[], &settings()).finish(&cluster);
     for machine in 0..2 {
+        let reuse = cluster.api.request(Method::PUT, machine, &format!("/runs/{run}"));
+        assert_eq!(reuse.body(submission(&[], &settings())).send().unwrap().status(), 409);
         let answer = cluster.api.request(Method::GET, machine, &format!("/runs/{run}")).send().unwrap();
         assert_eq!(answer.status(), 503);
         assert!(answer.text().unwrap().contains(refusal));

@@ -27,9 +27,17 @@ pub fn settings() -> Settings {
     Settings { checkpoint_interval, worker_timeout: minute, patience: minute, ..Settings::default() }
 }
 
+/// Makes it last for longer than any test.
+pub const ENDLESS: &str = "phold.work_ns=10_000_000";
+
 fn model(overrides: &[&str]) -> Phold {
     let overrides: Vec<_> = overrides.iter().filter(|&&setting| setting != SLOW).collect();
     Phold::from_scenario(&Scenario::new("test.toml", SCENARIO, &overrides).unwrap()).unwrap()
+}
+
+pub fn submission(overrides: &[&str], settings: &Settings) -> Vec<u8> {
+    let scenario = Scenario::new("test.toml", SCENARIO, overrides).unwrap();
+    SUBMISSION.encode(&Submission { scenario, settings: settings.clone() })
 }
 
 pub struct Job {
@@ -45,13 +53,7 @@ impl Job {
         let model = model(overrides);
         let (outcome, mut rows) = tidewarp_sequential::run(&model).unwrap();
         let path = format!("/runs/{}", RunId(RandomState::new().hash_one(())));
-        let scenario = Scenario::new("test.toml", SCENARIO, overrides).unwrap();
-        command(
-            cluster,
-            Method::PUT,
-            &path,
-            SUBMISSION.encode(&Submission { scenario, settings: settings.clone() }),
-        );
+        command(cluster, Method::PUT, &path, submission(overrides, settings));
 
         let abandoned = Arc::<AtomicBool>::default();
         let (api, table, run, stop) =

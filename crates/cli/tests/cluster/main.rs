@@ -3,11 +3,13 @@
 //! They need etcd: run `scripts/fetch-etcd.sh` once.
 
 mod api;
+mod copies;
 mod disks;
 mod failures;
 mod formats;
 mod intruders;
 mod job;
+mod lineage;
 mod object_store;
 mod queue;
 mod rig;

@@ -74,6 +74,8 @@ pub struct Cluster {
     operators_etcd: Option<(Child, String)>,
     /// The URL that agents are given as `--store`.
     pub store: Option<String>,
+    /// Each letter is the `--zone` of one agent.
+    pub zones: &'static str,
     pub folder: TempDir,
 }
 
@@ -133,6 +135,7 @@ impl Cluster {
             agents: (0..=hosts).map(|_| None).collect(),
             operators_etcd: None,
             store: None,
+            zones: "",
             folder,
         }
     }
@@ -173,6 +176,7 @@ impl Cluster {
             .args(["--parent", &std::process::id().to_string()])
             .args(self.operators_etcd.iter().flat_map(|(_, url)| ["--etcd", url]))
             .args(self.store.iter().flat_map(|url| ["--store", url]))
+            .args(self.zones.get(machine..=machine).into_iter().flat_map(|zone| ["--zone", zone]))
             .arg("--data")
             .arg(self.data(machine))
             .stderr(log.unwrap())

@@ -76,12 +76,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         Greeting { address: config.address.clone(), incarnation: config.incarnation, build: config.build };
     let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
-        let reader = if unreadable.is_version_0() { "`tidewarp salvage`" } else { "a later build" };
+        let reader = unreadable.reader();
         tracing::warn!(
-            "{unreadable}; the files of run {run} are left untouched, and {reader} can read its results"
+            "{unreadable}; the files of run {run} are left untouched, and {reader} can salvage its results"
         );
     }
-    let agent = Agent::new(config, PieceStore(&*disk).summary()?, Duration::ZERO);
+    let agent = Agent::new(config, PieceStore(&*disk).summary(&identity.address)?, Duration::ZERO);
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()

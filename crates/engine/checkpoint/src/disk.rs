@@ -18,9 +18,9 @@ pub trait Disk {
     }
     fn remove(&self, name: &str) -> io::Result<()>;
     fn list(&self) -> io::Result<Vec<String>>;
-    /// See [`crate::Storage::seal`].
-    fn seal(&self, _name: &str, _is_intact: bool) {}
-    fn is_sealed(&self, _name: &str) -> bool {
-        false
+    /// See [`crate::Storage::note_check`].
+    fn note_check(&self, _name: &str, _is_intact: bool) {}
+    fn last_check(&self, _name: &str) -> Option<bool> {
+        None
     }
 }

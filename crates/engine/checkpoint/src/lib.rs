@@ -4,11 +4,11 @@
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
 mod disk;
-pub mod format_0;
 mod id;
 mod manifest;
 mod outcome;
 mod piece;
+mod share;
 mod statistics;
 mod storage;
 mod store;
@@ -19,6 +19,7 @@ pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
 pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use piece::{CutId, PieceId, PieceKind};
+pub use share::{CopysetId, FileId, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
 pub use store::{Completeness, Contents, DiskSummary, PieceStore, StoreError, manifest_name};

@@ -20,11 +20,11 @@ pub trait Storage {
     fn list(&self) -> io::Result<Vec<String>>;
     fn delete(&self, name: &str) -> io::Result<()>;
 
-    /// Marks a file as known to be intact, or takes the mark away. Changing the file takes it away too, but decay does
-    /// not. It is a hint that saves reading the file, and may be lost.
-    fn seal(&self, _name: &str, _is_intact: bool) {}
-    fn is_sealed(&self, _name: &str) -> bool {
-        false
+    /// Remembers whether a file was intact, for as long as this process lives, since a later one may have an older disk.
+    fn note_check(&self, _name: &str, _is_intact: bool) {}
+    /// What was last noted of a file. Writing to it turns that to `false`, but decay does not.
+    fn last_check(&self, _name: &str) -> Option<bool> {
+        None
     }
 
     /// Finds out whether this many bytes can be written.
@@ -55,12 +55,12 @@ impl<D: Disk> Storage for D {
         self.remove(name)
     }
 
-    fn seal(&self, name: &str, is_intact: bool) {
-        Disk::seal(self, name, is_intact)
+    fn note_check(&self, name: &str, is_intact: bool) {
+        Disk::note_check(self, name, is_intact)
     }
 
-    fn is_sealed(&self, name: &str) -> bool {
-        Disk::is_sealed(self, name)
+    fn last_check(&self, name: &str) -> Option<bool> {
+        Disk::last_check(self, name)
     }
 
     fn try_space(&self, bytes: usize) -> io::Result<()> {

@@ -8,10 +8,12 @@ use tidewarp_format::{Format, MANIFEST, Unreadable};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::storage::DRAFT;
-use crate::{CheckpointId, EpochId, Manifest, ManifestSummary, PieceId, RunId, Storage, Tombstone};
+use crate::{Address, CheckpointId, EpochId, FileId, Manifest, PieceId, RunId, Share, Storage, Tombstone};
 
-pub(crate) const MANIFEST_SUFFIX: &str = ".manifest";
+const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
+/// Reading a smaller file costs about as much as reading this many bytes.
+const LEAST_READ: usize = 100_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -40,8 +42,10 @@ pub struct Contents {
 pub struct DiskSummary {
     /// The highest that the machine has taken part in.
     pub epoch: EpochId,
-    pub manifests: Vec<ManifestSummary>,
+    pub shares: Vec<Share>,
     pub tombstones: Vec<Tombstone>,
+    /// The runs that are in a format which this build does not read.
+    pub unreadable: Vec<RunId>,
 }
 
 /// How much of a checkpoint is known to be synced on as many machines as it should be.
@@ -73,13 +77,14 @@ impl PieceStore<'_> {
     }
 
     /// Reads every manifest, and leaves out those that cannot be read.
-    pub fn summary(self) -> io::Result<DiskSummary> {
-        let Contents { epoch, manifests, tombstones, .. } = self.contents()?;
+    pub fn summary(self, machine: &Address) -> io::Result<DiskSummary> {
+        let Contents { epoch, manifests, tombstones, unreadable, .. } = self.contents()?;
         let intact = manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok());
         Ok(DiskSummary {
             epoch,
-            manifests: intact.map(|manifest| manifest.summary()).collect(),
+            shares: intact.map(|manifest| Share::of(&manifest, machine)).collect(),
             tombstones: tombstones.into_values().collect(),
+            unreadable: unreadable.into_keys().collect(),
         })
     }
 
@@ -90,26 +95,42 @@ impl PieceStore<'_> {
     }
 
     pub fn keep_piece(self, id: PieceId, bytes: &[u8]) -> io::Result<()> {
-        let name = id.to_string();
-        self.0.put(&name, bytes).inspect(|()| self.0.seal(&name, true))
+        self.keep(&id.to_string(), bytes)
     }
 
     pub fn piece(self, id: PieceId) -> Result<Bytes, StoreError> {
-        let name = id.to_string();
-        let check = |bytes: Bytes| {
-            if id.matches(&bytes) { Ok(bytes) } else { Err(StoreError::Damaged(name.clone())) }
-        };
-        self.0.get(&name).map_err(Into::into).and_then(check).inspect_err(|_| self.0.seal(&name, false))
+        self.read(&id.to_string(), |bytes| id.matches(bytes))
     }
 
-    /// Reads a piece only if something has touched it, or found it damaged, since it was last known to be intact.
+    /// Reads a piece only if this process has not found it intact since it was last written to.
     pub fn vouch_for(self, id: PieceId) -> Result<(), StoreError> {
-        if self.0.is_sealed(&id.to_string()) { Ok(()) } else { self.verify(id) }
+        if self.0.last_check(&id.to_string()) == Some(true) { Ok(()) } else { self.piece(id).map(drop) }
     }
 
-    /// Reads a piece whether or not it is sealed, and leaves it sealed only if it is intact.
-    pub fn verify(self, id: PieceId) -> Result<(), StoreError> {
-        self.piece(id).map(|_| self.0.seal(&id.to_string(), true))
+    /// Gives the files that are missing or damaged. Of `files` it reads only those that are not listed or have been
+    /// written to. It takes about so many bytes of `unread`, and reads them all.
+    pub fn scrub(self, files: &[FileId], unread: &mut Vec<FileId>, mut bytes: usize) -> Vec<FileId> {
+        let mut bad = Vec::new();
+        while let Some(file) = unread.pop_if(|_| bytes > 0) {
+            match self.verify(file) {
+                Ok(size) => bytes = bytes.saturating_sub(size.max(LEAST_READ)),
+                Err(_) => bad.push(file),
+            }
+        }
+        let listed = BTreeSet::from_iter(self.0.list().unwrap_or_default());
+        let is_suspect = |name: String| !listed.contains(&name) || self.0.last_check(&name) == Some(false);
+        bad.extend(files.iter().filter(|&&file| is_suspect(file.to_string()) && self.verify(file).is_err()));
+        bad
+    }
+
+    /// Gives the file's size.
+    fn verify(self, file: FileId) -> Result<usize, StoreError> {
+        let is_intact = |bytes: &[u8]| match file {
+            FileId::Piece(piece) => piece.matches(bytes),
+            FileId::Manifest(..) => has_checksum(bytes),
+            FileId::Tombstone(_) => true,
+        };
+        self.read(&file.to_string(), is_intact).map(|bytes| bytes.len())
     }
 
     pub fn keep_manifest(self, manifest: &Manifest) -> io::Result<()> {
@@ -119,14 +140,14 @@ impl PieceStore<'_> {
         }
         let mut bytes = MANIFEST.encode(manifest);
         bytes.extend(xxh3_128(&bytes).to_le_bytes());
-        self.0.put(&name, &bytes)
+        self.keep(&name, &bytes)
     }
 
     pub fn manifest(self, run: RunId, id: CheckpointId) -> Result<Manifest, StoreError> {
         let name = manifest_name(run, id);
-        let bytes = self.0.get(&name)?;
-        let Some(intact) = unseal(&bytes) else { return Err(StoreError::Damaged(name)) };
-        let manifest: Manifest = MANIFEST.decode(intact).map_err(|unreadable| unreadable.named(&name))?;
+        let bytes = self.read(&name, has_checksum)?;
+        let body = &bytes[..bytes.len() - size_of::<u128>()];
+        let manifest: Manifest = MANIFEST.decode(body).map_err(|unreadable| unreadable.named(&name))?;
         if (manifest.run(), manifest.id) == (run, id) { Ok(manifest) } else { Err(StoreError::Damaged(name)) }
     }
 
@@ -199,13 +220,25 @@ impl PieceStore<'_> {
         self.0.try_space(bytes)
     }
 
+    fn keep(self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.put(name, bytes).inspect(|()| self.0.note_check(name, true))
+    }
+
+    fn read(self, name: &str, is_intact: impl Fn(&[u8]) -> bool) -> Result<Bytes, StoreError> {
+        let check =
+            |bytes: Bytes| if is_intact(&bytes) { Ok(bytes) } else { Err(StoreError::Damaged(name.into())) };
+        let result = self.0.get(name).map_err(Into::into).and_then(check);
+        self.0.note_check(name, result.is_ok());
+        result
+    }
+
     /// The refusal of a file that is an intact manifest, but of a version that this build does not read.
     fn unknown_version(self, name: &str) -> Option<Unreadable> {
         if !name.ends_with(MANIFEST_SUFFIX) {
             return None;
         }
         let unreadable = MANIFEST.body(&self.0.get_start(name, Format::LONGEST_HEADER).ok()?).err()?;
-        unseal(&self.0.get(name).ok()?).map(|_| unreadable.named(name))
+        has_checksum(&self.0.get(name).ok()?).then(|| unreadable.named(name))
     }
 
     fn remove_where(self, needless: impl Fn(&str) -> bool) -> io::Result<()> {
@@ -220,11 +253,10 @@ pub fn manifest_name(run: RunId, id: CheckpointId) -> String {
     format!("{run}-{id}{MANIFEST_SUFFIX}")
 }
 
-/// A manifest without its checksum, if that holds. Every version ends in the same kind of checksum, so that damage
-/// to the version itself is known for what it is.
-pub(crate) fn unseal(bytes: &[u8]) -> Option<&[u8]> {
-    let (body, checksum) = bytes.split_last_chunk()?;
-    (xxh3_128(body).to_le_bytes() == *checksum).then_some(body)
+/// Every version of a manifest ends in the same kind of checksum, so that damage to the version itself is known for what
+/// it is.
+fn has_checksum(bytes: &[u8]) -> bool {
+    bytes.split_last_chunk().is_some_and(|(body, checksum)| xxh3_128(body).to_le_bytes() == *checksum)
 }
 
 /// In every version, the name of a run's file begins with the run's id.

@@ -9,7 +9,7 @@ use crate::RunId;
 const SUFFIX: &str = ".deleted";
 
 /// Its text form is the name of an empty file, which even a full disk usually has room for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tombstone {
     pub run: RunId,
     /// The deletion is acknowledged once this many disks have it.

@@ -42,6 +42,11 @@ impl Unreadable {
     pub fn is_version_0(&self) -> bool {
         matches!(self.problem, Problem::TooOld { found: 0, .. })
     }
+
+    /// The build that can `salvage` a run of this version.
+    pub fn reader(&self) -> &'static str {
+        if self.is_version_0() { "a build of commit d2a2f1a" } else { "a later build" }
+    }
 }
 
 impl Format {

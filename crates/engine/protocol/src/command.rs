@@ -51,6 +51,8 @@ pub enum Refusal {
     Deleted(RunId),
     #[error("run {0} exists already, with another scenario")]
     OtherScenario(RunId),
+    #[error("run {0} exists already, in a format that this build does not read")]
+    OtherFormat(RunId),
     #[error("the cluster's record has no room for another run; delete some")]
     RecordFull,
     #[error("the cluster knows of no run {0}")]

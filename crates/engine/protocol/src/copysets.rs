@@ -1,6 +1,26 @@
 //! Who keeps copies with whom. With fixed groups, losing two machines is fatal only if they are in the same one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// The rule on copies: each piece has this many, in as many zones as there are.
+#[derive(Clone, Copy)]
+pub struct Rule {
+    pub copies: usize,
+    pub zones: usize,
+}
+
+impl Rule {
+    /// Takes the zone of each machine that can keep copies.
+    pub fn new<'a>(copies: usize, zones: impl IntoIterator<Item = Option<&'a str>>) -> Self {
+        Self { copies, zones: BTreeSet::from_iter(zones).len().min(copies) }
+    }
+
+    /// Takes the zone of each holder.
+    pub fn is_met_by(self, zones: &[Option<&str>]) -> bool {
+        zones.len() >= self.copies && BTreeSet::from_iter(zones).len() >= self.zones
+    }
+}
 
 /// The ranks that keep each member's pieces, its own first.
 ///
@@ -31,8 +51,6 @@ pub fn choose(zones: &[Option<&str>], copies: usize) -> Arc<[Vec<u32>]> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]

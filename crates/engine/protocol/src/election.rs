@@ -281,7 +281,6 @@ impl Election {
         let Some(bytes) = bytes else { return self.claim_afresh(now, None, outbox) };
         let record = match Record::decode(&bytes) {
             Ok(record) => record,
-            Err(UnusableRecord::Obsolete) => return self.outwait_obsolete(now, bytes, outbox),
             Err(unknown) => return self.bar(unknown),
         };
         if self.obstacle().is_some() {
@@ -321,18 +320,6 @@ impl Election {
         self.role = Role::Challenger { record, since: now };
         if self.patience.is_some() {
             self.next_request = now + timing::challenge(self.patience);
-        }
-    }
-
-    /// A coordinator of version 0 knows no challenges, but changes its record several times a second.
-    fn outwait_obsolete(&mut self, now: Duration, bytes: Bytes, outbox: &mut Outbox) {
-        match &self.role {
-            Role::Challenger { record, since } if *record == bytes => {
-                if now >= *since + timing::CHALLENGE {
-                    self.claim_afresh(now, Some(bytes), outbox);
-                }
-            }
-            _ => (self.role, self.leader) = (Role::Challenger { record: bytes, since: now }, None),
         }
     }
 

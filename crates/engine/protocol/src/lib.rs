@@ -28,14 +28,14 @@ mod tree;
 mod validation;
 mod worker;
 
-pub use agent::{Agent, AgentInput, RunList, Usage};
+pub use agent::{Agent, AgentInput, CopyStatus, RunList, Usage};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
 pub use election::Swapped;
 pub use laggard::Laggard;
 pub use message::{
-    AgentHeartbeat, Ailment, Broadcast, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut, Message,
-    PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
+    AgentHeartbeat, Ailment, Broadcast, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut,
+    Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;

@@ -1,13 +1,14 @@
 //! What agents say to each other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, EpochId, HistoryId, Manifest, ManifestSummary, PieceId, RunId,
-    Settings, Tombstone,
+    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
+    RunId, Settings, Tombstone,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
@@ -93,6 +94,9 @@ pub enum Ailment {
     Suspect,
     #[error("its workers get almost no time on a core")]
     Starved,
+    /// Only the coordinator can see this.
+    #[error("its agent keeps restarting")]
+    Restarts,
     #[error("writes to its disk hang")]
     DiskHangs,
     #[error("its workers die even with no model")]
@@ -102,6 +106,10 @@ pub enum Ailment {
 impl AgentHeartbeat {
     pub fn is_fit(&self) -> bool {
         self.disk_fault.is_none() && self.ailment.is_none()
+    }
+
+    pub fn can_keep_copies(&self) -> bool {
+        self.disk_fault.is_none() && !matches!(self.ailment, Some(Ailment::Restarts | Ailment::DiskHangs))
     }
 
     /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
@@ -120,10 +128,20 @@ pub struct HoldingsUpdate {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunHoldings {
-    pub manifests: Vec<ManifestSummary>,
-    /// How many of its files readers have found damaged, so that each find is news.
-    pub damage_found: u32,
+    pub manifests: Vec<HeldManifest>,
+    /// How many of its files have been found missing or damaged, so that each find is news.
+    pub losses: u32,
     pub tombstone: Option<Tombstone>,
+    /// Whether it has files of a format that this build does not read, and so can keep no more.
+    pub is_unreadable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldManifest {
+    pub summary: ManifestSummary,
+    /// How many copysets it has, and those that this machine is in: none, unless it has every file that it should.
+    pub copysets: usize,
+    pub own_copysets: BTreeSet<CopysetId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

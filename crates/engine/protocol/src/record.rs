@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, Demand, EpochId, HistoryId, Lineage, Machines, Manifest, Outcome,
-    RunId, StopReason, Tombstone, format_0,
+    RunId, StopReason, Tombstone,
 };
 use tidewarp_format::{RECORD, Unreadable};
 use tidewarp_model::Time;
@@ -110,15 +110,11 @@ pub enum NoAnswer {
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum UnusableRecord {
-    #[error("the cluster's record is format 0, and will be replaced once no agent of that build coordinates")]
-    Obsolete,
-    #[error(
-        "the cluster's {0}. It is left untouched, so there can be no coordinator. Run the build that wrote it, or \
-         delete it and the agents will rebuild it from their disks (see docs/reference/formats.md)"
-    )]
-    Unknown(Unreadable),
-}
+#[error(
+    "the cluster's {0}. It is left untouched, so there can be no coordinator. Run the build that wrote it, or \
+     delete it and the agents will rebuild it from their disks (see docs/reference/formats.md)"
+)]
+pub struct UnusableRecord(Unreadable);
 
 impl Record {
     /// What an empty register stands for.
@@ -130,12 +126,11 @@ impl Record {
         match RECORD.unpack::<Self>(bytes) {
             // A swap names the old value by encoding it again.
             Ok(record) if record.encode() == bytes => Ok(record),
-            Ok(_) => Err(UnusableRecord::Unknown(RECORD.undecodable("it has other fields"))),
-            Err(_) if format_0::is_record(bytes) => Err(UnusableRecord::Obsolete),
+            Ok(_) => Err(UnusableRecord(RECORD.undecodable("it has other fields"))),
             Err(unreadable) if unreadable.is_version_0() => {
-                Err(UnusableRecord::Unknown(RECORD.undecodable("it is in no format of Tidewarp's")))
+                Err(UnusableRecord(RECORD.undecodable("it is format 0, or is not Tidewarp's")))
             }
-            Err(unreadable) => Err(UnusableRecord::Unknown(unreadable)),
+            Err(unreadable) => Err(UnusableRecord(unreadable)),
         }
     }
 

@@ -1,13 +1,12 @@
 //! Work that would block an agent: reading, writing, merging rows, building a model and planning moves.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CutId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    PieceKind, PieceStore, RunId, StopReason, Storage, StoreError, Tombstone,
+    Address, CheckpointId, Completeness, CutId, EpochId, FileId, HistoryId, Manifest, PieceId, PieceKind,
+    PieceStore, RunId, StopReason, Storage, Tombstone,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -33,18 +32,15 @@ pub struct TaskResult {
     pub(crate) bytes_written: Option<usize>,
 }
 
-/// Whether an inventory takes a sealed piece to be intact without reading it.
-#[derive(Clone, Copy)]
-pub(crate) enum Seals {
-    Trusted,
-    Doubted,
-}
-
 pub(crate) enum Task {
     KeepEpoch,
-    ListPieces,
-    CheckPiece(PieceId),
-    TakeInventory(HistoryId, Seals),
+    /// See [`PieceStore::scrub`].
+    Scrub {
+        files: Vec<FileId>,
+        unread: Vec<FileId>,
+        bytes: usize,
+    },
+    TakeInventory(HistoryId),
     Plan(PlanRequest),
     BuildModel {
         scenario: Scenario,
@@ -91,17 +87,14 @@ pub(crate) enum Task {
 #[derive(Clone)]
 pub(crate) enum TaskOutput {
     Nothing,
-    Listed(Vec<PieceId>),
-    Checked {
-        bytes: usize,
-        damaged: Option<PieceId>,
+    Scrubbed {
+        bad: Vec<FileId>,
+        unread: Vec<FileId>,
     },
     EpochKept(Result<(), String>),
     Inventory {
-        history: HistoryId,
         inventory: Inventory,
-        /// Why some of the run's files could not be read.
-        unreadable: BTreeSet<String>,
+        manifests: Vec<Manifest>,
     },
     Plan(Plan),
     ModelInfo(Result<ModelInfo, StopReason>),
@@ -114,7 +107,7 @@ pub(crate) enum TaskOutput {
         bytes: Bytes,
         news: ToCoordinator,
     },
-    ManifestKept(ManifestSummary),
+    ManifestKept(Arc<Manifest>),
     Tidied {
         run: RunId,
         removed: Vec<CheckpointId>,
@@ -141,7 +134,7 @@ impl TaskOutput {
     pub fn run_written(&self) -> Option<RunId> {
         match self {
             Self::ForCoordinator(ToCoordinator::Kept(piece)) => Some(piece.history.run),
-            Self::ManifestKept(manifest) => Some(manifest.history.run),
+            Self::ManifestKept(manifest) => Some(manifest.run()),
             _ => None,
         }
     }
@@ -183,18 +176,10 @@ fn perform(
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
-        Task::TakeInventory(history, seals) => take_inventory(store, history, seals),
-        Task::ListPieces => {
-            TaskOutput::Listed(store.contents().unwrap_or_default().pieces.into_iter().collect())
+        Task::TakeInventory(history) => take_inventory(store, history),
+        Task::Scrub { files, mut unread, bytes } => {
+            TaskOutput::Scrubbed { bad: store.scrub(&files, &mut unread, bytes), unread }
         }
-        Task::CheckPiece(piece) => match store.piece(piece) {
-            Ok(bytes) => TaskOutput::Checked { bytes: bytes.len(), damaged: None },
-            // It may have been replaced since it was listed.
-            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
-                TaskOutput::Checked { bytes: 0, damaged: None }
-            }
-            Err(_) => TaskOutput::Checked { bytes: 0, damaged: Some(piece) },
-        },
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel { scenario, budget_bytes } => {
             TaskOutput::ModelInfo(ModelInfo::build(&scenario, catalog, budget_bytes))
@@ -238,7 +223,7 @@ fn perform(
             TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)),
         ),
         Task::KeepManifest(manifest) => {
-            written(store.keep_manifest(&manifest), 0, TaskOutput::ManifestKept(manifest.summary()))
+            written(store.keep_manifest(&manifest), 0, TaskOutput::ManifestKept(manifest.clone()))
         }
         Task::Tidy { manifest, completeness } => TaskOutput::Tidied {
             run: manifest.run(),
@@ -262,30 +247,18 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 }
 
 /// Reads the run's manifests, and any of its pieces that are in doubt. A damaged file is left out, so that the coordinator has it copied again.
-fn take_inventory(store: PieceStore, history: HistoryId, seals: Seals) -> TaskOutput {
+fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
     let mut inventory = Inventory::default();
     let contents = store.contents().unwrap_or_else(|error| {
         inventory.disk_fault = Some(crate::message::DiskFault::Refused(error.to_string()));
         Default::default()
     });
-    let mut unreadable = BTreeSet::new();
-    for (run, id) in contents.manifests.into_iter().filter(|&(run, _)| run == history.run) {
-        match store.manifest(run, id) {
-            Ok(manifest) => inventory.manifests.push(manifest.summary()),
-            Err(error) => _ = unreadable.insert(error.to_string()),
-        }
-    }
-    for piece in contents.pieces.into_iter().filter(|piece| piece.history == history) {
-        let verdict = match seals {
-            Seals::Trusted => store.vouch_for(piece),
-            Seals::Doubted => store.verify(piece),
-        };
-        match verdict {
-            Ok(()) => inventory.pieces.push(piece),
-            Err(error) => _ = unreadable.insert(error.to_string()),
-        }
-    }
-    TaskOutput::Inventory { history, inventory, unreadable }
+    let ids = contents.manifests.into_iter().filter(|&(run, _)| run == history.run);
+    let manifests: Vec<_> = ids.filter_map(|(run, id)| store.manifest(run, id).ok()).collect();
+    inventory.manifests = manifests.iter().map(Manifest::summary).collect();
+    let pieces = contents.pieces.into_iter().filter(|piece| piece.history == history);
+    inventory.pieces = pieces.filter(|&piece| store.vouch_for(piece).is_ok()).collect();
+    TaskOutput::Inventory { inventory, manifests }
 }
 
 #[cfg(test)]

@@ -78,6 +78,8 @@ pub const DISK_HANG: Duration = ms(2000);
 pub const LONGEST_SLOW_WRITE: Duration = ms(8000);
 /// One that hangs for this long is as bad as one that refuses writes, however many others do the same.
 pub const DISK_DEATH: Duration = ms(15_000);
+/// An agent that restarts twice within this time is taken for sick, until it has stayed up for as long.
+pub const BRIEF_LIFE: Duration = ms(7000);
 /// A sick machine tests itself again after this long, and then after twice as long each time, up to a limit.
 pub const FIRST_RETEST: Duration = ms(5000);
 pub const LONGEST_RETEST: Duration = ms(80_000);
@@ -100,18 +102,18 @@ pub const BURST: Duration = ms(1000);
 pub const REST_WHILE_SHORT: Duration = ms(1000);
 /// Added to a run's patience while its recoveries leave out a machine that is alive.
 pub const FURTHER_TRIES: Duration = ms(15_000);
-/// How long after leaving out a living machine the saved runs are checked again.
-pub const RECHECK: Duration = ms(10_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
 pub const DISK_RETRY: Duration = ms(5000);
 /// How long a command waits for enough disks to show it, before the client is told to ask again.
 pub const CONFIRMATION: Duration = ms(4000);
 
-/// While a run is at work, the next saved run is looked over no sooner than this after the last, or after a machine
-/// has come or gone.
+// Copies.
+
+/// How often the saved runs are held to the rule on copies. While a run is at work, one is repaired each time.
 pub const REPAIR_GAP: Duration = ms(1000);
-/// Before each round of a disk's patrol.
-pub const PATROL_REST: Duration = ms(100_000);
+/// From the start of one scrub of a disk to the next, and the same for a pass, unless it takes longer.
+pub const SCRUB: Duration = ms(10_000);
+pub const SCRUB_PASS: Duration = ms(100_000);
 
 // A running epoch.
 
@@ -168,5 +170,8 @@ const _: () = {
         fits(&[MACHINE_SILENCE], SUSPICIOUS_STALL),
         "a lost machine is found by its silence, without probes"
     );
-    assert!(fits(&[LONGEST_MACHINE_SILENCE, JOINING], RECHECK), "one recovery ends before the next is due");
+    assert!(
+        fits(&[HEARTBEAT, HEARTBEAT], REST_WHILE_SHORT),
+        "a run's new files are heard of before it is repaired"
+    );
 };

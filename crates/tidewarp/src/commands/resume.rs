@@ -57,7 +57,7 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
     if folder.version_of(Folder::REQUEST)? == Some(0) {
         return Err(Exit::BadInput.because(format!(
             "{} is format 0, which this build reads but cannot add to; resume it with the build that began it, \
-             or `salvage` its data folders",
+             or `salvage` its data folders with a build of commit d2a2f1a",
             options.dir.display()
         )));
     }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, Storage, format_0, positioned,
+    Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, Storage, positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
@@ -152,11 +152,10 @@ impl Disks {
     /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,
     /// and a later epoch may have had to start further back.
     fn manifests(&self, run: Option<RunId>) -> anyhow::Result<Vec<Manifest>> {
-        let old: Vec<_> = self.0.iter().flat_map(|(disk, _)| format_0::manifests(&**disk)).collect();
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
-        let listed: BTreeSet<_> = listed.chain(old.iter().map(|old| (old.id, old.run()))).collect();
+        let listed: BTreeSet<_> = listed.collect();
         let run = run.or(listed.last().map(|&(_, run)| run));
-        self.refuse_later_formats(run)?;
+        self.refuse_other_formats(run)?;
         let others: BTreeSet<_> = listed
             .iter()
             .filter(|(_, other)| Some(*other) != run)
@@ -167,8 +166,6 @@ impl Disks {
         }
         let read = |&(id, run): &(_, RunId)| {
             let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(&**disk).manifest(run, id).ok());
-            let manifest =
-                manifest.or_else(|| old.iter().find(|old| (old.run(), old.id) == (run, id)).cloned());
             if manifest.is_none() {
                 note(format_args!(
                     "Every copy of the manifest {}-{} is damaged, so it is passed over.",
@@ -197,13 +194,13 @@ impl Disks {
     }
 
     /// An earlier manifest of the same run must not pass for all that was saved.
-    fn refuse_later_formats(&self, wanted: Option<RunId>) -> anyhow::Result<()> {
+    fn refuse_other_formats(&self, wanted: Option<RunId>) -> anyhow::Result<()> {
         let unreadable: BTreeMap<_, _> =
             self.0.iter().flat_map(|(_, contents)| &contents.unreadable).collect();
-        for (&run, unreadable) in unreadable.into_iter().filter(|(_, unreadable)| !unreadable.is_version_0())
-        {
+        for (&run, unreadable) in unreadable {
             if wanted.is_none_or(|wanted| wanted == run) {
-                return Err(Exit::BadInput.because(format!("{unreadable}; salvage it with a later build")));
+                let reader = unreadable.reader();
+                return Err(Exit::BadInput.because(format!("{unreadable}; salvage it with {reader}")));
             }
             note(format_args!("Passing over run {run}: {unreadable}."));
         }
@@ -211,12 +208,8 @@ impl Disks {
     }
 
     fn scenario(&self, piece: &PieceRef) -> anyhow::Result<Option<Scenario>> {
-        match self.piece(piece).map(|bytes| (SCENARIO.decode(&bytes), bytes)) {
-            None => Ok(None),
-            Some((Ok(scenario), _)) => Ok(Some(scenario)),
-            Some((Err(unreadable), bytes)) if unreadable.is_version_0() => Ok(format_0::scenario(&bytes)),
-            Some((Err(unreadable), _)) => Err(Exit::BadInput.mark()(unreadable.named(piece.id))),
-        }
+        let scenario = self.piece(piece).map(|bytes| SCENARIO.decode(&bytes)).transpose();
+        scenario.map_err(|unreadable| Exit::BadInput.mark()(unreadable.named(piece.id)))
     }
 
     /// Any intact file with the same hash will do, whichever checkpoint it was made for.
@@ -227,7 +220,6 @@ impl Disks {
                 .iter()
                 .filter(|id| id.hash == piece.id.hash)
                 .find_map(|&id| PieceStore(&**disk).piece(id).ok())
-                .or_else(|| format_0::piece(&**disk, piece.id))
         })
     }
 }

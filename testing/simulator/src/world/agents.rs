@@ -164,6 +164,7 @@ impl World<'_> {
                     let is_seen = self.checker.manifests_of(manifest.run()).any(|it| it.id == manifest.id);
                     if !is_seen && is_new_checkpoint(manifest) {
                         self.check_new_checkpoint(manifest);
+                        self.check_zones(manifest);
                     }
                     if manifest.run() == RUN {
                         self.checker.note_manifest(manifest);

@@ -68,6 +68,7 @@ impl World<'_> {
             Fault::DyingWorkers | Fault::HungDisk | Fault::StarvedWorker | Fault::StarvedMachine => {
                 &[(300, 4000), (2000, 20_000), (45_000, 70_000)]
             }
+            Fault::DyingZones | Fault::RestartingAgent => &[(2000, 20_000), (45_000, 70_000)],
             _ => &[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)],
         });
         let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
@@ -88,6 +89,7 @@ impl World<'_> {
             + length
             + if matches!(fault, Fault::FullDisk | Fault::HungDisk) { DISK_DISTRUST } else { Duration::ZERO };
         self.injector.calm_at = self.injector.calm_at.max(until);
+        self.copies.note_fault(fault, self.now, until);
         touched.into_iter().for_each(|machine| extend(&mut self.machines[machine].disturbed_until, until));
         self.arm_next_fault();
     }
@@ -179,6 +181,9 @@ impl World<'_> {
                 }
                 worker.into_iter().for_each(|pid| self.kill_worker(pid));
             }
+            Fault::DyingZones => return self.kill_workers_elsewhere(victim, until),
+            Fault::RestartingAgent => self.restart_again_and_again(victim, until),
+            Fault::VanishedFiles => self.remove_files(victim),
             Fault::KilledAgent => self.bring_down(victim, until, true),
             Fault::OtherBuild => self.start_other_build(&[victim], until),
             Fault::OtherBuildOnTwo => {

@@ -38,6 +38,7 @@ pub struct Machine {
     pub is_destroyed: bool,
     pub down_until: Duration,
     pub workers_crash_until: Duration,
+    pub restarts_until: Duration,
     pub starved_until: Duration,
     pub writes_hang_until: Duration,
     pub other_build: u64,
@@ -98,9 +99,12 @@ impl World<'_> {
         if machine.is_destroyed || machine.agent.is_some() || self.now < machine.down_until {
             return;
         }
+        machine.disk.forget_checks(self.checker.epochs());
         let store = PieceStore(&machine.disk);
-        let contents =
-            store.remove_leftovers().and_then(|()| store.summary()).expect("the disk can be listed");
+        let contents = store
+            .remove_leftovers()
+            .and_then(|()| store.summary(&machine.address))
+            .expect("the disk can be listed");
         let build = machine.installed_build(self.now);
         let config = AgentConfig {
             address: machine.address.clone(),

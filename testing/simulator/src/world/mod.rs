@@ -5,6 +5,7 @@ mod agents;
 mod builds;
 mod checker;
 mod clients;
+mod copies;
 mod deadly_run;
 mod deletions;
 mod faults;
@@ -28,6 +29,7 @@ use std::time::Duration;
 
 use checker::Checker;
 use clients::{Client, Question};
+use copies::Copies;
 use deadly_run::DeadlyRun;
 use deletions::Deletions;
 use faults::FaultInjector;
@@ -100,6 +102,8 @@ enum Event {
     Strike(usize),
     /// Until this time.
     Steal(MachineId, Duration),
+    /// Likewise.
+    Restart(MachineId, Duration),
     Review,
 }
 
@@ -121,6 +125,7 @@ struct World<'a> {
     deadly_run: DeadlyRun,
     injector: FaultInjector,
     checker: Checker,
+    copies: Copies,
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
@@ -157,6 +162,7 @@ impl<'a> World<'a> {
             deadly_run,
             injector: FaultInjector::default(),
             checker: Checker::default(),
+            copies: Copies::default(),
             story: Story::default(),
             ending: None,
             narrates,
@@ -209,6 +215,7 @@ impl<'a> World<'a> {
             Event::Answer(question) => self.answer(question),
             Event::Strike(number) => self.strike(number),
             Event::Steal(machine, until) => self.steal_time(machine, until),
+            Event::Restart(machine, until) => self.restart_again_and_again(machine, until),
             Event::Review => self.review(),
         }
     }

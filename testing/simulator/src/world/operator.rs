@@ -187,6 +187,7 @@ impl World<'_> {
             Err(
                 refusal @ (Refusal::BadInput(_)
                 | Refusal::OtherScenario(_)
+                | Refusal::OtherFormat(_)
                 | Refusal::RecordFull
                 | Refusal::Unfinished(_)
                 | Refusal::Deleted(_)),
@@ -253,6 +254,7 @@ impl World<'_> {
             self.operator.progress = (saved_time, self.now);
         }
         self.review_builds();
+        self.review_copies();
         self.check_liveness();
         if !self.is_calm()
             || (self.is_settled() && self.replace_machines())
@@ -335,7 +337,7 @@ impl World<'_> {
         self.end_at_rest(Ending::NothingLeft);
     }
 
-    /// Reads every copy but those that the patrol must find, and waits until none is missing and the clients have all the rows.
+    /// Reads every copy but those that a scrub must find, and waits until none is missing and the clients have all the rows.
     fn await_repair(&mut self, manifest: &Manifest) {
         let mut is_repaired = true;
         for piece in manifest.pieces() {

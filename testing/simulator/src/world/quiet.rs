@@ -20,7 +20,7 @@ impl World<'_> {
     /// A fault may be logged again once something has happened: another fault, a command or a checkpoint.
     pub(super) fn check_log_line(&mut self, machine: MachineId, line: &str) {
         let fault = line.split_once(" ended: ").map_or(line, |(_epoch, why)| why);
-        let is_fault = fault != line || line.contains("refused a write") || line.contains("unreadable");
+        let is_fault = fault != line || line.contains("refused a write") || line.contains("a saved file is");
         if line.starts_with("coordinating") {
             self.checker.logged.clear();
         }
@@ -44,6 +44,9 @@ impl World<'_> {
         let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
         let has_other_runs = runs.any(|entry| entry.outcome == Outcome::Running);
         if (has_other_runs && self.plan.awaits_other_runs) || !self.are_deletions_complete() {
+            return;
+        }
+        if self.breach_of_copies().is_some() {
             return;
         }
         if !self.plan.seed.is_multiple_of(ONE_IN) || has_other_runs {

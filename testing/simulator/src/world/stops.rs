@@ -63,8 +63,10 @@ impl World<'_> {
                 (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
             }
             StopReason::RepeatedFailures { .. } => {
+                // Workers die with their agent.
                 let crashes = |it: &Machine| {
-                    !it.workers_crash_until.is_zero() && self.now < it.workers_crash_until + SETTLING
+                    let until = it.workers_crash_until.max(it.restarts_until);
+                    !until.is_zero() && self.now < until + SETTLING
                 };
                 (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on())
             }

@@ -3,6 +3,7 @@
 mod audit;
 mod blackouts;
 mod cases;
+mod copies;
 mod costs;
 mod large;
 mod migration;

@@ -40,9 +40,8 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Cured,
     ];
     let sharing = [Queued, RunsOverlap, Deleted, DeletionRefused, DeletedLate, DeadlyRunStopped];
-    for mark in
-        [&endings[..], &sharing, &stops, &kernel, &faults, &recoveries, &Fault::ALL.map(Struck)].concat()
-    {
+    let struck = [&Fault::ALL.map(Struck)[..], &Fault::OF_COPIES.map(Struck)].concat();
+    for mark in [&endings[..], &sharing, &stops, &kernel, &faults, &recoveries, &struck].concat() {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }
 }

@@ -112,6 +112,7 @@ impl Api {
             Refusal::Unfinished(_)
             | Refusal::Deleted(_)
             | Refusal::OtherScenario(_)
+            | Refusal::OtherFormat(_)
             | Refusal::RecordFull => StatusCode::CONFLICT,
             Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,

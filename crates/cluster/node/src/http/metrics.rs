@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidewarp_protocol::Overview;
+use tidewarp_protocol::{Agent, CopyStatus, Overview};
 
 use super::{Failure, Shared};
 
@@ -45,6 +45,8 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         agent.traffic.links_broken.clone(),
     );
 
+    describe_copies(&mut registry, agent.inspect(Agent::copy_status).await);
+
     // Each name may be registered only once, so the figures are those of the run that began its epoch last.
     let overviews = agent.inspect(|agent| agent.overviews()).await;
     if let Some(overview) = overviews.into_iter().max_by_key(|overview| overview.epoch) {
@@ -60,6 +62,18 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(Failure::unsure)?;
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+fn describe_copies(registry: &mut Registry, status: CopyStatus) {
+    let CopyStatus { scrub_age, scrub_pass_age, bad_files, runs_in_breach } = status;
+    let help = "For how long a file here may have been gone or overwritten unseen";
+    gauge(registry, "scrub_age_seconds", help, scrub_age.as_secs());
+    let help = "For how long a file here may have been decayed unseen";
+    gauge(registry, "scrub_pass_age_seconds", help, scrub_pass_age.as_secs());
+    gauge(registry, "bad_files", "Files that should be here, and are missing or damaged", bad_files as u64);
+    if let Some(runs) = runs_in_breach {
+        gauge(registry, "runs_to_repair", "Saved runs that are short of copies or zones", runs as u64);
+    }
 }
 
 fn describe_run(registry: &mut Registry, overview: &Overview) {

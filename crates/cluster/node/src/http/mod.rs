@@ -57,7 +57,6 @@ struct Api {
     budget: budget::Budget,
     pools: peers::Pools,
     published: published::Memory,
-    pieces: pieces::Memory,
     encoded_parts: stream::Cache,
     open_streams: Gauge,
 }
@@ -70,7 +69,6 @@ impl Api {
         Ok(Self {
             pools: peers::Pools::new(&context.credentials)?,
             published: published::Memory::new(&context),
-            pieces: pieces::Memory::default(),
             encoded_parts: stream::cache(budget.cache_bytes()),
             budget,
             open_streams: Gauge::default(),

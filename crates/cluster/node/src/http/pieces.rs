@@ -1,33 +1,17 @@
 //! Pieces by name: from this disk if they are intact there, or else from another holder.
 
-use std::time::Duration;
-
 use axum::Extension;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
-use moka::future::Cache;
 use serde::Deserialize;
 use tidewarp_api::PartsKept;
-use tidewarp_checkpoint::{CheckpointId, PieceId, PieceRef, PieceStore, RunId};
+use tidewarp_checkpoint::{PieceId, PieceRef, PieceStore};
 use tidewarp_protocol::AgentInput;
 use tokio::time::timeout;
 
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared};
-
-/// Every reader may meet the same damage, but each report starts the repair afresh.
-const REPAIR_TIME: Duration = Duration::from_secs(15);
-
-pub(super) struct Memory {
-    reported: Cache<(RunId, CheckpointId), ()>,
-}
-
-impl Default for Memory {
-    fn default() -> Self {
-        Self { reported: Cache::builder().time_to_live(REPAIR_TIME).build() }
-    }
-}
 
 #[derive(Deserialize)]
 pub(super) struct Scope {
@@ -84,20 +68,14 @@ impl Api {
     /// The piece, or failing that what the published manifest says of it.
     async fn piece_here(&self, id: PieceId) -> Result<Result<Bytes, PieceRef>, Failure> {
         let disk = self.context.disk.clone();
-        let error = match tokio::task::spawn_blocking(move || PieceStore(&*disk).piece(id))
-            .await
-            .map_err(Failure::unsure)?
-        {
-            Ok(bytes) => return Ok(Ok(bytes)),
-            Err(error) => error,
-        };
+        let read = tokio::task::spawn_blocking(move || PieceStore(&*disk).piece(id));
+        if let Ok(bytes) = read.await.map_err(Failure::unsure)? {
+            return Ok(Ok(bytes));
+        }
         let manifest = self.published(id.history.run).await?.manifest;
         let held = manifest.pieces().find(|held| held.id == id);
         let held = held.ok_or_else(|| Failure::not_found("the published manifest lists no such piece"))?;
-        if held.holders.contains(&self.context.identity.address)
-            && self.pieces.reported.entry((id.history.run, manifest.id)).or_default().await.is_fresh()
-        {
-            tracing::warn!(piece = %id, %error, "a saved piece is missing or damaged");
+        if held.holders.contains(&self.context.identity.address) {
             self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;
         }
         Ok(Err(held.clone()))

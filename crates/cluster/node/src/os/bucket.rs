@@ -1,6 +1,6 @@
 //! An object store in place of an agent's disk.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -24,8 +24,8 @@ pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     folder: Path,
     runtime: Arc<Runtime>,
-    /// A store tells nothing cheaply of each object, so seals last only as long as this process.
-    sealed: Arc<Mutex<BTreeSet<Path>>>,
+    /// Whether each object was intact. A store tells nothing cheaply of a later write, so that is found only by reading.
+    checked: Arc<Mutex<BTreeMap<Path, bool>>>,
 }
 
 impl Bucket {
@@ -48,7 +48,7 @@ impl Bucket {
             store,
             folder: Path::from_url_path(url.path())?,
             runtime: runtime.into(),
-            sealed: Arc::default(),
+            checked: Arc::default(),
         })
     }
 
@@ -67,8 +67,8 @@ impl Bucket {
         self.folder.clone().join(name)
     }
 
-    fn sealed(&self) -> MutexGuard<'_, BTreeSet<Path>> {
-        self.sealed.lock().expect("nothing panics while holding the lock")
+    fn checked(&self) -> MutexGuard<'_, BTreeMap<Path, bool>> {
+        self.checked.lock().expect("nothing panics while holding the lock")
     }
 
     fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
@@ -95,20 +95,18 @@ impl Storage for Bucket {
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        self.seal(name, false);
+        self.checked().remove(&self.path(name));
         self.wait(self.store.delete(&self.path(name)))
     }
 
-    fn seal(&self, name: &str, is_intact: bool) {
-        let path = self.path(name);
-        if is_intact {
-            self.sealed().insert(path)
-        } else {
-            self.sealed().remove(&path)
-        };
+    fn note_check(&self, name: &str, is_intact: bool) {
+        // Anyone may ask for an object that does not exist, and must not be able to fill the memory.
+        if is_intact || self.last_check(name).is_some() {
+            self.checked().insert(self.path(name), is_intact);
+        }
     }
 
-    fn is_sealed(&self, name: &str) -> bool {
-        self.sealed().contains(&self.path(name))
+    fn last_check(&self, name: &str) -> Option<bool> {
+        self.checked().get(&self.path(name)).copied()
     }
 }

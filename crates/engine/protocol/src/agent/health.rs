@@ -87,7 +87,7 @@ impl Health {
         match sickness.ailment {
             Ailment::DiskHangs => return true,
             Ailment::Starved => self.start_trial(SHARE_TO_RETURN, outbox),
-            Ailment::WorkersDie | Ailment::Suspect => self.start_trial(0.0, outbox),
+            Ailment::WorkersDie | Ailment::Suspect | Ailment::Restarts => self.start_trial(0.0, outbox),
         }
         false
     }

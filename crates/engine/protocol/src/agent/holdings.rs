@@ -1,13 +1,16 @@
-//! What an agent knows of the runs on its own disk, and how much of that the coordinator has been told.
+//! What an agent's disk should hold, what of that is missing or damaged, and how much the coordinator has been told.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{CheckpointId, HistoryId, ManifestSummary, PieceId, RunId, Tombstone};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, DiskSummary, EpochId, FileId, Manifest, ManifestSummary, PieceId, RunId, Share,
+    Tombstone,
+};
 
-use crate::task::Seals;
-use crate::{Entry, HoldingsUpdate, Inventory, Record, RunHoldings, Standing};
+use crate::{Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings, Standing};
 
 pub struct Holdings {
+    machine: Address,
     runs: BTreeMap<RunId, Run>,
     /// Rises with every change, so that a heartbeat need carry only what the coordinator lacks.
     version: u64,
@@ -15,83 +18,131 @@ pub struct Holdings {
 
 #[derive(Default)]
 struct Run {
-    told: RunHoldings,
+    /// One for each manifest.
+    shares: Vec<Share>,
+    /// Those of their files that are missing or damaged, and how many ever were.
+    bad: BTreeSet<FileId>,
+    losses: u32,
+    tombstone: Option<Tombstone>,
+    is_unreadable: bool,
     changed_at: u64,
-    /// The pieces that the coordinator believes to be intact here, if it has had an inventory.
-    vouched: Option<BTreeSet<PieceId>>,
-    /// The histories whose pieces this process has read in full.
-    verified: BTreeSet<HistoryId>,
-    /// What the last inventory could not read, which need not be logged again.
-    unreadable: BTreeSet<String>,
+}
+
+impl Run {
+    fn files(&self) -> impl Iterator<Item = FileId> {
+        self.shares.iter().flat_map(|share| &share.files).copied()
+    }
+
+    /// Those whose manifests can still be read.
+    fn readable_shares(&self) -> impl Iterator<Item = &Share> {
+        self.shares
+            .iter()
+            .filter(|it| !self.bad.contains(&FileId::Manifest(it.manifest.history.run, it.manifest.id)))
+    }
+
+    /// The files of any other may be being tidied away.
+    fn newest_share(&self) -> Option<&Share> {
+        self.shares.iter().max_by_key(|share| share.manifest.id)
+    }
+
+    fn bad_file_of(&self, share: &Share) -> Option<FileId> {
+        share.files.iter().copied().find(|file| self.bad.contains(file))
+    }
+
+    fn describe(&self) -> RunHoldings {
+        let describe = |share: &Share| HeldManifest {
+            summary: share.manifest.clone(),
+            copysets: share.copysets,
+            own_copysets: self.bad_file_of(share).map_or(share.own_copysets.clone(), |_| BTreeSet::new()),
+        };
+        let &Self { losses, tombstone, is_unreadable, .. } = self;
+        RunHoldings {
+            manifests: self.readable_shares().map(describe).collect(),
+            losses,
+            tombstone,
+            is_unreadable,
+        }
+    }
 }
 
 impl Holdings {
-    pub fn new(manifests: Vec<ManifestSummary>, tombstones: Vec<Tombstone>) -> Self {
-        let mut holdings = Self { runs: BTreeMap::new(), version: 1 };
-        manifests.into_iter().for_each(|manifest| holdings.add_manifest(manifest));
+    pub fn new(machine: Address, DiskSummary { shares, tombstones, unreadable, .. }: DiskSummary) -> Self {
+        let mut holdings = Self { machine, runs: BTreeMap::new(), version: 1 };
+        shares.into_iter().for_each(|share| holdings.change(share.manifest.history.run).shares.push(share));
         tombstones.into_iter().for_each(|tombstone| holdings.add_tombstone(tombstone));
+        unreadable.into_iter().for_each(|run| holdings.change(run).is_unreadable = true);
         holdings
     }
 
     pub fn add_tombstone(&mut self, tombstone: Tombstone) {
         let run = self.change(tombstone.run);
-        let told = RunHoldings { tombstone: Some(tombstone), manifests: Vec::new(), ..run.told };
-        *run = Run { told, changed_at: run.changed_at, ..Run::default() };
+        *run = Run { tombstone: Some(tombstone), changed_at: run.changed_at, ..Run::default() };
     }
 
     pub fn tombstone(&self, run: RunId) -> Option<Tombstone> {
-        self.runs.get(&run)?.told.tombstone
+        self.runs.get(&run)?.tombstone
     }
 
     pub fn since(&self, version: u64) -> HoldingsUpdate {
         let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
-        let runs = changed.map(|(&id, run)| (id, run.told.clone())).collect();
+        let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
         HoldingsUpdate { since: version, version: self.version, runs }
     }
 
-    pub fn add_manifest(&mut self, manifest: ManifestSummary) {
-        self.change(manifest.history.run).told.manifests.push(manifest);
+    pub fn add_manifest(&mut self, manifest: &Manifest) {
+        let share = Share::of(manifest, &self.machine);
+        self.change(manifest.run()).shares.push(share);
     }
 
     pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {
-        self.change(run).told.manifests.retain(|manifest| !removed.contains(&manifest.id));
-    }
-
-    pub fn take_inventory(&mut self, run: RunId, inventory: &Inventory) {
         let run = self.change(run);
-        run.told.manifests.clone_from(&inventory.manifests);
-        run.vouched = Some(inventory.pieces.iter().copied().collect());
+        run.shares.retain(|share| !removed.contains(&share.manifest.id));
+        run.bad = run.files().filter(|file| run.bad.contains(file)).collect();
     }
 
-    /// An agent cannot tell whether it started on an old disk, which brings back the seals of pieces that have since been
-    /// found damaged. So it trusts none that an earlier process left.
-    pub fn seals(&self, history: HistoryId) -> Seals {
-        let is_verified = self.runs.get(&history.run).is_some_and(|run| run.verified.contains(&history));
-        if is_verified { Seals::Trusted } else { Seals::Doubted }
-    }
-
-    pub fn note_verified(&mut self, history: HistoryId) {
-        self.runs.entry(history.run).or_default().verified.insert(history);
-    }
-
-    pub fn log_unreadable(&mut self, run: RunId, errors: BTreeSet<String>) {
-        let logged = &mut self.runs.entry(run).or_default().unreadable;
-        errors.difference(logged).for_each(|error| tracing::warn!(%error, "unreadable"));
-        *logged = errors;
+    /// It replaces all that was known of the run.
+    pub fn take_inventory(&mut self, run: RunId, manifests: &[Manifest], pieces: &[PieceId]) {
+        let shares = manifests.iter().map(|manifest| Share::of(manifest, &self.machine)).collect();
+        let (run, intact) = (self.change(run), BTreeSet::from_iter(pieces));
+        run.shares = shares;
+        run.bad =
+            run.files().filter(|file| matches!(file, FileId::Piece(it) if !intact.contains(it))).collect();
     }
 
     pub fn add_piece(&mut self, piece: PieceId) {
-        let vouched = self.runs.get_mut(&piece.history.run).and_then(|run| run.vouched.as_mut());
-        vouched.map(|vouched| vouched.insert(piece));
+        if self.runs.get_mut(&piece.history.run).is_some_and(|run| run.bad.remove(&FileId::Piece(piece))) {
+            self.change(piece.history.run);
+        }
     }
 
-    /// Each report costs an epoch. A manifest goes on naming the last holders of a piece that is lost, so only damage
-    /// that is news is reported, or readers would end one epoch after another.
-    pub fn note_damage(&mut self, piece: PieceId) {
-        let vouched = self.runs.get_mut(&piece.history.run).and_then(|run| run.vouched.as_mut());
-        if vouched.is_none_or(|vouched| vouched.remove(&piece)) {
-            self.change(piece.history.run).told.damage_found += 1;
+    /// All that should be on the disk, but for what is already known not to be.
+    pub fn expected_files(&self) -> Vec<FileId> {
+        let of_run = |run: &Run| {
+            let files = run.files().filter(|file| !run.bad.contains(file));
+            BTreeSet::from_iter(files.chain(run.tombstone.map(FileId::Tombstone)))
+        };
+        self.runs.values().flat_map(of_run).collect()
+    }
+
+    pub fn note_bad(&mut self, file: FileId) {
+        let is_news = |run: &Run| !run.bad.contains(&file) && run.files().any(|other| other == file);
+        if self.runs.get(&file.run()).is_some_and(is_news) {
+            let run = self.change(file.run());
+            run.losses += u32::from(run.bad.insert(file));
+            if run.newest_share().is_some_and(|share| share.files.contains(&file)) {
+                tracing::warn!(%file, "a saved file is missing or damaged");
+            }
         }
+    }
+
+    /// One that the epoch's latest manifest counts on.
+    pub fn bad_file_of(&self, run: RunId, epoch: EpochId) -> Option<FileId> {
+        let run = self.runs.get(&run)?;
+        run.bad_file_of(run.newest_share().filter(|share| share.manifest.id.epoch == epoch)?)
+    }
+
+    pub fn bad_files(&self) -> usize {
+        self.runs.values().map(|run| run.bad.len()).sum()
     }
 
     /// Whether a manifest here is news to the entry. Then either it is about to be published, or etcd has lost writes,
@@ -120,7 +171,7 @@ impl Holdings {
     }
 
     fn manifests(&self, run: RunId) -> impl Iterator<Item = &ManifestSummary> {
-        self.runs.get(&run).into_iter().flat_map(|run| &run.told.manifests)
+        self.runs.get(&run).into_iter().flat_map(Run::readable_shares).map(|share| &share.manifest)
     }
 
     fn change(&mut self, run: RunId) -> &mut Run {

@@ -12,7 +12,7 @@ use super::parts::Parts;
 use crate::laggard::Arrivals;
 use crate::outbox::Outbox;
 use crate::round::Tally;
-use crate::task::{Seals, Task, TaskOutput};
+use crate::task::{Task, TaskOutput};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
 use crate::{AgentOutput, Broadcast, Message, Notice, Poll, ToAgent, ToCoordinator};
@@ -20,7 +20,6 @@ use crate::{AgentOutput, Broadcast, Message, Notice, Poll, ToAgent, ToCoordinato
 pub struct Member {
     pub epoch: EpochId,
     pub history: HistoryId,
-    seals: Seals,
     /// The agent's own, not yet reported.
     pub cpu_ns: u64,
     state: State,
@@ -51,11 +50,10 @@ enum State {
 }
 
 impl Member {
-    pub fn new(epoch: EpochId, history: HistoryId, seals: Seals, coordinator: Address) -> Self {
+    pub fn new(epoch: EpochId, history: HistoryId, coordinator: Address) -> Self {
         Self {
             epoch,
             history,
-            seals,
             cpu_ns: 0,
             state: State::Enrolled,
             coordinator,
@@ -74,8 +72,7 @@ impl Member {
     pub fn start_inventory(&mut self, has_disk_fault: bool, outbox: &mut Outbox) {
         if matches!(self.state, State::Enrolled) {
             self.state = State::Active;
-            let task =
-                if has_disk_fault { Task::TakeInventory(self.history, self.seals) } else { Task::KeepEpoch };
+            let task = if has_disk_fault { Task::TakeInventory(self.history) } else { Task::KeepEpoch };
             outbox.push(task.for_epoch(self.epoch));
         }
     }
@@ -204,15 +201,12 @@ impl Member {
             }
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
-            | TaskOutput::Listed(_)
-            | TaskOutput::Checked { .. }
+            | TaskOutput::Scrubbed { .. }
             | TaskOutput::Deleted(_)
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}
-            TaskOutput::EpochKept(_) => {
-                outbox.push(Task::TakeInventory(self.history, self.seals).for_epoch(self.epoch))
-            }
+            TaskOutput::EpochKept(_) => outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch)),
             TaskOutput::Inventory { inventory, .. } => {
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }

@@ -10,8 +10,8 @@ mod holdings;
 mod local_workers;
 mod member;
 mod parts;
-mod patrol;
 mod prober;
+mod scrubber;
 mod self_care;
 mod vigil;
 mod writes;
@@ -31,9 +31,9 @@ use health::Health;
 use heartbeat_timer::HeartbeatTimer;
 use holdings::Holdings;
 use member::Member;
-use patrol::Patrol;
 use prober::Prober;
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, PieceId, PieceKind, RunId, Tombstone};
+use scrubber::Scrubber;
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId, Tombstone};
 use tidewarp_model::WorkerId;
 
 use crate::election::Election;
@@ -106,6 +106,16 @@ pub struct RunList {
     pub unheard: Vec<Address>,
 }
 
+/// How far an agent can answer for the copies.
+pub struct CopyStatus {
+    /// For how long a file of its own may have been gone or overwritten unseen, and for how long decayed.
+    pub scrub_age: Duration,
+    pub scrub_pass_age: Duration,
+    pub bad_files: usize,
+    /// Only the coordinator knows.
+    pub runs_in_breach: Option<usize>,
+}
+
 pub struct Agent {
     config: AgentConfig,
     outbox: Outbox,
@@ -119,7 +129,7 @@ pub struct Agent {
     holdings: Holdings,
     deleter: Deleter,
     disk: DiskHealth,
-    patrol: Patrol,
+    scrubber: Scrubber,
     health: Health,
     /// What the last heartbeat said of that.
     ailment_told: Option<Ailment>,
@@ -138,14 +148,14 @@ impl Agent {
             outbox: Outbox::new(config.address.clone()),
             election: Election::new(config.clone()),
             builds: Builds::new(&config),
+            epoch: disk.epoch,
+            holdings: Holdings::new(config.address.clone(), disk),
+            scrubber: Scrubber::new(),
             config,
             prober: Prober::default(),
-            epoch: disk.epoch,
             members: BTreeMap::new(),
-            holdings: Holdings::new(disk.manifests, disk.tombstones),
             deleter: Deleter::default(),
             disk: DiskHealth::default(),
-            patrol: Patrol::new(now),
             health: Health::default(),
             ailment_told: None,
             tidying: Vec::new(),
@@ -172,8 +182,8 @@ impl Agent {
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
             self.members.values_mut().for_each(|member| member.tick(now));
-            if let Some(step) = self.patrol.step_if_due(now) {
-                self.outbox.push(step.for_epoch(self.epoch));
+            if let Some(task) = self.scrubber.next_task(now, &self.holdings, self.config.incarnation) {
+                self.outbox.push(task.for_epoch(self.epoch));
             }
             self.builds.tick(now, &mut self.outbox);
             self.election.set_outnumbered(self.builds.is_outnumbered(), &mut self.outbox);
@@ -221,7 +231,7 @@ impl Agent {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
-            AgentInput::DamageFound { piece } => self.holdings.note_damage(piece),
+            AgentInput::DamageFound { piece } => self.note_bad(FileId::Piece(piece)),
             AgentInput::CpuUsed { ns, own_thread_ns } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.note_load(own_thread_ns);
@@ -284,6 +294,15 @@ impl Agent {
     pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {
         let telemetry = self.election.coordinator().and_then(|coordinator| coordinator.telemetry(run));
         telemetry.map_or(&[], |telemetry| telemetry.timeline(from_row))
+    }
+
+    pub fn copy_status(&self) -> CopyStatus {
+        CopyStatus {
+            scrub_age: self.next_tick.saturating_sub(self.scrubber.scrubbed_at),
+            scrub_pass_age: self.next_tick.saturating_sub(self.scrubber.read_at),
+            bad_files: self.holdings.bad_files(),
+            runs_in_breach: self.election.coordinator().map(|coordinator| coordinator.runs_in_breach()),
+        }
     }
 
     /// Whether or not it is on the disk yet.
@@ -359,9 +378,8 @@ impl Agent {
                 self.epoch = epoch;
                 self.health.note_enrolment(now, outbox);
                 self.disk.note_enrolment();
-                let seals = self.holdings.seals(history);
                 if let Some(mut old) =
-                    self.members.insert(history.run, Member::new(epoch, history, seals, from.clone()))
+                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
                 {
                     old.leave(outbox);
                 }
@@ -422,6 +440,23 @@ impl Agent {
         }
     }
 
+    fn note_bad(&mut self, file: FileId) {
+        match file {
+            FileId::Tombstone(tombstone) => self.deleter.add(tombstone),
+            _ => self.holdings.note_bad(file),
+        }
+        self.check_share(file.run());
+    }
+
+    /// A run at work gets its copies back as it gets over any failure, by a new epoch.
+    fn check_share(&mut self, run: RunId) {
+        if let Some(member) = self.members.get_mut(&run).filter(|member| member.has_workers())
+            && let Some(file) = self.holdings.bad_file_of(run, member.epoch)
+        {
+            member.complain(format!("{file} is missing or damaged"));
+        }
+    }
+
     /// An inventory must not list a file that a tidying still under way is about to delete.
     fn take_inventory_when_tidy(&mut self, run: RunId) {
         if let Some(member) = self.members.get_mut(&run).filter(|_| !self.tidying.contains(&run)) {
@@ -440,15 +475,11 @@ impl Agent {
             TaskOutput::EpochKept(Err(reason)) => {
                 self.disk.note_fault(now, DiskFault::Refused(reason.clone()), 0)
             }
-            TaskOutput::Inventory { history, inventory, unreadable } => {
-                self.holdings.log_unreadable(history.run, std::mem::take(unreadable));
-                if member_in(&mut self.members, epoch).is_some() {
-                    self.holdings.take_inventory(history.run, inventory);
+            TaskOutput::Inventory { inventory, manifests } => {
+                if let Some(member) = member_in(&mut self.members, epoch) {
+                    self.holdings.take_inventory(member.history.run, manifests, &inventory.pieces);
                 }
-                match inventory.disk_fault.take() {
-                    Some(reason) => self.disk.note_fault(now, reason, 0),
-                    None => self.holdings.note_verified(*history),
-                }
+                inventory.disk_fault.take().into_iter().for_each(|it| self.disk.note_fault(now, it, 0));
                 inventory.disk_fault = self.disk.fault();
             }
             TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => {
@@ -457,12 +488,14 @@ impl Agent {
                     self.outbox.push(AgentOutput::PartKept(*piece));
                 }
             }
-            TaskOutput::Listed(pieces) => self.patrol.take_list(now, std::mem::take(pieces)),
-            TaskOutput::Checked { bytes, damaged } => {
-                self.patrol.note_read(now, *bytes);
-                damaged.iter().for_each(|&piece| self.holdings.note_damage(piece));
+            TaskOutput::Scrubbed { bad, unread } => {
+                self.scrubber.note_done(std::mem::take(unread));
+                bad.iter().for_each(|&file| self.note_bad(file));
             }
-            TaskOutput::ManifestKept(manifest) => self.holdings.add_manifest(manifest.clone()),
+            TaskOutput::ManifestKept(manifest) => {
+                self.holdings.add_manifest(manifest);
+                self.check_share(manifest.run());
+            }
             TaskOutput::Tidied { run, removed } => {
                 self.holdings.remove_manifests(*run, removed);
                 if let Some(position) = self.tidying.iter().position(|other| other == run) {

@@ -6,8 +6,7 @@ use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Sett
 
 use super::Coordinator;
 use super::confirmation::Confirmation;
-use super::job::Job;
-use super::run_job::{Intent, RunJob};
+use super::job::{Intent, Job};
 use super::stage::Stage;
 use crate::outbox::Outbox;
 use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, timing};
@@ -87,7 +86,12 @@ impl Coordinator {
             _ if self.record.deleted.contains_key(&run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
             (Some(_), _) => Ok(Accepted::AwaitsDisks),
-            (None, Some(Job::Run(job))) if job.history != history => Err(Refusal::OtherScenario(run)),
+            (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),
+            (None, _)
+                if self.roster.holdings(run).any(|(_, held)| held.is_some_and(|it| it.is_unreadable)) =>
+            {
+                Err(Refusal::OtherFormat(run))
+            }
             (None, _) if self.record.encode().len() > LARGEST_RECORD => Err(Refusal::RecordFull),
             (None, _) => self.start(now, history, intent),
         }
@@ -98,14 +102,14 @@ impl Coordinator {
             return Err(Refusal::BadInput(reason.into()));
         }
         match self.jobs.get(&history.run) {
-            Some(Job::Run(job)) if job.has_done(&intent) => return Ok(Accepted::AwaitsDisks),
-            Some(Job::Run(job)) if job.intends(&intent) => {}
+            Some(job) if job.has_done(&intent) => return Ok(Accepted::AwaitsDisks),
+            Some(job) if job.intends(&intent) => {}
             _ => {
                 self.answer(
                     history.run,
                     Err(Refusal::NotYet("a later command has taken this one's place".into())),
                 );
-                self.start_run(now, RunJob::new(now, history, intent));
+                self.start_run(now, Job::new(now, history, intent));
             }
         }
         Ok(Accepted::AwaitsJob)
@@ -120,13 +124,12 @@ impl Coordinator {
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
         let reason = StopReason::Cancelled(note);
-        if let Some(Job::Run(job)) = self.jobs.get(&run) {
+        if let Some(job) = self.jobs.get(&run).filter(|job| !job.is_repair()) {
             if self.record.entry(run).is_none() && matches!(job.stage, Stage::Active(_)) {
                 return Err(Refusal::NotYet("the run is just beginning".into()));
             }
             self.end_job(run);
             self.answer(run, Err(Refusal::Stopped(reason.clone())));
-            self.repairs.add(now, run);
         }
         let entry = self.known(run)?.clone();
         let epoch = self.record.epoch;
@@ -146,7 +149,7 @@ impl Coordinator {
             }
             Outcome::Stopped { .. } => {}
         }
-        self.jobs.insert(run, Job::Repair(self.repairs.urgent(now, entry.history)));
+        self.jobs.insert(run, self.repairs.urgent(now, entry.history));
         Ok(Accepted::AwaitsJob)
     }
 }

@@ -27,14 +27,15 @@ impl Coordinator {
 
     fn check_disks(&self, run: RunId) -> Result<(), Refusal> {
         let count = |shows: &dyn Fn(&RunHoldings) -> bool| {
-            self.roster.living_holdings(run).filter(|it| shows(it)).count()
+            self.roster.holdings(run).filter(|(_, held)| held.is_some_and(shows)).count()
         };
         let (what, disks, copies) = if let Some(tombstone) = self.record.deleted.get(&run) {
             ("the deletion has begun, but", count(&|held| held.tombstone.is_some()), tombstone.copies)
         } else {
             let entry = self.known(run)?;
             let disks = count(&|held| {
-                let mut own = held.manifests.iter().filter(|it| it.history == entry.history);
+                let mut own =
+                    held.manifests.iter().map(|it| &it.summary).filter(|it| it.history == entry.history);
                 own.any(|it| entry.outcome != Outcome::Finished || it.outcome == Outcome::Finished)
             });
             if let Outcome::Stopped { reason } = &entry.outcome

@@ -32,8 +32,6 @@ pub struct JobContext<'a> {
 
 pub enum JobEvent {
     Claim(EpochId),
-    /// The machines have been asked for their inventories, which will show any damage done before now.
-    Enrolling,
     LeftOutMachine,
     /// The coordinator is about to build the run's model and start it.
     Attempt,
@@ -52,6 +50,7 @@ pub enum JobEvent {
     Dismiss(EpochId),
     /// Each of the rest ends the job.
     Done,
+    Repaired,
     RepairFailed(EpochEnd),
     GaveUp(Refusal),
 }

@@ -6,7 +6,6 @@
 use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstone};
 
 use super::Coordinator;
-use super::job::Job;
 use crate::outbox::Outbox;
 use crate::{Record, Refusal};
 
@@ -16,7 +15,7 @@ impl Coordinator {
     pub(super) fn delete(&mut self, run: RunId) -> Result<(), Refusal> {
         if !self.record.deleted.contains_key(&run) {
             let entry = self.known(run)?;
-            if entry.outcome == Outcome::Running || matches!(self.jobs.get(&run), Some(Job::Run(_))) {
+            if entry.outcome == Outcome::Running || self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
                 return Err(Refusal::Unfinished(run));
             }
             self.enter_tombstone(Tombstone { run, copies: entry.demand.copies });

@@ -63,13 +63,14 @@ impl Epoch {
             ahead,
             tree,
             incarnations,
+            working,
             least_members,
             holders,
             scenario_piece,
             start,
         } = plan;
         let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
-        let members = Members::new(id, tree.clone(), incarnations, least_members, context);
+        let members = Members::new(id, tree.clone(), incarnations, working, least_members, context);
         let (mut phase, mut work) = (Phase::RepairOnly, None);
         let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
         let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure);
@@ -83,7 +84,7 @@ impl Epoch {
                 &start.geometry,
                 follows_failure,
             );
-            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry);
+            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working);
             (phase, worker_timeout) =
                 (Phase::Loading { ports: BTreeMap::new(), rounds }, start.work.settings.worker_timeout);
             work = Some(Arc::new(start.work));
@@ -93,7 +94,7 @@ impl Epoch {
             context,
         );
 
-        let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some());
+        let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some(), context.roster);
         copies.repair(&tree, &manifest, &holders, context.outbox);
         if let Some(bytes) = &scenario_piece {
             context.outbox.spread(&tree.members, id, manifest.scenario.id, bytes);

@@ -1,88 +1,312 @@
-//! Passes messages to whichever stage a job is in.
+//! One run in the coordinator's hands: through as many epochs as it takes, or through one if it is only to be repaired.
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId};
+use tidewarp_checkpoint::{CheckpointId, Demand, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_model::Scenario;
 
-use super::context::JobContext;
-use super::members::Members;
-use super::repair_job::RepairJob;
-use super::run_job::RunJob;
+use super::attempts;
+use super::context::{EpochEnd, JobContext, JobEvent};
+use super::epoch::Epoch;
+use super::planning::Plan;
+use super::recovery::{Base, Goal, Launch, Model, Needs, plan_epoch};
 use super::stage::Stage;
-use crate::ToCoordinator;
+use crate::model_info::ModelInfo;
+use crate::{AgentOutput, Entry, Refusal, Standing, Turn, timing};
 
-#[expect(clippy::large_enum_variant, reason = "there are only a few")]
-pub enum Job {
-    Run(RunJob),
-    Repair(RepairJob),
+/// The run stops after this many bursts of failures with no checkpoint between, if they have also used up its patience twice.
+const MOST_FAILURES: u32 = 10;
+
+/// What the job is to do that is not yet in a saved manifest.
+#[derive(Clone, PartialEq)]
+pub enum Intent {
+    Submit {
+        scenario: Scenario,
+        settings: Settings,
+        standing: Standing,
+    },
+    Resume {
+        settings: Option<Settings>,
+        recompute: bool,
+    },
+    /// Nothing but to go on.
+    Continue,
+    /// To start no workers, but to restore the run's copies and put its outcome on the disks.
+    Repair {
+        /// Since when earlier tries have found pieces missing.
+        lost_since: Option<Duration>,
+    },
+}
+
+impl Intent {
+    pub fn settings(&self) -> Option<&Settings> {
+        match self {
+            Self::Submit { settings, .. } => Some(settings),
+            Self::Resume { settings, .. } => settings.as_ref(),
+            Self::Continue | Self::Repair { .. } => None,
+        }
+    }
+}
+
+pub struct Job {
+    pub history: HistoryId,
+    pub stage: Stage,
+    intent: Intent,
+    /// Known once a manifest has been read, if not before.
+    settings: Option<Settings>,
+    /// Kept from one epoch to the next, since building it may be slow.
+    model: Model,
+    setbacks: Setbacks,
+    /// Whether the next epoch follows a failure, and so counts as a recovery.
+    follows_failure: bool,
+    /// Whether it has been found to need the memory of every machine, sick or not.
+    is_cramped: bool,
+}
+
+/// Since the run last saved a checkpoint.
+struct Setbacks {
+    since: Duration,
+    failures: u32,
+    /// One fault can end several epochs in quick succession, as each machine finds its own links broken.
+    bursts: u32,
+    burst_ends: Duration,
+    /// Those that may have come about only because a worker was slow.
+    slow_failures: u32,
+    short_since: Option<Duration>,
+}
+
+impl Setbacks {
+    fn none(now: Duration) -> Self {
+        Self { since: now, failures: 0, bursts: 0, burst_ends: now, slow_failures: 0, short_since: None }
+    }
 }
 
 impl Job {
+    pub fn new(now: Duration, history: HistoryId, intent: Intent) -> Self {
+        Self {
+            history,
+            stage: Stage::Waiting { until: now },
+            settings: intent.settings().cloned(),
+            model: match &intent {
+                Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
+                _ => Model::new(None),
+            },
+            setbacks: Setbacks::none(now),
+            follows_failure: false,
+            intent,
+            is_cramped: false,
+        }
+    }
+
+    /// For a run that another coordinator had started.
+    pub fn after_failure(now: Duration, history: HistoryId) -> Self {
+        Self { follows_failure: true, ..Self::new(now, history, Intent::Continue) }
+    }
+
+    pub fn run(&self) -> RunId {
+        self.history.run
+    }
+
+    pub fn is_repair(&self) -> bool {
+        matches!(self.intent, Intent::Repair { .. })
+    }
+
+    pub fn intends(&self, intent: &Intent) -> bool {
+        self.intent == *intent
+    }
+
+    /// Whether the run is going, and the command would change nothing.
+    pub fn has_done(&self, intent: &Intent) -> bool {
+        let Intent::Resume { settings, recompute: false } = intent else { return false };
+        let is_going = matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened());
+        is_going && (settings.is_none() || *settings == self.settings)
+    }
+
+    pub fn take_plan(&mut self, plan: Plan) {
+        if let Stage::Active(epoch) = &mut self.stage {
+            epoch.take_plan(plan);
+        }
+    }
+
+    pub fn take_model_info(&mut self, info: Result<ModelInfo, StopReason>) {
+        self.model.take_info(info);
+    }
+
     pub fn advance(&mut self, context: &mut JobContext) {
-        match self {
-            Self::Run(job) => job.advance(context),
-            Self::Repair(job) => job.advance(context),
+        let Err(end) = self.step(context) else { return };
+        if let Intent::Repair { lost_since } = self.intent {
+            return self.fail_to_repair(end, lost_since, context);
+        }
+        context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
+        self.follows_failure |= matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_));
+        match self.rest_after(end, context) {
+            Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
+            Err(reason) => self.give_up(reason, context),
         }
     }
 
-    pub fn epoch(&self) -> Option<EpochId> {
-        self.stage().epoch()
+    fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let (is_repair, needs) = (self.is_repair(), self.needs(context));
+        match &mut self.stage {
+            Stage::Waiting { .. } if is_repair => {
+                self.stage.recover_if_due(self.history, needs, timing::BRIEF_GRACE, context)
+            }
+            Stage::Waiting { .. }
+                if attempts::must_wait(context.record, self.history.run, context.roster) => {}
+            Stage::Waiting { .. } => {
+                let grace =
+                    if self.intent == Intent::Continue { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
+                self.stage.recover_if_due(self.history, needs, grace, context);
+                if self.stage.epoch().is_some() {
+                    attempts::check(context.record, self.run(), context.roster).map_err(EpochEnd::Fatal)?;
+                    context.events.push(JobEvent::Attempt);
+                }
+            }
+            Stage::Recovering(recovery) => {
+                // By then the attempt is in the record too.
+                if context.recorded.epoch >= recovery.epoch && !is_repair {
+                    self.model.build_early(recovery.epoch, context);
+                }
+                let Some(findings) = recovery.advance(context)? else { return Ok(()) };
+                self.settings = self.settings.take().or_else(|| findings.settings());
+                let entry = context.record.entry(self.history.run);
+                let goal = match self.intent {
+                    Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
+                    Intent::Resume { recompute: true, .. } => Goal::Recompute,
+                    // A queued run keeps the checkpoint that it would go on from.
+                    Intent::Repair { .. } if !entry.is_some_and(Entry::is_queued) => Goal::Repair,
+                    _ => Goal::GoOn,
+                };
+                let base = findings.choose_base(goal, entry, context.roster)?;
+                let launch = if base.has_work() && !is_repair {
+                    let Some((scenario, info)) = self.model.advance(findings, context)? else {
+                        return Ok(());
+                    };
+                    let settings = self.settings.clone().expect("work comes from a command or a manifest");
+                    let demand = Demand::of(&info.spec, &settings);
+                    let may_start = context.queue.may_start(self.history.run, demand, context.record);
+                    Some(Launch {
+                        turn: if may_start { Turn::Started } else { Turn::Queued },
+                        scenario,
+                        info,
+                        settings,
+                        follows_failure: self.follows_failure,
+                        slow_failures: self.setbacks.slow_failures,
+                    })
+                } else {
+                    None
+                };
+                let base = Base { is_commanded: self.intent != Intent::Continue && !is_repair, ..base };
+                let plan = plan_epoch(findings, base, launch, context)?;
+                context.events.extend(plan.started());
+                self.follows_failure = false;
+                self.stage = Stage::Active(Epoch::begin(plan, context));
+            }
+            Stage::Active(epoch) if is_repair => {
+                let saved = epoch.advance(context)?;
+                context.events.extend(saved.map(|_| JobEvent::Repaired));
+            }
+            Stage::Active(epoch) => {
+                let Some(saved) = epoch.advance(context)? else { return Ok(()) };
+                if saved.id.sequence == 0 {
+                    self.intent = Intent::Continue;
+                    context.events.push(JobEvent::Opened);
+                }
+                if saved.id.sequence > 0 || saved.is_final() {
+                    self.setbacks = Setbacks::none(context.now);
+                    context.events.push(JobEvent::Advanced);
+                }
+                let is_queued = context.queue.turn(saved.run()) == Turn::Queued;
+                context.events.extend((saved.is_final() || is_queued).then_some(JobEvent::Done));
+            }
+        }
+        Ok(())
     }
 
-    pub fn is_at_work(&self) -> bool {
-        matches!(self, Self::Run(RunJob { stage: Stage::Active(_), .. }))
+    fn needs(&self, context: &JobContext) -> Needs {
+        let recorded = || context.record.entry(self.run()).map(|entry| entry.demand.copies);
+        let copies = self.settings.as_ref().map(|settings| settings.copies).or_else(recorded);
+        let copies = copies.unwrap_or_else(|| Settings::default().copies) as usize;
+        let least_members = if self.is_cramped { usize::MAX } else { copies };
+        Needs { least_members, copies, their_pieces: self.is_repair() || self.setbacks.short_since.is_some() }
     }
 
-    pub fn members(&self) -> Option<&Members> {
-        if let Stage::Active(epoch) = self.stage() { Some(&epoch.members) } else { None }
+    fn patience(&self) -> Duration {
+        self.settings.as_ref().map_or(Settings::default().patience, |settings| settings.patience)
     }
 
-    pub fn next_poll(&self) -> Option<Duration> {
-        if let Stage::Active(epoch) = self.stage() { epoch.next_poll() } else { None }
-    }
-
-    pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
-        match self.stage_mut() {
-            Stage::Waiting { .. } => {}
-            Stage::Recovering(recovery) => recovery.receive(from, body),
-            Stage::Active(epoch) => epoch.receive(now, from, body),
+    /// How long to wait before the next epoch, or why there is to be none.
+    fn rest_after(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<Duration, StopReason> {
+        let (now, patience, setbacks) = (context.now, self.patience(), &mut self.setbacks);
+        setbacks.short_since.take_if(|_| !matches!(end, EpochEnd::Shortage(_)));
+        match end {
+            EpochEnd::Join(_) => Ok(Duration::ZERO),
+            EpochEnd::Failure(last) => {
+                context.events.push(JobEvent::Failed);
+                setbacks.failures += 1;
+                if now >= setbacks.burst_ends {
+                    (setbacks.bursts, setbacks.burst_ends) = (setbacks.bursts + 1, now + timing::BURST);
+                }
+                let may_be_slow =
+                    matches!(&self.stage, Stage::Active(epoch) if epoch.may_have_timed_out(now));
+                setbacks.slow_failures += u32::from(may_be_slow);
+                if setbacks.bursts >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
+                    return Err(StopReason::RepeatedFailures { last, absent: context.roster.absent() });
+                }
+                Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
+            }
+            // Nothing is lost by refusing a new run, and its client need not wait for disks that only the user can free.
+            EpochEnd::Shortage(reason @ StopReason::DisksFull { .. })
+                if context.record.entry(self.history.run).is_none() =>
+            {
+                Err(reason)
+            }
+            EpochEnd::Shortage(reason) => {
+                self.is_cramped |= matches!(reason, StopReason::NoRoom(_));
+                let since = *setbacks.short_since.get_or_insert(now);
+                let may_wait = self.stage.bears_shortage(since + patience, context);
+                may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
+            }
+            EpochEnd::Fatal(reason) => Err(reason),
         }
     }
 
-    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
-        match self.stage_mut() {
-            Stage::Waiting { .. } => {}
-            Stage::Recovering(recovery) => recovery.take_probe(from, probe, unreachable),
-            Stage::Active(epoch) => epoch.members.take_probe(from, probe, unreachable),
+    /// A run never counts as finished with part of its results missing.
+    fn fail_to_repair(&self, end: EpochEnd, lost_since: Option<Duration>, context: &mut JobContext) {
+        let why = format!("the run could not be repaired, because {end}");
+        context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), why);
+        context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
+        let deadline = lost_since.unwrap_or(context.now) + self.patience();
+        let (entry, reason) = match (context.record.entry(self.run()), end) {
+            (Some(entry), EpochEnd::Shortage(reason))
+                if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
+            {
+                (entry, reason)
+            }
+            (_, end) => return context.events.push(JobEvent::RepairFailed(end)),
+        };
+        if !matches!(entry.outcome, Outcome::Stopped { .. }) {
+            context.outbox.push(AgentOutput::Stopping { run: self.run(), reason: reason.clone() });
+            context.events.push(JobEvent::Enter(entry.after_stopping(reason.clone(), context.record.epoch)));
         }
+        context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
     }
 
-    /// Ends the epoch, if the machine is a member.
-    pub fn accuse(&mut self, machine: &Address, reason: String) {
-        if let Stage::Active(epoch) = self.stage_mut() {
-            epoch.members.accuse(machine, reason);
+    fn give_up(&self, reason: StopReason, context: &mut JobContext) {
+        context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
+        let epoch = context.record.epoch;
+        let stopped =
+            context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone(), epoch));
+        if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
+            context.outbox.push(AgentOutput::Stopping { run: self.run(), reason: reason.clone() });
         }
-    }
-
-    pub fn link_broke(&mut self, peer: &Address) {
-        let reason = format!("the coordinator's link to {peer} broke");
-        match self.stage_mut() {
-            Stage::Recovering(recovery) => recovery.link_broke(peer, reason),
-            _ => self.accuse(peer, reason),
-        }
-    }
-
-    fn stage(&self) -> &Stage {
-        match self {
-            Self::Run(job) => &job.stage,
-            Self::Repair(job) => &job.stage,
-        }
-    }
-
-    fn stage_mut(&mut self) -> &mut Stage {
-        match self {
-            Self::Run(job) => &mut job.stage,
-            Self::Repair(job) => &mut job.stage,
-        }
+        let settled = CheckpointId { epoch, sequence: u32::MAX };
+        context.events.extend(stopped.map(|entry| JobEvent::Enter(Entry { settled, ..entry })));
+        context.events.push(JobEvent::GaveUp(match reason {
+            StopReason::BadScenario(problem) if matches!(self.intent, Intent::Submit { .. }) => {
+                Refusal::BadInput(problem)
+            }
+            reason => Refusal::Stopped(reason),
+        }));
     }
 }

@@ -24,6 +24,8 @@ pub struct Members {
     pub arrivals: Arrivals,
     /// For holding up rounds, by rank.
     debts: BTreeMap<u32, Debt>,
+    /// The members of lower rank than this may have workers, and the rest only keep copies.
+    working: usize,
     /// How many members must stay, however sick.
     least: usize,
     probes: u64,
@@ -33,7 +35,7 @@ pub struct Members {
     /// The members that have not answered the latest probe.
     silent: BTreeSet<Address>,
     failure: Option<String>,
-    /// A machine that can reach every member, and is to be let in after the next checkpoint.
+    /// A machine that can reach every member, and is to be let in or given workers after the next checkpoint.
     pub newcomer: Option<Address>,
 }
 
@@ -42,6 +44,7 @@ impl Members {
         epoch: EpochId,
         tree: Tree,
         incarnations: Vec<u64>,
+        working: usize,
         least: usize,
         context: &JobContext,
     ) -> Self {
@@ -53,6 +56,7 @@ impl Members {
             polled_at: Duration::ZERO,
             arrivals: Arrivals::default(),
             debts: BTreeMap::new(),
+            working,
             least,
             probes: 0,
             probes_in_stall: 0,
@@ -107,8 +111,11 @@ impl Members {
     }
 
     fn sickness(&self, context: &JobContext) -> Option<String> {
-        let members = self.tree.members.iter().filter(|_| context.is_review_due);
-        let machine = &self.tree.members[*context.roster.unwanted(members, self.least).first()?];
+        let (working, keepers) = context.is_review_due.then(|| self.tree.members.split_at(self.working))?;
+        let unwanted =
+            context.roster.unwanted(working.iter(), self.least).first().map(|&rank| &working[rank]);
+        let is_useless = |keeper: &&Address| !context.roster.adds_a_zone(keeper, working, self.tree.copies());
+        let machine = unwanted.or(keepers.iter().find(is_useless))?;
         Some(format!("{machine} is left out, because {}", context.roster.ailment_of(machine)?))
     }
 
@@ -125,9 +132,14 @@ impl Members {
         let timeout = context.roster.timeout();
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
         for (machine, heartbeat) in context.roster.alive() {
-            let is_member = self.tree.rank(machine).is_some();
-            if if is_member { is_stalled } else { are_others_welcome && heartbeat.is_fit() } {
-                let (probe, rank) = (probe_number(self.epoch, self.probes), self.tree.rank(machine));
+            let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
+            let adds_a_zone = || context.roster.adds_a_zone(machine, &self.tree.members, self.tree.copies());
+            let is_welcome = are_others_welcome && (heartbeat.is_fit() || adds_a_zone());
+            if is_welcome && rank >= Some(self.working) {
+                self.newcomer = Some(machine.clone());
+            }
+            if if is_member { is_stalled } else { is_welcome } {
+                let probe = probe_number(self.epoch, self.probes);
                 let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });
                 self.silent.extend(is_member.then(|| machine.clone()));

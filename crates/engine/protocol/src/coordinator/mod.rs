@@ -1,10 +1,10 @@
 //! The coordinator: the role of one elected agent. It touches no event and no row.
 //!
-//! It keeps three things apart. The [`roster`] knows which machines are alive and what they hold. A [`run_job`] carries
-//! a run to its end once the [`queue`] lets it start, and a [`repair_job`] restores the copies of a run that is not running, without disturbing one that
-//! is. A job works in epochs. Each begins with a [`recovery`], which finds the machines and the checkpoint to start
-//! from, and then the [`epoch`] itself polls for GVT and saves checkpoints. Whatever goes wrong, the answer is a new
-//! epoch.
+//! It keeps three things apart. The [`roster`] knows which machines are alive and what they hold. A [`job`] carries a run
+//! to its end once the [`queue`] lets it start. [`repairs`] finds the other runs that are short of copies, and gives each
+//! a job with no workers. A job works in epochs. Each begins with a [`recovery`], which finds the machines and the
+//! checkpoint to start from, and then the [`epoch`] itself polls for GVT and saves checkpoints. Whatever goes wrong, the
+//! answer is a new epoch.
 //!
 //! Jobs only read the record and the roster. They report what they decide as [`JobEvent`]s, which are applied here.
 
@@ -27,11 +27,9 @@ pub(crate) mod planning;
 mod publication;
 mod queue;
 mod recovery;
-mod repair_job;
-mod repair_queue;
+mod repairs;
 mod roster;
 mod rounds;
-mod run_job;
 mod stage;
 mod telemetry;
 mod triage;
@@ -42,11 +40,10 @@ use std::time::Duration;
 
 use confirmation::Confirmation;
 use context::{JobContext, JobEvent};
-use job::Job;
+use job::{Intent, Job};
 use queue::Queue;
-use repair_queue::RepairQueue;
+use repairs::Repairs;
 use roster::Roster;
-use run_job::{Intent, RunJob};
 use telemetry::Telemetry;
 use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason};
 
@@ -68,7 +65,7 @@ pub(crate) struct Coordinator {
     queue: Queue,
     telemetry: BTreeMap<RunId, Telemetry>,
     jobs: BTreeMap<RunId, Job>,
-    repairs: RepairQueue,
+    repairs: Repairs,
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
@@ -105,7 +102,7 @@ impl Coordinator {
             queue: Queue::default(),
             telemetry: BTreeMap::new(),
             jobs: BTreeMap::new(),
-            repairs: RepairQueue::default(),
+            repairs: Repairs::default(),
             requests: Vec::new(),
             confirmations: Vec::new(),
             unrecorded_deletion: None,
@@ -131,8 +128,12 @@ impl Coordinator {
         self.telemetry.values().filter_map(Telemetry::overview).collect()
     }
 
+    pub fn runs_in_breach(&self) -> usize {
+        self.repairs.runs_in_breach()
+    }
+
     pub fn next_poll(&self) -> Option<Duration> {
-        self.jobs.values().filter_map(Job::next_poll).min()
+        self.jobs.values().filter_map(|job| job.stage.next_poll()).min()
     }
 
     /// How often it must read the record, to answer in time the challenges of agents that are in a hurry.
@@ -164,7 +165,7 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        for members in self.jobs.values().filter_map(Job::members) {
+        for members in self.jobs.values().filter_map(|job| job.stage.members()) {
             self.roster.vouch_for(&members.tree.members, members.polled_at);
         }
         self.roster.tick(now);
@@ -179,11 +180,11 @@ impl Coordinator {
                 self.send_heartbeat(from, outbox);
             }
             Message::Probed { probe, unreachable } => {
-                self.jobs.values_mut().for_each(|job| job.take_probe(from, probe, &unreachable));
+                self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
             }
             Message::ToCoordinator { epoch, body } => {
                 if let Some(job) = self.job_in(epoch) {
-                    job.receive(now, from, body);
+                    job.stage.receive(now, from, body);
                 }
             }
             _ => {}
@@ -192,7 +193,7 @@ impl Coordinator {
 
     pub fn note_load(&mut self, cpu_ns: u64) {
         let messages = std::mem::take(&mut self.messages);
-        for run in self.jobs.iter().filter(|(_, job)| matches!(job, Job::Run(_))).map(|(&run, _)| run) {
+        for run in self.jobs.iter().filter(|(_, job)| !job.is_repair()).map(|(&run, _)| run) {
             self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
         }
     }
@@ -202,17 +203,17 @@ impl Coordinator {
     }
 
     pub fn link_broke(&mut self, peer: &Address) {
-        self.jobs.values_mut().for_each(|job| job.link_broke(peer));
+        self.jobs.values_mut().for_each(|job| job.stage.link_broke(peer));
     }
 
     pub fn take_plan(&mut self, epoch: EpochId, plan: planning::Plan) {
-        if let Some(Job::Run(job)) = self.job_in(epoch) {
+        if let Some(job) = self.job_in(epoch) {
             job.take_plan(plan);
         }
     }
 
     pub fn take_model_info(&mut self, epoch: EpochId, info: Result<ModelInfo, StopReason>) {
-        if let Some(Job::Run(job)) = self.job_in(epoch) {
+        if let Some(job) = self.job_in(epoch) {
             job.take_model_info(info);
         }
     }
@@ -240,7 +241,7 @@ impl Coordinator {
         let heartbeat = LeaderHeartbeat {
             term: self.record.term,
             latest_epoch: self.record.epoch,
-            live_epochs: self.jobs.values().filter_map(Job::epoch).collect(),
+            live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.patience_with(to),
             to_delete: self.to_delete(to),
@@ -270,12 +271,7 @@ impl Coordinator {
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
         holdings.runs.iter().filter_map(|(_, held)| held.tombstone).for_each(|it| self.enter_tombstone(it));
-        for run in self.roster.hear(now, from, heartbeat, holdings) {
-            self.repairs.add(now, run);
-            if let Some(job) = self.jobs.get_mut(&run) {
-                job.accuse(from, format!("{from} has a damaged file"));
-            }
-        }
+        self.roster.hear(now, from, heartbeat, holdings);
     }
 
     /// Brings the record up to date with the machines, and starts the jobs that are due.
@@ -284,56 +280,44 @@ impl Coordinator {
             return;
         }
         let changed = self.roster.take_changed_runs();
+        self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
         for run in census::take(now, &mut self.record, &self.roster, changed) {
             // The job was begun on what the record said before.
             self.end_job(run);
             self.answer(run, Err(Refusal::NotCoordinator));
-            self.repairs.add(now, run);
-        }
-        if self.roster.take_change() {
-            // The run that is at work recovers first.
-            self.repairs.keep_quiet(now);
-            self.record.runs.iter().for_each(|entry| self.repairs.add(now, entry.run()));
+            self.repairs.forget(run);
         }
         self.serve_queue(now);
-        if !self.jobs.values().any(|job| matches!(job, Job::Repair(_))) {
-            let repair = self.repairs.next(now, &self.record, |run| self.jobs.contains_key(&run));
-            self.jobs.extend(repair.map(|job| (job.run(), Job::Repair(job))));
+        if !self.jobs.values().any(Job::is_repair) {
+            let repair =
+                self.repairs.next(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
+            self.jobs.extend(repair.map(|job| (job.run(), job)));
         }
     }
 
     fn serve_queue(&mut self, now: Duration) {
-        let idle = self
-            .record
-            .unfinished()
-            .filter(|entry| !matches!(self.jobs.get(&entry.run()), Some(Job::Run(_))));
+        let idle =
+            self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
             idle.cloned().partition(|entry| entry.turn == Turn::Started);
         for entry in started.into_iter().chain(queued) {
             let run = entry.run();
             if entry.turn == Turn::Started {
-                self.start_run(now, RunJob::after_failure(now, entry.history));
+                self.start_run(now, Job::after_failure(now, entry.history));
             } else if self.queue.may_start(run, entry.demand, &self.record) {
-                self.start_run(now, RunJob::new(now, entry.history, Intent::Continue));
+                self.start_run(now, Job::new(now, entry.history, Intent::Continue));
                 self.record.enter(Entry { turn: Turn::Started, ..entry.clone() });
             } else {
                 continue;
             }
             self.queue.start(run, entry.demand, Vec::new());
         }
-        // A job that may not start its run saves it afresh instead, which restores its copies.
-        let is_saving =
-            |(&run, job): (&RunId, &Job)| matches!(job, Job::Run(_)) && self.queue.turn(run) == Turn::Queued;
-        if !self.jobs.iter().any(is_saving)
-            && let Some(history) = self.repairs.next_queued(now, &self.record)
-        {
-            self.start_run(now, RunJob::new(now, history, Intent::Continue));
-        }
     }
 
     fn end_job(&mut self, run: RunId) -> Option<Job> {
         let job = self.jobs.remove(&run);
-        if let Some(Job::Run(_)) = job {
+        self.repairs.is_look_due = true;
+        if job.as_ref().is_some_and(|job| !job.is_repair()) {
             self.queue.end(run);
             attempts::forget(&mut self.record, run);
             self.is_review_due = true;
@@ -348,11 +332,10 @@ impl Coordinator {
         job
     }
 
-    fn start_run(&mut self, now: Duration, job: RunJob) {
+    fn start_run(&mut self, now: Duration, job: Job) {
         self.telemetry.entry(job.run()).or_default().take_up(now);
-        // Whatever becomes of the job, the run is then looked over, unless the job has just done so itself.
-        self.repairs.add(now, job.run());
-        self.jobs.insert(job.run(), Job::Run(job));
+        self.repairs.forget(job.run());
+        self.jobs.insert(job.run(), job);
     }
 
     fn advance_job(
@@ -387,8 +370,7 @@ impl Coordinator {
     fn apply(&mut self, now: Duration, run: RunId, event: JobEvent, outbox: &mut Outbox) {
         match event {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
-            JobEvent::Enrolling => self.repairs.note_begun(run),
-            JobEvent::LeftOutMachine => self.roster.note_exclusion(now),
+            JobEvent::LeftOutMachine => self.repairs.note_exclusion(run),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
             JobEvent::Started(demand, machines) => self.queue.start(run, demand, machines),
             JobEvent::Enter(entry) => {
@@ -402,7 +384,6 @@ impl Coordinator {
             JobEvent::Short => self.is_short = true,
             JobEvent::Opened => {
                 self.is_short = false;
-                self.repairs.note_success(run);
                 self.answer(run, Ok(()));
             }
             JobEvent::Advanced => {
@@ -411,9 +392,14 @@ impl Coordinator {
                 self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::Failed => self.roster.failures += 1,
-            JobEvent::Done => {
-                // A queued run's job is done as soon as it opens an epoch, but the run has got no further.
-                if let Some(Job::Repair(_)) = self.end_job(run) {
+            JobEvent::Done => _ = self.end_job(run),
+            JobEvent::Repaired => {
+                self.is_short = false;
+                self.end_job(run);
+                self.answer(run, Ok(()));
+                self.repairs.note_end(now, run, None);
+                // A queued run has got no further, so its faults may yet be the same ones.
+                if !self.record.entry(run).is_some_and(Entry::is_queued) {
                     self.telemetry.entry(run).or_default().forget_endings();
                 }
             }
@@ -424,15 +410,14 @@ impl Coordinator {
                     "the run is stopped, but that is not yet on the disks: {reason}"
                 ));
                 self.answer(run, Err(refusal));
-                self.repairs.note_failure(now, run, &setback);
+                self.repairs.note_end(now, run, Some(&setback));
             }
             JobEvent::GaveUp(refusal) => {
                 self.is_short = false;
-                if let Some(Job::Run(_)) = self.end_job(run) {
+                if self.end_job(run).is_some_and(|job| !job.is_repair()) {
                     self.roster.failures = 0;
-                    // The repair puts the stop on the disks, where it outlives etcd.
-                    self.repairs.add(now, run);
                 }
+                self.repairs.note_end(now, run, None);
                 self.answer(run, Err(refusal));
             }
             JobEvent::Dismiss(epoch) => {
@@ -460,14 +445,14 @@ impl Coordinator {
         }
         let gives_way = may_do_better
             && self.roster.is_complete(now, timing::BRIEF_GRACE)
-            && !self.jobs.values().any(Job::is_at_work);
+            && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());
         if !gives_way || now >= *self.abdicating_until.get_or_insert(now + timing::ABDICATION) {
             self.record.change();
         }
     }
 
     fn job_in(&mut self, epoch: EpochId) -> Option<&mut Job> {
-        self.jobs.values_mut().find(|job| job.epoch() == Some(epoch))
+        self.jobs.values_mut().find(|job| job.stage.epoch() == Some(epoch))
     }
 
     /// Answers the commands that wait for this run's job.

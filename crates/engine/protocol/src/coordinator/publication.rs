@@ -7,7 +7,9 @@ use std::sync::Arc;
 use tidewarp_checkpoint::{Address, CheckpointId, Completeness, Manifest, PieceId, PieceKind};
 
 use super::context::{JobContext, JobEvent};
+use super::roster::Roster;
 use super::telemetry::SaveStep;
+use crate::copysets::Rule;
 use crate::outbox::Outbox;
 use crate::tree::Tree;
 use crate::{Broadcast, Entry, Standing, ToAgent};
@@ -17,6 +19,8 @@ pub struct Copies {
     holders: BTreeMap<PieceId, BTreeSet<Address>>,
     /// Pieces that nobody has, in a run that is stopped.
     lost: BTreeSet<PieceId>,
+    zones: BTreeMap<Address, Option<Arc<str>>>,
+    rule: Rule,
 }
 
 impl Copies {
@@ -25,6 +29,7 @@ impl Copies {
         manifest: &Manifest,
         found: &BTreeMap<PieceId, Vec<Address>>,
         is_scenario_new: bool,
+        roster: &Roster,
     ) -> Self {
         let members =
             |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
@@ -32,10 +37,12 @@ impl Copies {
         Self {
             holders: found.iter().map(|(&piece, holders)| (piece, members(holders))).collect(),
             lost: listed.filter(|piece| !is_scenario_new && !found.contains_key(piece)).collect(),
+            zones: tree.members.iter().map(|it| (it.clone(), roster.zone_of(it).map(Into::into))).collect(),
+            rule: Rule::new(tree.copies(), tree.members.iter().map(|it| roster.zone_of(it))),
         }
     }
 
-    /// Has every piece that is short of copies sent to more members, within its holder's copyset if it can.
+    /// Has every piece that is short of copies or zones sent to more members, within its holder's copyset if it can.
     pub fn repair(
         &self,
         tree: &Tree,
@@ -49,12 +56,16 @@ impl Copies {
             };
             let rank =
                 holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
-            let mut taken = holders.clone();
-            let choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| taken.insert(it.clone()));
-            for (to, source) in
-                choices.take(wanted(piece, tree).saturating_sub(holders.len())).zip(sources.iter().cycle())
-            {
+            let (mut taken, mut sources) = (holders.clone(), sources.iter().cycle());
+            while !self.meet_the_rule(piece, &taken) {
+                let mut choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| !taken.contains(it));
+                let is_elsewhere =
+                    |it: &&Address| taken.iter().all(|other| self.zones[other] != self.zones[*it]);
+                let lacks_a_zone = Rule::new(self.rule.copies, self.zones_of(&taken)).zones < self.rule.zones;
+                let to = choices.find(|it| !lacks_a_zone || is_elsewhere(it));
+                let (Some(to), Some(source)) = (to, sources.next()) else { break };
                 outbox.tell(source, manifest.id.epoch, ToAgent::Copy { piece, to: to.clone() });
+                taken.insert(to.clone());
             }
         }
     }
@@ -67,15 +78,21 @@ impl Copies {
         if self.lost.is_empty() { Completeness::Complete } else { Completeness::Incomplete }
     }
 
-    fn are_enough(&self, piece: PieceId, tree: &Tree) -> bool {
-        self.lost.contains(&piece)
-            || self.holders.get(&piece).is_some_and(|holders| holders.len() >= wanted(piece, tree))
+    fn are_enough(&self, piece: PieceId) -> bool {
+        self.lost.contains(&piece) || self.holders.get(&piece).is_some_and(|it| self.meet_the_rule(piece, it))
     }
-}
 
-/// The scenario cannot be computed again, so it goes wherever the manifest does.
-fn wanted(piece: PieceId, tree: &Tree) -> usize {
-    if piece.kind == PieceKind::Scenario { tree.members.len() } else { tree.copies() }
+    /// The scenario cannot be computed again, so it goes wherever the manifest does.
+    fn meet_the_rule(&self, piece: PieceId, holders: &BTreeSet<Address>) -> bool {
+        match piece.kind {
+            PieceKind::Scenario => holders.len() == self.zones.len(),
+            _ => self.rule.is_met_by(&self.zones_of(holders)),
+        }
+    }
+
+    fn zones_of(&self, members: &BTreeSet<Address>) -> Vec<Option<&str>> {
+        members.iter().map(|member| self.zones[member].as_deref()).collect()
+    }
 }
 
 pub struct Publication {
@@ -126,7 +143,7 @@ impl Publication {
         let (run, id) = (self.manifest.run(), self.manifest.id);
         match &mut self.step {
             Step::Pieces(short) => {
-                while short.pop_if(|piece| copies.are_enough(*piece, tree)).is_some() {}
+                while short.pop_if(|piece| copies.are_enough(*piece)).is_some() {}
                 if short.is_empty() {
                     context.telemetry.note_saving(context.now, id, SaveStep::PiecesKept);
                     self.send_manifest(tree, copies, context);

@@ -7,6 +7,7 @@ use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId, Tomb
 
 use super::lateness::Lateness;
 use super::triage;
+use crate::copysets::Rule;
 use crate::timing::{self, MACHINE_SILENCE};
 use crate::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, RunHoldings};
 
@@ -23,9 +24,8 @@ pub struct Roster {
     last_tick: Duration,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
-    has_changed: bool,
-    /// When to act as if it had, because a machine that was left out may be reachable by then.
-    recheck_at: Option<Duration>,
+    /// How often a machine has come, gone, or changed in health.
+    pub changes: u64,
     /// The runs of which some machine has said something that the census has not yet seen.
     changed_runs: BTreeSet<RunId>,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
@@ -46,6 +46,8 @@ struct Machine {
     heard_at: Duration,
     lateness: Lateness,
     is_alive: bool,
+    /// When its agent was last seen to restart, and when before that.
+    restarts: [Option<Duration>; 2],
     holdings: BTreeMap<RunId, RunHoldings>,
     /// 0 until they have come.
     holdings_version: u64,
@@ -75,8 +77,7 @@ impl Roster {
             last_arrival: now,
             last_tick: now,
             contested_until: now,
-            has_changed: false,
-            recheck_at: None,
+            changes: 0,
             changed_runs: BTreeSet::new(),
             failures: 0,
             suspects: BTreeSet::new(),
@@ -87,20 +88,28 @@ impl Roster {
         }
     }
 
-    /// Gives the runs in which the machine has just found damage.
     pub fn hear(
         &mut self,
         now: Duration,
         from: &Address,
-        heartbeat: AgentHeartbeat,
+        mut heartbeat: AgentHeartbeat,
         update: HoldingsUpdate,
-    ) -> Vec<RunId> {
+    ) {
         self.other_builds.remove(from);
         self.suspects.extend((heartbeat.ailment == Some(Ailment::Suspect)).then(|| from.clone()));
         let old = self.machines.remove(from);
         if old.is_none() {
             self.last_arrival = now;
             self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
+        }
+        let mut restarts = old.as_ref().map_or([None; 2], |old| old.restarts);
+        if old.as_ref().is_some_and(|old| old.heartbeat.incarnation != heartbeat.incarnation) {
+            restarts = [Some(now), restarts[0]];
+        }
+        if let [Some(last), Some(earlier)] = restarts
+            && (now - last).max(last - earlier) < timing::BRIEF_LIFE
+        {
+            heartbeat.ailment = Some(Ailment::Restarts);
         }
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         let lateness = same.as_ref().map_or_else(Lateness::default, |old| old.lateness_if_heard(now));
@@ -109,16 +118,13 @@ impl Roster {
                 && old.heartbeat.ailment == heartbeat.ailment
                 && old.heartbeat.disk_fault.is_none() == heartbeat.disk_fault.is_none()
         };
-        self.has_changed |= !same.as_ref().is_some_and(is_as_before);
+        self.changes += u64::from(!same.as_ref().is_some_and(is_as_before));
 
         let (mut holdings, mut holdings_version, mut tombstones) =
             same.map(|old| (old.holdings, old.holdings_version, old.tombstones)).unwrap_or_default();
-        let mut damaged = Vec::new();
         if update.since <= holdings_version {
             holdings_version = update.version;
             for (run, new) in update.runs {
-                let found_before = holdings.get(&run).map_or(0, |old| old.damage_found);
-                damaged.extend((new.damage_found != found_before).then_some(run));
                 self.changed_runs.insert(run);
                 tombstones += usize::from(new.tombstone.is_some());
                 tombstones -=
@@ -132,12 +138,12 @@ impl Roster {
                 heard_at: now,
                 lateness,
                 is_alive: true,
+                restarts,
                 holdings,
                 holdings_version,
                 tombstones,
             },
         );
-        damaged
     }
 
     /// These machines had all answered a poll by this time.
@@ -151,7 +157,6 @@ impl Roster {
 
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        self.has_changed |= self.recheck_at.take_if(|due| now >= *due).is_some();
         self.own_lateness.note(now, gap.saturating_sub(timing::TICK));
         let living = || self.machines.values().filter(|machine| machine.is_alive);
         let mut latenesses: Vec<_> = living().map(|machine| machine.lateness.worst()).collect();
@@ -168,7 +173,7 @@ impl Roster {
                 machine.heard_at = now.min(machine.heard_at + gap);
             }
             machine.is_alive = now < machine.heard_at + timeout;
-            self.has_changed |= !machine.is_alive;
+            self.changes += u64::from(!machine.is_alive);
         }
     }
 
@@ -198,11 +203,6 @@ impl Roster {
         (timeout + MACHINE_SILENCE * self.failures.saturating_sub(1) / 2).min(timing::LONGEST_MACHINE_SILENCE)
     }
 
-    /// A machine that is alive was left out of an epoch. No heartbeat will show when the cause has gone.
-    pub fn note_exclusion(&mut self, now: Duration) {
-        self.recheck_at.get_or_insert(now + timing::RECHECK);
-    }
-
     /// The office has just changed hands, or is claimed by an agent that may do better, or the register is failing, so
     /// that nobody could claim it.
     pub fn note_contest(&mut self, now: Duration) {
@@ -212,11 +212,6 @@ impl Roster {
     /// Whether machines that seem to be missing may be well, and about to replace this coordinator.
     pub fn is_contested(&self, now: Duration) -> bool {
         now < self.contested_until && self.known().any(|machine| self.heartbeat(machine).is_none())
-    }
-
-    /// Whether any machine has come or gone since the last call.
-    pub fn take_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_changed)
     }
 
     pub fn take_changed_runs(&mut self) -> BTreeSet<RunId> {
@@ -280,6 +275,14 @@ impl Roster {
         self.machines.get(machine)?.heartbeat.zone.as_deref()
     }
 
+    /// Whether a machine can keep copies in a zone that these others lack, and that this many copies should reach.
+    pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
+        let zones = || others.iter().map(|other| self.zone_of(other));
+        self.heartbeat(machine).is_some_and(AgentHeartbeat::can_keep_copies)
+            && Rule::new(copies, zones().chain([self.zone_of(machine)])).zones
+                > Rule::new(copies, zones()).zones
+    }
+
     pub fn has_disk_fault(&self, machine: &Address) -> bool {
         self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.disk_fault.is_some())
     }
@@ -321,10 +324,13 @@ impl Roster {
             .values()
             .filter_map(move |machine| machine.holdings.get(&run))
             .flat_map(|held| &held.manifests)
+            .map(|held| &held.summary)
     }
 
-    pub fn living_holdings(&self, run: RunId) -> impl Iterator<Item = &RunHoldings> {
-        self.machines.values().filter(|it| it.is_alive).filter_map(move |machine| machine.holdings.get(&run))
+    /// Each machine that is alive, with what it holds of a run.
+    pub fn holdings(&self, run: RunId) -> impl Iterator<Item = (&AgentHeartbeat, Option<&RunHoldings>)> {
+        let alive = self.machines.values().filter(|machine| machine.is_alive);
+        alive.map(move |machine| (&machine.heartbeat, machine.holdings.get(&run)))
     }
 
     /// Those of the record's that the machine lacks. The record soon has all of the machine's, so counting them will do.

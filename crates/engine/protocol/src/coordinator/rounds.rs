@@ -52,7 +52,7 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(now: Duration, spec: &ModelSpec, work: &Work, map: TileGeometry) -> Self {
+    pub fn new(now: Duration, spec: &ModelSpec, work: &Work, map: TileGeometry, machines: usize) -> Self {
         let (settings, workers) = (&work.settings, work.workers_per_machine.iter().sum());
         Self {
             round: 0,
@@ -67,7 +67,7 @@ impl Rounds {
             wants_cut: false,
             is_everyone_home: true,
             settings: settings.clone(),
-            machines: work.workers_per_machine.len(),
+            machines,
             workers,
             owners: work.owners.clone(),
             planning: Planning::Idle(Planner::Unbuilt {
@@ -243,7 +243,7 @@ mod tests {
             sources: Vec::new(),
         };
         let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
-        let mut rounds = Rounds::new(now, &start.spec, &work, geometry);
+        let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());
         // The worker gets to 90, is told that GVT is only 50, and retreats to 60.
         for (announced, earliest) in [(0, 90), (50, 60)] {
             let poll = rounds.poll(now, announced, None, false, 1);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{EpochId, HistoryId};
+use tidewarp_checkpoint::{Address, EpochId, HistoryId};
 
 use super::context::{JobContext, JobEvent};
 use super::epoch::Epoch;
+use super::members::Members;
 use super::recovery::{Needs, Recovery};
-use crate::timing;
+use crate::{ToCoordinator, timing};
 
 #[expect(clippy::large_enum_variant, reason = "there are only a few")]
 pub enum Stage {
@@ -22,6 +23,39 @@ impl Stage {
             Self::Waiting { .. } => None,
             Self::Recovering(recovery) => Some(recovery.epoch),
             Self::Active(epoch) => Some(epoch.id()),
+        }
+    }
+
+    pub fn members(&self) -> Option<&Members> {
+        if let Self::Active(epoch) = self { Some(&epoch.members) } else { None }
+    }
+
+    pub fn next_poll(&self) -> Option<Duration> {
+        if let Self::Active(epoch) = self { epoch.next_poll() } else { None }
+    }
+
+    pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
+        match self {
+            Self::Waiting { .. } => {}
+            Self::Recovering(recovery) => recovery.receive(from, body),
+            Self::Active(epoch) => epoch.receive(now, from, body),
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        match self {
+            Self::Waiting { .. } => {}
+            Self::Recovering(recovery) => recovery.take_probe(from, probe, unreachable),
+            Self::Active(epoch) => epoch.members.take_probe(from, probe, unreachable),
+        }
+    }
+
+    pub fn link_broke(&mut self, peer: &Address) {
+        let reason = format!("the coordinator's link to {peer} broke");
+        match self {
+            Self::Waiting { .. } => {}
+            Self::Recovering(recovery) => recovery.link_broke(peer, reason),
+            Self::Active(epoch) => epoch.members.accuse(peer, reason),
         }
     }
 

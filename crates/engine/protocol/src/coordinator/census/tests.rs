@@ -1,8 +1,8 @@
-use tidewarp_checkpoint::{DiskSummary, Manifest};
+use tidewarp_checkpoint::{DiskSummary, Manifest, Share};
 
 use super::*;
 use crate::fixtures::{BUILD, FINAL, HISTORY, cancelled, entry, epoch, manifest};
-use crate::{Agent, AgentConfig, AgentHeartbeat, HoldingsUpdate, NoAnswer, RunHoldings};
+use crate::{Agent, AgentConfig, AgentHeartbeat, HeldManifest, HoldingsUpdate, NoAnswer, RunHoldings};
 
 const HOSTS: [&str; 3] = ["a", "b", "c"];
 const NEW: Lineage = Lineage(2);
@@ -36,8 +36,8 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
             disk_fault: None,
             ailment: None,
         };
-        let runs =
-            vec![(manifest.run(), RunHoldings { manifests: vec![manifest.summary()], ..Default::default() })];
+        let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
+        let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
         roster.hear(Duration::ZERO, &host.into(), heartbeat, HoldingsUpdate { since: 0, version: 1, runs });
     }
     let runs = roster.take_changed_runs();
@@ -105,7 +105,7 @@ fn a_record_from_a_backup_is_no_better_than_a_new_one() {
     assert!(record.has_forgotten(later.id.epoch));
     let agent = Agent::new(
         config(),
-        DiskSummary { epoch: epoch(5), manifests: vec![later.summary()], tombstones: Vec::new() },
+        DiskSummary { epoch: epoch(5), shares: vec![Share::of(&later, &"a".into())], ..Default::default() },
         Duration::ZERO,
     );
     assert_eq!(agent.published(&record, HISTORY.run), Err(NoAnswer::DiskAhead));

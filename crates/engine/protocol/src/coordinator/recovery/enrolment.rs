@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, EpochId, HistoryId};
 use tidewarp_model::hash::mix;
 
-use super::findings::Machine;
+use super::findings::{Machine, Role};
 use super::probe_number;
 use crate::coordinator::context::{JobContext, JobEvent};
 use crate::coordinator::roster::Roster;
@@ -16,6 +16,7 @@ use crate::{Inventory, Message, neighbours, timing};
 #[derive(Clone, Copy)]
 pub struct Needs {
     pub least_members: usize,
+    pub copies: usize,
     /// Whether to wait for their inventories, because they may hold what no other machine does.
     pub their_pieces: bool,
 }
@@ -92,7 +93,7 @@ impl Enrolment {
         let is_needed = |it: &Candidate| {
             roster.ailment_of(&it.address).is_some()
                 && !roster.has_disk_fault(&it.address)
-                && !self.unwanted(needs, roster).contains(&it.address)
+                && self.roles(needs, roster)[&it.address] != Role::Lends
         };
         if !context.is_review_due || !self.candidates.iter().any(|it| !it.has_answered() && is_needed(it)) {
             return None;
@@ -109,11 +110,11 @@ impl Enrolment {
             return None;
         }
         let before = self.candidates.len();
-        let unwanted = self.unwanted(needs, roster);
+        let roles = self.roles(needs, roster);
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
-            let is_sick = unwanted.contains(address) || roster.has_disk_fault(address);
+            let is_sick = roles[address] == Role::Lends || roster.has_disk_fault(address);
             let allowance = match (is_sick, has_joined) {
                 (true, _) if !needs.their_pieces => timing::SICK_INVENTORY,
                 (false, true) => timing::INVENTORY,
@@ -135,20 +136,33 @@ impl Enrolment {
         if self.candidates.len() < roster.alive().len() {
             context.events.push(JobEvent::LeftOutMachine);
         }
-        let unwanted = self.unwanted(needs, roster);
+        let roles = self.roles(needs, roster);
         let machine = |Candidate { address, incarnation, cores, memory_bytes, inventory, .. }| {
-            let inventory = inventory?;
-            let is_member = inventory.disk_fault.is_none() && !unwanted.contains(&address);
-            Some(Machine { address, incarnation, cores, memory_bytes, inventory, is_member })
+            Some(Machine {
+                role: roles[&address],
+                address,
+                incarnation,
+                cores,
+                memory_bytes,
+                inventory: inventory?,
+            })
         };
         self.candidates.drain(..).map(machine).collect()
     }
 
-    fn unwanted(&self, needs: Needs, roster: &Roster) -> Vec<Address> {
+    fn roles(&self, needs: Needs, roster: &Roster) -> BTreeMap<Address, Role> {
         let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
-        let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| &it.address).collect();
-        let positions = roster.unwanted(usable.iter().copied(), needs.least_members);
-        positions.into_iter().map(|position| usable[position].clone()).collect()
+        let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
+        let sick = roster.unwanted(usable.iter(), needs.least_members);
+        let working: Vec<_> =
+            (0..usable.len()).filter(|at| !sick.contains(at)).map(|at| usable[at].clone()).collect();
+        let keepers =
+            sick.iter().map(|&at| &usable[at]).filter(|it| roster.adds_a_zone(it, &working, needs.copies));
+        let mut roles: BTreeMap<_, _> =
+            self.candidates.iter().map(|it| (it.address.clone(), Role::Lends)).collect();
+        roles.extend(keepers.map(|keeper| (keeper.clone(), Role::Keeps)));
+        roles.extend(working.into_iter().map(|machine| (machine, Role::Works)));
+        roles
     }
 
     fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {

@@ -16,7 +16,7 @@ pub struct Findings {
     pub epoch: EpochId,
     pub history: HistoryId,
     pub needs: Needs,
-    /// They can all reach each other. The members come first.
+    /// They can all reach each other. They are in the order of their roles.
     pub machines: Vec<Machine>,
     /// The members that hold each piece, or failing that one other machine.
     pub holders: BTreeMap<PieceId, Vec<Address>>,
@@ -31,19 +31,28 @@ pub struct Machine {
     pub cores: u32,
     pub memory_bytes: u64,
     pub inventory: Inventory,
-    /// A machine that is sick, or whose disk takes no writes, is not a member, but still hands over what it holds.
-    pub is_member: bool,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// A member that may be given workers.
+    Works,
+    /// A member that is too sick for that, but whose zone the copies need.
+    Keeps,
+    /// No member, since it is sick or its disk takes no writes. It still hands over what it holds.
+    Lends,
 }
 
 impl Findings {
     pub fn new(epoch: EpochId, history: HistoryId, needs: Needs, mut machines: Vec<Machine>) -> Self {
-        machines.sort_by_key(|machine| !machine.is_member);
+        machines.sort_by_key(|machine| machine.role);
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for machine in &machines {
             for &piece in &machine.inventory.pieces {
                 // Nobody watches a machine that is not a member, so it is asked only for pieces that no member has.
                 let known = holders.entry(piece).or_default();
-                if machine.is_member || known.is_empty() {
+                if machine.role != Role::Lends || known.is_empty() {
                     known.push(machine.address.clone());
                 }
             }

@@ -92,7 +92,6 @@ impl Recovery {
     /// Gives what it has found, once that is everything, and again at each call.
     pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<&Findings>, EpochEnd> {
         if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
-            context.events.push(JobEvent::Enrolling);
             self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
         }
         if let Step::Enrolling(enrolment) = &self.step

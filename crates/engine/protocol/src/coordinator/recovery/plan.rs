@@ -11,7 +11,7 @@ use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, TileGeometry, WorkerId};
 
 use super::base::Base;
-use super::findings::{Findings, Machine};
+use super::findings::{Findings, Machine, Role};
 use super::workers::{check_fit, workers_per_machine};
 use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
 use crate::message::DiskFault;
@@ -41,6 +41,8 @@ pub struct EpochPlan {
     pub tree: Tree,
     /// By rank.
     pub incarnations: Vec<u64>,
+    /// The members of lower rank than this may have workers, and the rest only keep copies.
+    pub working: usize,
     pub least_members: usize,
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// The scenario, if the run begins at its start and nobody holds that yet.
@@ -69,7 +71,8 @@ pub fn plan_epoch(
     launch: Option<Launch>,
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
-    let members: Vec<&Machine> = findings.machines.iter().filter(|machine| machine.is_member).collect();
+    let members: Vec<&Machine> = findings.machines.iter().filter(|it| it.role != Role::Lends).collect();
+    let working = members.partition_point(|member| member.role == Role::Works);
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
         (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
             // Another build may lay the model out otherwise, which matters only once something has been computed.
@@ -95,9 +98,11 @@ pub fn plan_epoch(
             manifest.machines_planned = 0;
         }
         if manifest.machines_planned == 0 && launch.turn == Turn::Started {
-            manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(members.len() as u32);
+            manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(working as u32);
         }
         (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
+    } else if let Some(settings) = findings.settings().filter(|_| manifest.outcome == Outcome::Running) {
+        manifest.settings = settings;
     }
     let (present, copies) = (members.len() as u32, manifest.settings.copies);
     if present < copies {
@@ -111,10 +116,11 @@ pub fn plan_epoch(
             StopReason::TooFewMachines { present, copies, absent }
         }));
     }
-    let start = launch.map(|launch| (launch, workers_per_machine(&manifest, &members, context.queue)));
+    let start =
+        launch.map(|launch| (launch, workers_per_machine(&manifest, &members, working, context.queue)));
     if let Some((launch, workers)) = &start {
         check_fit(launch, &members, workers)
-            .map_err(|reason| EpochEnd::no_room(reason, members.len(), context.roster))?;
+            .map_err(|reason| EpochEnd::no_room(reason, working, context.roster))?;
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     let zones: Vec<_> = members.iter().map(|member| context.roster.zone_of(&member.address)).collect();
@@ -129,6 +135,7 @@ pub fn plan_epoch(
             copysets::choose(&zones, copies as usize),
         ),
         incarnations: members.iter().map(|member| member.incarnation).collect(),
+        working,
         least_members: findings.needs.least_members.max(copies as usize),
         holders: findings.holders.clone(),
         scenario_piece,

@@ -13,14 +13,19 @@ const WORKER_BYTES: u64 = 8 << 20;
 const BYTES_FOR_ANY_TILE: u64 = 8;
 
 /// A machine runs as many workers as was planned, however many others have left or joined.
-pub fn workers_per_machine(manifest: &Manifest, members: &[&Machine], queue: &Queue) -> Vec<u32> {
-    let wanted = manifest.settings.machines.unwrap_or(u32::MAX).min(members.len() as u32);
-    let addresses: Vec<_> = members.iter().map(|member| &member.address).collect();
+pub fn workers_per_machine(
+    manifest: &Manifest,
+    members: &[&Machine],
+    working: usize,
+    queue: &Queue,
+) -> Vec<u32> {
+    let wanted = manifest.settings.machines.unwrap_or(u32::MAX).min(working as u32);
+    let addresses: Vec<_> = members[..working].iter().map(|member| &member.address).collect();
     let is_chosen = queue.choose_machines(manifest.run(), &addresses, wanted as usize);
     // A queued run has no plan yet.
     let planned = if manifest.machines_planned == 0 { wanted } else { manifest.machines_planned };
     let mut workers_per_machine = vec![0; members.len()];
-    for (place, rank) in (0..).zip((0..members.len()).filter(|&rank| is_chosen[rank])) {
+    for (place, rank) in (0..).zip((0..working).filter(|&rank| is_chosen[rank])) {
         workers_per_machine[rank] = match manifest.settings.workers {
             None => members[rank].cores.clamp(1, MOST_WORKERS_ON_A_MACHINE),
             Some(workers) if place < planned => workers / planned + u32::from(place < workers % planned),

@@ -1,0 +1,132 @@
+//! The rule on copies, judged from the disks themselves, and the faults that are aimed at it.
+//!
+//! Each piece that a run's manifest names has as many intact copies as the run asks for, in as many zones as there are,
+//! on the machines that the manifest names. No seed ends until that holds for every run, and it may not be broken for long.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceRef, manifest_name};
+use tidewarp_protocol::Entry;
+
+use super::machine::{MachineId, machine_at};
+use super::stops::SETTLING;
+use super::{Event, World};
+use crate::Fault;
+
+/// Time to find a copy that has decayed, and then to replace it, or to use up the run's patience if it was the last.
+const LONGEST_BREACH: Duration = Duration::from_secs(180);
+const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Copies {
+    /// When the rule was last seen to hold, or else when the last fault ends that can keep copies from being made.
+    owed_from: Duration,
+    next_look: Duration,
+    /// Whether any fault has done more than kill workers.
+    has_lost_more_than_workers: bool,
+}
+
+impl Copies {
+    pub fn note_fault(&mut self, fault: Fault, now: Duration, until: Duration) {
+        let kills_workers = matches!(fault, Fault::DyingWorkers | Fault::DyingZones);
+        let allows_repair = kills_workers || matches!(fault, Fault::RestartingAgent | Fault::VanishedFiles);
+        self.owed_from = self.owed_from.max(if allows_repair { now } else { until });
+        self.has_lost_more_than_workers |= !kills_workers;
+    }
+}
+
+impl World<'_> {
+    /// Removes one file from under a living agent, or some, or all.
+    pub(super) fn remove_files(&mut self, id: MachineId) {
+        let (disk, epoch) = (&mut self.machines[id].disk, self.checker.epochs());
+        let names = disk.list().unwrap_or_default();
+        let doomed: Vec<_> = match self.rng.below(3) {
+            0 => self.rng.pick_any(&names).into_iter().cloned().collect(),
+            1 => names.into_iter().filter(|_| self.rng.one_in(3)).collect(),
+            _ => names,
+        };
+        disk.lose(&doomed, epoch);
+    }
+
+    /// Kills every worker outside this machine's zone, and each that is started there. Gives the machines there.
+    pub(super) fn kill_workers_elsewhere(&mut self, spared: MachineId, until: Duration) -> Vec<MachineId> {
+        let mut victims = self.survivors();
+        victims.retain(|&id| self.plan.zone_of(id) != self.plan.zone_of(spared));
+        for &id in &victims {
+            let machine = &mut self.machines[id];
+            machine.workers_crash_until = machine.workers_crash_until.max(until);
+            Vec::from_iter(machine.workers.values().copied()).into_iter().for_each(|it| self.kill_worker(it));
+        }
+        victims
+    }
+
+    pub(super) fn restart_again_and_again(&mut self, id: MachineId, until: Duration) {
+        self.machines[id].restarts_until = until.max(self.machines[id].restarts_until);
+        let outage = self.rng.millis(0..2000);
+        self.bring_down(id, until.min(self.now + outage), true);
+        let period = outage + self.rng.millis(1000..4000);
+        if self.now + period < until {
+            self.after(period, Event::Restart(id, until));
+        }
+    }
+
+    pub(super) fn review_copies(&mut self) {
+        if self.now < self.copies.next_look {
+            return;
+        }
+        self.copies.next_look = self.now + LOOK_INTERVAL;
+        let has_enough_machines = self.sound_machines().count() >= self.plan.settings.copies as usize;
+        match self.breach_of_copies().filter(|_| has_enough_machines) {
+            Some(breach) => assert!(self.now < self.copies.owed_from + LONGEST_BREACH, "{breach}"),
+            None => self.copies.owed_from = self.copies.owed_from.max(self.now),
+        }
+    }
+
+    /// A machine need not be able to simulate to keep copies, so dying workers are no reason to leave out its zone.
+    pub(super) fn check_zones(&self, new: &Manifest) {
+        let are_all_up = !self.copies.has_lost_more_than_workers
+            || (self.is_calm() && self.now >= self.injector.calm_at + 2 * SETTLING);
+        if are_all_up && self.checker.epoch() == new.id.epoch {
+            for piece in new.pieces() {
+                let zones = self.zones_of(piece.holders.iter().map(|holder| machine_at(holder)));
+                assert!(zones >= self.zones_wanted(), "{} was saved in too few zones", piece.id);
+            }
+        }
+    }
+
+    pub(super) fn breach_of_copies(&self) -> Option<String> {
+        self.register.record.iter().flat_map(|record| &record.runs).find_map(|entry| self.breach_in(entry))
+    }
+
+    /// What has no copy at all cannot be repaired, and then the run must say that it is stopped.
+    fn breach_in(&self, entry: &Entry) -> Option<String> {
+        let (run, is_stopped) = (entry.run(), matches!(entry.outcome, Outcome::Stopped { .. }));
+        let with_id = |id| self.checker.manifests_of(run).find(|manifest| manifest.id == id);
+        let manifest = with_id(entry.settled).or_else(|| with_id(entry.manifest))?;
+        let exists = |name: &str| self.machines.iter().any(|machine| machine.disk.holds(name));
+        let own_name = manifest_name(run, manifest.id);
+        if is_stopped && !exists(&own_name) {
+            return None;
+        }
+        let named = |piece: &PieceRef| piece.holders.iter().map(|holder| machine_at(holder)).collect();
+        let pieces = manifest.pieces().map(|piece| (piece.id.to_string(), named(piece)));
+        let files = pieces.chain([(own_name, self.survivors())]);
+        files.filter(|(name, _)| !is_stopped || exists(name)).find_map(|(name, mut holders)| {
+            holders.retain(|&id| self.machines[id].disk.holds(&name));
+            if holders.len() < manifest.settings.copies as usize {
+                return Some(format!("{name} was left with too few copies, on {holders:?}"));
+            }
+            (self.zones_of(holders.iter().copied()) < self.zones_wanted())
+                .then(|| format!("{name} was left in too few zones, on {holders:?}"))
+        })
+    }
+
+    fn zones_wanted(&self) -> usize {
+        self.zones_of(self.survivors().into_iter()).min(self.plan.settings.copies as usize)
+    }
+
+    fn zones_of(&self, machines: impl Iterator<Item = MachineId>) -> usize {
+        BTreeSet::from_iter(machines.map(|id| self.plan.zone_of(id))).len()
+    }
+}

@@ -1,0 +1,76 @@
+//! Saved results keep their copies. The rig checks the rule itself, and these plans lead it to the cases that broke it.
+
+use std::time::Duration;
+
+use tidewarp_phold::Phold;
+use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script, Subject, Unscripted};
+
+use crate::wire::{finish, quiet_plan};
+
+/// The victim and the length in seconds of each fault in turn.
+struct Aims(std::vec::IntoIter<(usize, u64)>);
+
+impl Script for Aims {
+    fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
+        let (victim, seconds) = self.0.next().expect("each fault has an aim");
+        Aim { victim: Some(victim), length: Duration::from_secs(seconds), ..drawn }
+    }
+}
+
+fn after(seconds: u64, fault: Fault) -> PlannedFault {
+    PlannedFault { after: None, delay: Duration::from_secs(seconds), fault, may_follow_finish: true }
+}
+
+/// Five machines, in zones a, a, b, b and c.
+fn three_zones(seed: u64, faults: Vec<PlannedFault>) -> Plan {
+    let mut plan = Plan { zones: 3, faults, ..quiet_plan(seed) };
+    plan.cluster.machines = 5;
+    plan
+}
+
+#[test]
+fn a_zone_whose_workers_die_still_gets_its_copies() {
+    for seed in 1..=10 {
+        let plan = three_zones(seed, vec![after(1, Fault::DyingZones)]);
+        let story = finish(plan, &mut Aims(vec![(0, 12)].into_iter()));
+        assert!(story.marks.contains_key(&Mark::FellSick), "{story:?}");
+    }
+}
+
+#[test]
+fn copies_that_were_made_while_one_zone_was_up_are_spread_again() {
+    for (seed, outage) in (1..=10).zip([3, 60].into_iter().cycle()) {
+        let mut plan = three_zones(seed, vec![after(1, Fault::ZoneOutage), after(0, Fault::ZoneOutage)]);
+        plan.cluster.work_time *= 4;
+        let story = finish(plan, &mut Aims(vec![(2, outage), (4, outage)].into_iter()));
+        // The short outage ends while the run goes on, and the long one after it has finished.
+        assert_eq!(story.marks.contains_key(&Mark::MachineJoined), outage == 3, "{story:?}");
+    }
+}
+
+/// Nobody reads the other run, so only its holder can notice.
+#[test]
+fn copies_that_vanish_under_a_living_agent_are_made_again() {
+    for seed in 1..=20 {
+        let faults = vec![after(1, Fault::OtherRun), after(60, Fault::VanishedFiles)];
+        let story = finish(Plan { faults, ..quiet_plan(seed) }, &mut Unscripted);
+        assert!(story.marks.contains_key(&Mark::OtherRunFinished), "{story:?}");
+    }
+}
+
+#[test]
+fn an_agent_that_keeps_restarting_does_not_hold_up_the_repair_of_forty_runs() {
+    let mut faults = vec![after(1, Fault::OtherRun); 40];
+    faults.extend([after(150, Fault::RestartingAgent), after(5, Fault::DestroyedMachine)]);
+    let mut plan = Plan { faults, ..quiet_plan(1) };
+    plan.subject = Subject::of::<Phold>(
+        "seed = 1\noutput.tables = ['events']\n\
+         phold = { lps = 9, start_events = 2, remote_ppm = 700_000, lookahead = 10, mean_delay = 20, end = 200 }",
+    );
+    (plan.cluster.machines, plan.cluster.latency) = (5, Duration::from_millis(15));
+    plan.cluster.task_time = Duration::from_millis(30);
+    let mut aims = vec![(0, 0); 40];
+    aims.extend([(4, 300), (1, 1)]);
+    let story = finish(plan, &mut Aims(aims.into_iter()));
+    assert!(story.marks[&Mark::OtherRunFinished] >= 40 && story.marks[&Mark::Repair] >= 10, "{story:?}");
+}
