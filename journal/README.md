@@ -37,6 +37,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [rows](rows.md) | How do the rows of hundreds of workers get into order? |
 | [part-boundaries](part-boundaries.md) | Where does a part end, so that it is the same in every history? |
 | [copies](copies.md) | Which machines keep a piece? |
+| [repair](repair.md) | How do two copies stay two, and in two zones? |
 | [client](client.md) | How does a client get every row once, and soon? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |

@@ -36,6 +36,8 @@ A manifest names holders, but only for readers and for error messages. At each e
 disk, a corrupt file and a lost machine are then one case, a piece that is short of copies. Repair runs beside the restarted
 simulation, and only the next publication waits for it.
 
+The seals, the patrol and the order of repairs that follow here have since been replaced: see [repair](repair.md).
+
 At first an inventory read and hashed every file of the run, so recovery grew slower as the output grew. There were three ways out.
 
 | an inventory trusts | what is wrong with it |

@@ -11,7 +11,8 @@ this by reading, just before a round of work that had to change the manifest, th
 ## How to encode a manifest
 
 A version alone would make each new setting a new version, with a frozen copy of the old structs to read it.
-`checkpoint/src/format_0.rs` is such a copy, and takes 200 lines for one version. So the manifest should name its fields.
+The reader of version 0 was such a copy, and took 200 lines for one version. It is in `d2a2f1a`, and has since been removed.
+ So the manifest should name its fields.
 The worry was cost, since every machine is to write one each second. `checkpoint/examples/encodings.rs` measures one of
 100 machines, 30,000 tiles and 500 parts (medians of 201, on one core of a busy machine):
 
@@ -48,7 +49,8 @@ would never match if a reader had dropped a field that it did not know. For the 
 not encode to the same bytes is refused like an unknown version.
 
 "Never overwrite what cannot be read" has one trap: in an operator's etcd, the record of version 0 would have barred every
-upgraded cluster for ever. So that version is recognised by its exact shape, and replaced once it stands still.
+upgraded cluster for ever. So that version was recognised by its exact shape, and replaced once it stood still.
+That went with the reader of version 0: the refusal now names the format and says how to delete the record, which is needed once.
 
 ## Which build coordinates
 

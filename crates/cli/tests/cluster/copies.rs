@@ -95,6 +95,15 @@ fn a_part_or_a_whole_folder_that_vanishes_under_a_living_agent_is_copied_again()
     let saved = cluster.data(holders(&cluster, &part)[0]).join("saved");
     fs::rename(saved, cluster.path("gone")).unwrap();
     await_copies(&cluster, &job);
+    eventually("the metrics to show that all is well", || {
+        let metrics = String::from_utf8(cluster.api.get(cluster.coordinator(), "/metrics")?).unwrap();
+        assert!(
+            metrics.contains("tidewarp_scrub_age_seconds ")
+                && metrics.contains("tidewarp_scrub_pass_age_seconds ")
+        );
+        (metrics.contains("tidewarp_bad_files 0") && metrics.contains("tidewarp_runs_to_repair 0"))
+            .then_some(())
+    });
 }
 
 /// A run that is at work all the while lets only one saved run be repaired in each second.

@@ -336,8 +336,11 @@ impl Election {
     }
 
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
+        // A coordinator that has restarted may be about to do so again.
+        let has_restarted =
+            old.coordinator == self.config.address && old.incarnation != self.config.incarnation;
         let deference = match () {
-            () if self.is_feeble => timing::ABDICATION,
+            () if self.is_feeble || (has_restarted && self.config.hosts.len() > 1) => timing::ABDICATION,
             () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,
         };

@@ -41,7 +41,8 @@ fn a_zone_whose_workers_die_still_gets_its_copies() {
 fn copies_that_were_made_while_one_zone_was_up_are_spread_again() {
     for (seed, outage) in (1..=10).zip([3, 60].into_iter().cycle()) {
         let mut plan = three_zones(seed, vec![after(1, Fault::ZoneOutage), after(0, Fault::ZoneOutage)]);
-        plan.cluster.work_time *= 4;
+        plan.cluster.latency = Duration::from_millis(15);
+        plan.cluster.work_time *= 20;
         let story = finish(plan, &mut Aims(vec![(2, outage), (4, outage)].into_iter()));
         // The short outage ends while the run goes on, and the long one after it has finished.
         assert_eq!(story.marks.contains_key(&Mark::MachineJoined), outage == 3, "{story:?}");
@@ -73,4 +74,18 @@ fn an_agent_that_keeps_restarting_does_not_hold_up_the_repair_of_forty_runs() {
     aims.extend([(4, 300), (1, 1)]);
     let story = finish(plan, &mut Aims(aims.into_iter()));
     assert!(story.marks[&Mark::OtherRunFinished] >= 40 && story.marks[&Mark::Repair] >= 10, "{story:?}");
+}
+
+#[test]
+fn agents_that_keep_restarting_do_not_stop_a_run_that_can_do_without_them() {
+    for seed in 1..=10 {
+        let mut plan = Plan { faults: vec![after(1, Fault::RestartingAgent); 3], ..quiet_plan(seed) };
+        (plan.cluster.machines, plan.cluster.latency) = (8, Duration::from_millis(15));
+        (plan.cluster.task_time, plan.cluster.work_time) =
+            (Duration::from_millis(30), Duration::from_millis(5));
+        plan.settings.patience = Duration::from_secs(3);
+        let story = finish(plan, &mut Aims(vec![(5, 120), (6, 120), (7, 120)].into_iter()));
+        assert!(story.finished_at > Some(Duration::from_secs(15)), "the run was too short: {story:?}");
+        assert!(!story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_))), "{story:?}");
+    }
 }

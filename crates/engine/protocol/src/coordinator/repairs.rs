@@ -41,6 +41,8 @@ struct Case {
 }
 
 struct Breach {
+    /// Whether the rule itself holds, and only the manifest is to be written again.
+    is_slight: bool,
     /// Of the piece that has the fewest.
     copies: usize,
     facts: Facts,
@@ -74,7 +76,9 @@ impl Repairs {
         self.next_look = now + REPAIR_GAP;
         let (mut old, mut due) = (std::mem::take(&mut self.cases), Vec::new());
         for entry in record.runs.iter().filter(|entry| !has_job(entry.run())) {
-            let Some(Breach { copies, facts }) = find_breach(entry, record, roster) else { continue };
+            let Some(Breach { is_slight, copies, facts }) = find_breach(entry, record, roster) else {
+                continue;
+            };
             let new = Case { rests_until: now + REST_WHILE_SHORT, ..Case::default() };
             let case = old.remove(&entry.run()).unwrap_or(new);
             let is_unchanged = case.tried_with == Some(facts);
@@ -82,11 +86,11 @@ impl Repairs {
             if !is_unchanged || case.is_worth_retrying {
                 self.is_look_due = true;
                 let is_rested = now >= case.rests_until + REST_WHILE_SHORT * backoff;
-                due.extend(is_rested.then_some((case.tries, copies, entry, facts)));
+                due.extend(is_rested.then_some(((is_slight, case.tries, copies), entry, facts)));
             }
             self.cases.insert(entry.run(), case);
         }
-        let (.., entry, facts) = due.into_iter().min_by_key(|&(tries, copies, ..)| (tries, copies))?;
+        let (_, entry, facts) = due.into_iter().min_by_key(|&(priority, ..)| priority)?;
         // A repair takes an epoch on every machine, which a run at work must not suffer too often.
         if record.unfinished().next().is_none() {
             self.next_look = now;
@@ -149,6 +153,6 @@ fn find_breach(entry: &Entry, record: &Record, roster: &Roster) -> Option<Breach
     }
     let rule = Rule::new(entry.demand.copies as usize, usable);
     let fewest = zones.values().map(Vec::len).min().filter(|_| zones.len() == copysets);
-    let is_met = is_saved && fewest.is_some() && zones.values().all(|zones| rule.is_met_by(zones));
-    (!is_met).then_some(Breach { copies: fewest.unwrap_or(0), facts })
+    let is_slight = fewest.is_some() && zones.values().all(|zones| rule.is_met_by(zones));
+    (!is_slight || !is_saved).then_some(Breach { is_slight, copies: fewest.unwrap_or(0), facts })
 }
