@@ -85,7 +85,10 @@ The simulator now draws this fault, and it showed another bug. Two of eight agen
 let into the next epoch, until the run stopped for repeated failures beside six good machines. An agent cannot know that it
 keeps restarting, so the coordinator now calls one sick that restarts twice within seven seconds, until it has stayed up that long.
 If it was the coordinator that kept restarting, it took office again each time before anyone could replace it, and the run stopped
-because four coordinators in a row were lost. A coordinator that has restarted now leaves the office to the others for a while.
+because four coordinators in a row were lost. The first cure had a restarted coordinator leave the office to the others,
+but it then passed to the next agent that kept restarting. Now, once two coordinators have been lost over a run, any agent that has only
+just started lets the others go first. With no run at work there is no such evidence, so a coordinator that lives for less
+than about two seconds each time can keep the office, and repairs wait.
 
 Where the run cannot do without such a machine, it does in the end stop. The simulator's judge of stops knew only dying
 workers as a true cause of repeated failures, and now counts an agent that keeps dying as well. It still demands that the

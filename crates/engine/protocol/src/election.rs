@@ -336,11 +336,10 @@ impl Election {
     }
 
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
-        // A coordinator that has restarted may be about to do so again.
-        let has_restarted =
-            old.coordinator == self.config.address && old.incarnation != self.config.incarnation;
+        // Once coordinators are being lost, one that has only just started may be an agent that keeps restarting.
+        let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
         let deference = match () {
-            () if self.is_feeble || (has_restarted && self.config.hosts.len() > 1) => timing::ABDICATION,
+            () if self.is_feeble || (is_second_loss && now < timing::BRIEF_LIFE) => timing::ABDICATION,
             () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,
         };
