@@ -42,6 +42,8 @@ impl<N: BaseNetwork> Network for Routed<N> {
     type Guide = Guide;
     type Route = Route;
 
+    const PARKS_ON_LAST_LINK: bool = N::PARKS_ON_LAST_LINK;
+
     fn accepts(scenario: &Scenario) -> bool {
         is_study_run::<N>(scenario, "loading")
     }

@@ -17,6 +17,10 @@ pub trait Network: Sized + Send + Sync + 'static {
     /// What a vehicle carries to find its way. It is part of every event, so keep it small.
     type Route: Pod + Ord + Send;
 
+    /// Whether trips end beside their last link, so that they need neither its capacity nor its green light. That
+    /// suits only a network whose trips end on every street. Where they end at a few nodes, it lifts real bottlenecks.
+    const PARKS_ON_LAST_LINK: bool = false;
+
     /// Whether a scenario with `model = "traffic"` describes a network of this kind.
     fn accepts(scenario: &Scenario) -> bool;
 

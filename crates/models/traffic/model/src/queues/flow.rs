@@ -54,14 +54,19 @@ impl<N: Network> Intersection<'_, '_, N> {
         (exit.unwrap_or(TRIP_ENDS), route)
     }
 
-    /// When an approach's first vehicle could leave, were there room on its exit. One whose trip ends here
-    /// parks: it cannot overtake, but it needs neither capacity nor a green light.
+    /// A vehicle that parks cannot overtake, but it needs neither capacity nor a green light.
+    #[inline(always)]
+    fn parks(exit: u16) -> bool {
+        N::PARKS_ON_LAST_LINK && exit == TRIP_ENDS
+    }
+
+    /// When an approach's first vehicle could leave, were there room on its exit.
     #[inline(always)]
     fn ready_time(&self, approach: u16, road: &Approach, exit: u16) -> Time {
         let now = self.now();
         let (incidents, last_exit) =
             (self.incidents(road.incidents), self.outflow(approach).last_exit_from(now));
-        if exit == TRIP_ENDS {
+        if Self::parks(exit) {
             next_opening(incidents, now + last_exit.max(0) as Time)
         } else {
             road.next_crossing(incidents, now, last_exit)
@@ -106,7 +111,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         if counts_now {
             outflow.count(travel_ms);
         }
-        if exit != TRIP_ENDS {
+        if !Self::parks(exit) {
             let booked = if time == now { 0 } else { outflow.standing(now, road.headway_ms) + 1 };
             if booked > 0 {
                 outflow.note_queue(booked.into());

@@ -43,6 +43,8 @@ impl Network for City {
     type Guide = Timetable;
     type Route = Route;
 
+    const PARKS_ON_LAST_LINK: bool = true;
+
     fn accepts(scenario: &Scenario) -> bool {
         scenario.root().is_ok_and(|root| root.get("files").optional().is_none())
     }

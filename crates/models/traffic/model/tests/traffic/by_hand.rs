@@ -196,3 +196,25 @@ fn a_bottleneck_delays_alike_across_two_to_the_32_milliseconds() {
         assert_eq!((row.delay_ms, row.depart), (2000 * row.trip, 1193 * 60 * MINUTE + 3000 * row.trip));
     }
 }
+
+/// As at any other bottleneck, each waits 2 s longer than the one before, even if the link is its whole trip.
+#[test]
+fn the_last_link_of_a_trip_has_its_capacity() {
+    for headways_ms in [&[2000, 2000, 5000][..], &[5000]] {
+        let mut roads = Roads::chain(headways_ms);
+        roads.add_stream(300, 3000, 0..headways_ms.len() as u32);
+        for output in both_ways(&roads) {
+            assert!(output.trips.iter().all(|row| row.finished && row.delay_ms == 2000 * row.trip));
+        }
+    }
+}
+
+#[test]
+fn trips_that_end_share_a_links_capacity_with_those_that_go_on() {
+    let mut roads = Roads::chain(&[4000, 2000]);
+    roads.add_stream(200, 4000, 0..1);
+    roads.add_stream(200, 4000, 0..2);
+    for output in both_ways(&roads) {
+        assert!(output.exits(0).windows(2).all(|pair| pair[1] - pair[0] == 4000));
+    }
+}
