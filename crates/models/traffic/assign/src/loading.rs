@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Time};
-use tidewarp_traffic::{Incident, Link, Network, Settings, Traffic};
+use tidewarp_traffic::{Incident, Link, Network, Sample, Settings, Traffic};
 
 use crate::plans::{LongRoutes, Plan, Timetable};
 use crate::roads::{BaseNetwork, Roads};
@@ -63,6 +63,11 @@ impl<N: BaseNetwork> Network for Routed<N> {
 
     fn intersections(&self) -> u32 {
         self.roads.base.intersections()
+    }
+
+    #[inline(always)]
+    fn sample(&self) -> Option<Sample> {
+        self.roads.base.sample()
     }
 
     fn location(&self, intersection: LpId) -> [f64; 2] {

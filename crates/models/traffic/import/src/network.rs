@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
-use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
+use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
@@ -22,6 +22,7 @@ pub struct Imported {
     tiles: u32,
     seed: u64,
     factors: Factors,
+    sample: Option<Sample>,
     least_travel_ms: u32,
     incidents: Vec<(Incident, BTreeSet<u32>)>,
     /// One trip in so many departs. Only a trial run leaves any out.
@@ -53,12 +54,18 @@ impl Network for Imported {
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let (file, network) = (open(root)?, root.get("network"));
-        // The model has no use for these keys, but must not call them unknown.
-        Provenance::read(root)?;
+        let share = Provenance::read(root)?.sample;
+        let burst = network.get("burst").or(0.0).number(0.0..=100.0)? * (1.0 - share);
+        let share = if network.get("old").or(false).flag()? { 0.99999 } else { share };
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
         Ok(Self {
             seed: settings.seed,
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
+            sample: (share < 1.0).then_some(Sample {
+                share,
+                burst,
+                spare_storage: network.get("spare_storage").or(0.0).number(0.0..=100.0)?,
+            }),
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
             incidents: incidents::read(root, &file)?,
             thinning: 1,
@@ -69,6 +76,11 @@ impl Network for Imported {
 
     fn trip_count(&self) -> Option<u32> {
         Some(self.trips())
+    }
+
+    #[inline(always)]
+    fn sample(&self) -> Option<Sample> {
+        self.sample
     }
 
     fn intersections(&self) -> u32 {

@@ -6,6 +6,7 @@
 mod incident;
 mod network;
 mod queues;
+mod sample;
 mod settings;
 mod synthetic_city;
 mod warnings;
@@ -13,6 +14,7 @@ mod warnings;
 pub use incident::{Circle, Incident};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{Traffic, delay_tables, link_stats_table};
+pub use sample::Sample;
 pub use settings::Settings;
 pub use synthetic_city::City;
 pub use warnings::{shows_gridlock, warnings};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewarp_model::{LpId, LpSet, Pod, Scenario, ScenarioError, Setting, Tiling, Time};
 
-use crate::{Incident, Settings};
+use crate::{Incident, Sample, Settings};
 
 /// The most links that may enter an intersection, and the most that may leave it.
 pub const MAX_DEGREE: usize = 4096;
@@ -31,6 +31,12 @@ pub trait Network: Sized + Send + Sync + 'static {
 
     /// How many trips there are, if that is known beforehand.
     fn trip_count(&self) -> Option<u32> {
+        None
+    }
+
+    /// `None` if every real vehicle is simulated.
+    #[inline(always)]
+    fn sample(&self) -> Option<Sample> {
         None
     }
 

@@ -3,7 +3,9 @@
 use tidewarp_model::{LpId, LpSet, Prefetcher, Time, aligned_vec};
 
 use crate::incident::capacity_at;
-use crate::{Incident, Link, Network, Settings, Signal};
+use crate::{Incident, Link, Network, Sample, Settings, Signal};
+
+const MOST_SAVED_UP_MS: f64 = 3_600_000.0;
 
 /// A link as its downstream intersection sees it.
 #[derive(Clone, Copy, Default)]
@@ -84,12 +86,13 @@ impl<Guide> TileConstants<Guide> {
             let incidents = IncidentList::intern(network.incidents(link), &mut incident_lists);
             if let Some(index) = lps.find(link.to) {
                 approaches[spans[index].first_approach as usize + usize::from(link.approach)] =
-                    Approach::new(link, incidents, settings);
+                    Approach::new(link, incidents, settings, network.sample());
             }
             if let Some(index) = lps.find(link.from) {
                 let Link { to, free_flow_ms, approach, .. } = *link;
+                let places = network.sample().map_or(link.places(), |sample| sample.places(link.places()));
                 exits[spans[index].first_exit as usize + usize::from(link.exit)] =
-                    Exit { to, free_flow_ms, storage: link.places() as i32, approach, incidents };
+                    Exit { to, free_flow_ms, storage: places as i32, approach, incidents };
             }
         }
         Self { lps: lps.clone(), spans, approaches, exits, incident_lists, guide: network.guide(lps) }
@@ -145,14 +148,19 @@ fn after(now: Time, last_exit: i64, headway_ms: u32) -> Time {
 }
 
 impl Approach {
-    fn new(link: &Link, incidents: IncidentList, settings: &Settings) -> Self {
+    fn new(link: &Link, incidents: IncidentList, settings: &Settings, sample: Option<Sample>) -> Self {
+        // A sample's headway can be longer than a red light, which would then cost no capacity at all.
+        let headway_ms = match link.signal.filter(|_| sample.is_some()) {
+            Some(signal) => link.headway_ms.saturating_mul(signal.cycle_s.into()) / u32::from(signal.green_s),
+            None => link.headway_ms,
+        };
         Self {
             id: link.id,
             from: link.from,
             length_dm: (link.length_m * 10.0 + 0.5) as u32,
             free_flow_ms: link.free_flow_ms,
             wave_ms: link.wave_ms,
-            headway_ms: link.headway_ms.max(1),
+            headway_ms: headway_ms.max(1),
             exit: link.exit,
             incidents,
             signal: link.signal.unwrap_or_default(),
@@ -176,14 +184,26 @@ impl Approach {
         loop {
             let (capacity, until) = capacity_at(incidents, time);
             if capacity > 0.0 {
-                let headway_ms = (f64::from(self.headway_ms) / capacity).min(i32::MAX.into()) as u32;
-                let crossing = self.next_green(time.max(after(now, last_exit, headway_ms)));
+                let crossing = self.next_green(time.max(after(now, last_exit, self.headway_at(capacity))));
                 if crossing < until {
                     return crossing;
                 }
             }
             time = until;
         }
+    }
+
+    fn headway_at(&self, capacity: f64) -> u32 {
+        (f64::from(self.headway_ms) / capacity).min(i32::MAX.into()) as u32
+    }
+
+    /// The unused capacity that is left to the next vehicle of a sample when one crosses at `time`, if the one
+    /// before it did so `last_exit` after `time`. What a red light wastes is kept too, as the headway allows for it.
+    pub fn saved_up_ms(&self, incidents: &[Incident], sample: Sample, time: Time, last_exit: i64) -> Time {
+        let headway_ms = self.headway_at(capacity_at(incidents, time).0);
+        let red_ms = 1000 * Time::from(self.signal.cycle_s.saturating_sub(self.signal.green_s));
+        let most_ms = (sample.burst * f64::from(headway_ms)).min(MOST_SAVED_UP_MS) as Time + red_ms;
+        ((-last_exit - i64::from(headway_ms)).max(0) as Time).min(most_ms)
     }
 
     /// See [`Link::empty_ms`].

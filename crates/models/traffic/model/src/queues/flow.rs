@@ -106,6 +106,10 @@ impl<N: Network> Intersection<'_, '_, N> {
         let now = self.now();
         let travel_ms = road.free_flow_ms.saturating_add(waited_ms);
         let counts_now = self.announce_leaving(approach, trip, travel_ms, time);
+        let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
+            let last_exit = self.outflow(approach).last_exit_from(time);
+            road.saved_up_ms(self.incidents(road.incidents), sample, time, last_exit)
+        });
 
         let outflow = self.outflow_mut(approach);
         if counts_now {
@@ -117,7 +121,7 @@ impl<N: Network> Intersection<'_, '_, N> {
                 outflow.note_queue(booked.into());
             }
             outflow.booked = booked;
-            outflow.set_last_exit(time);
+            outflow.set_last_exit(time.wrapping_sub(saved_up_ms));
         }
         if outflow.owed == Outflow::QUEUED {
             self.return_places(road, 1, time);

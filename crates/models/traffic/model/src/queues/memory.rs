@@ -28,7 +28,7 @@ pub struct Totals {
 pub struct Outflow {
     /// This bin's vehicles, above the sum of their travel times.
     tally: u64,
-    /// When the latest vehicle left, or is booked to leave.
+    /// When the latest vehicle left, or is booked to leave; less any capacity that a sample has saved up.
     last_exit: Stamp,
     pub max_queue: u16,
     /// Freed places that have not been sent upstream yet. None are kept while there is a queue, so this

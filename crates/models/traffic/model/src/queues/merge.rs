@@ -76,8 +76,12 @@ impl<N: Network> Intersection<'_, '_, N> {
         let headways = (0..self.span.approaches)
             .map(|road| self.approach(road).headway_ms)
             .filter(|&headway| headway > 0);
-        let headway_ms =
-            headways.map(|ms| ms.saturating_mul(ORIGIN_HEADWAYS)).fold(ORIGIN_HEADWAY_MS, u32::min);
+        let longest_ms = self
+            .model
+            .network
+            .sample()
+            .map_or(ORIGIN_HEADWAY_MS, |sample| sample.stretch_ms(ORIGIN_HEADWAY_MS));
+        let headway_ms = headways.map(|ms| ms.saturating_mul(ORIGIN_HEADWAYS)).fold(longest_ms, u32::min);
         let turn = self.take_turn(exit, headway_ms);
         let space = self.space_mut(exit);
         (space.origin_in_line, space.origin_turn) = (1, turn);
