@@ -69,5 +69,8 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [router](router.md) | How are a million fastest routes found in half a second? |
 | [carried-routes](carried-routes.md) | How does a route get from one run to the next, and along with its vehicle? |
 | [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
+| [drift](drift.md) | How does an interval allow for routes that have not settled? |
+| [samples](samples.md) | How is a tenth of the trips made to behave like all of them? |
+| [last-link](last-link.md) | Which effects of a project did the model hide, or make up? |
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
 | [pages](pages.md) | How do two million intersections fit on one page? |

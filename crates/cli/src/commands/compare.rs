@@ -17,9 +17,10 @@ pub struct Options {
     /// How many times the comparison is made, with other draws. More give a narrower interval
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=1000))]
     seeds: u32,
-    /// Further iterations of both the base and the project, under each seed. The later half are averaged
-    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=999))]
-    iterations: u32,
+    /// Further iterations of both the base and the project, under each seed. The later half are averaged. Without
+    /// this there are 20, 40 or 80, as the effect needs to settle
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=999))]
+    iterations: Option<u32>,
     /// Keeps the plans and delays of every iteration in DIR/runs
     #[arg(long)]
     keep_iterations: bool,
@@ -33,7 +34,7 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let purpose = Purpose::Comparison(Box::new(Comparison {
         project: Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?,
         seeds: options.seeds,
-        iterations: options.iterations as usize,
+        iterations: options.iterations.map(|count| count as usize),
         keeps_iterations: options.keep_iterations,
         study_folder: folder.path().into(),
         study,

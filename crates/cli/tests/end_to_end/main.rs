@@ -17,4 +17,5 @@ mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
 mod studies;
+mod verdicts;
 mod verifying;

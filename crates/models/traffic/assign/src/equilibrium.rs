@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewarp_model::Scenario;
+use tidewarp_model::{Scenario, Time, format_clock};
 use tidewarp_traffic::shows_gridlock;
 
 use crate::roads::{Changes, seed_draws_only_departures};
@@ -87,6 +87,11 @@ impl Iteration {
         self.travel_ms as f64 / 3.6e6
     }
 
+    /// What drivers could still save, each by switching alone.
+    pub fn excess_hours(&self) -> f64 {
+        self.vehicle_hours() * self.gap / (1.0 + self.gap)
+    }
+
     /// The gap with the times really driven in place of the router's. Where the two differ much, travel
     /// times by link and bin describe the loading badly.
     pub fn driven_gap(&self) -> f64 {
@@ -112,6 +117,8 @@ pub struct Equilibrium {
     /// What the next loading will drive.
     plans: FinishedRun,
     trips: u64,
+    /// When iterations end, if that is after the scenario does. No trip departs in between.
+    later_end: Option<Time>,
 }
 
 impl Equilibrium {
@@ -119,7 +126,16 @@ impl Equilibrium {
     pub fn start(runner: &mut dyn Runner, scenario: &Scenario, rule: Rule) -> Result<Self> {
         let plans = runner.run("first-plans", with(scenario, ["first_plans={}".into()]), &[])?;
         let (scenario, trips) = (scenario.clone(), plans.total("trips")?);
-        Ok(Self { scenario, rule, prefix: String::new(), seed: 0, iterations: Vec::new(), plans, trips })
+        Ok(Self {
+            scenario,
+            rule,
+            prefix: String::new(),
+            seed: 0,
+            iterations: Vec::new(),
+            plans,
+            trips,
+            later_end: None,
+        })
     }
 
     /// Starts from a study's last iteration, with draws of its own: other rolls for switching and, where the
@@ -146,7 +162,19 @@ impl Equilibrium {
             iterations: study.into(),
             trips: plans.total("trips")?,
             plans,
+            later_end: None,
         })
+    }
+
+    /// Gives the trips of every further iteration this much longer to arrive.
+    pub fn with_overtime(self, overtime_ms: Time) -> Result<Self> {
+        let end = self.scenario.root()?.get("end").clock()?;
+        Ok(Self { later_end: Some(end + overtime_ms), ..self })
+    }
+
+    /// One of its scenarios, made to last as long as its iterations do.
+    pub fn in_overtime(&self, scenario: Scenario) -> Scenario {
+        with(&scenario, self.later_end.map(|end| format!("end='{}'", format_clock(end))))
     }
 
     /// Goes on from here on changed roads, with the same draws. Before the first loading, only the trips whose
@@ -175,12 +203,20 @@ impl Equilibrium {
         Damping { step: schedule::step(self.rule, &self.iterations), storage_percent }
     }
 
+    /// The same, for both of two searches that are to move alike.
+    pub fn damping_beside(&self, other: &Self, left: usize) -> Damping {
+        Damping {
+            step: schedule::joint_step(self.rule, [&self.iterations, &other.iterations]),
+            storage_percent: self.damping(left).storage_percent.max(other.damping(left).storage_percent),
+        }
+    }
+
     pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
         let Damping { step, storage_percent } = damping;
         let name = format!("{}{:03}", self.prefix, self.iterations.len() + 1);
         let only_delays =
             ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
-        let scenario = with(&self.loading(&self.plans, storage_percent), only_delays);
+        let scenario = self.in_overtime(with(&self.loading(&self.plans, storage_percent), only_delays));
         let loading = runner.run(&format!("{name}-loading"), scenario, &[&self.plans])?;
         let replanning = self.replan(runner, &format!("{name}-replanning"), &loading, step)?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
@@ -228,7 +264,7 @@ impl Equilibrium {
         ];
         runner.run(
             name,
-            with(&self.scenario, keys.map(|key| format!("replanning.{key}"))),
+            self.in_overtime(with(&self.scenario, keys.map(|key| format!("replanning.{key}")))),
             &[&self.plans, loading],
         )
     }

@@ -1,5 +1,6 @@
 //! A loading: the queue model, with every trip on the route that an earlier run planned for it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -16,6 +17,7 @@ pub type Loading<N> = Traffic<Routed<N>>;
 
 pub struct Routed<N> {
     pub roads: Roads<N>,
+    headways_before_project: BTreeMap<u32, u32>,
     plans: EarlierRun,
     /// Of each link's true storage. More keeps a network from locking up.
     storage_percent: u32,
@@ -49,9 +51,10 @@ impl<N: BaseNetwork> Network for Routed<N> {
     }
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
-        let loading = root.get("loading");
+        let (loading, roads) = (root.get("loading"), Roads::read(root, settings)?);
         Ok(Self {
-            roads: Roads::read(root, settings)?,
+            headways_before_project: roads.headways_before_project(),
+            roads,
             plans: loading.get("plans").earlier_run()?,
             storage_percent: loading
                 .get("storage_percent")
@@ -99,6 +102,10 @@ impl<N: BaseNetwork> Network for Routed<N> {
             });
         }
         links
+    }
+
+    fn headway_before_project(&self, link: u32) -> Option<u32> {
+        self.headways_before_project.get(&link).copied()
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {

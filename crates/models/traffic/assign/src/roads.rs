@@ -120,6 +120,16 @@ impl<N: Network> Roads<N> {
         links
     }
 
+    /// [`Network::headway_before_project`], for each link that has one.
+    pub(crate) fn headways_before_project(&self) -> BTreeMap<u32, u32> {
+        let before = |(&id, change): (&u32, &LinkChange)| {
+            let link =
+                self.base.links(&(change.to..change.to + 1).into()).into_iter().find(|link| link.id == id);
+            (id, link.map_or(0, |link| link.headway_for(self.base.sample())))
+        };
+        self.changes.iter().map(before).collect()
+    }
+
     pub fn is_closed(&self, link: &Link) -> bool {
         self.changes.get(&link.id).is_some_and(|change| change.closed)
     }

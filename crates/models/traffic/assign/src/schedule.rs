@@ -7,6 +7,11 @@ use crate::switching::{Rule, WHOLE_STEP};
 const FIRST_STEP: u32 = WHOLE_STEP * 35 / 100;
 const LEAST_STEP: u32 = WHOLE_STEP / 32;
 const GREATEST_STEP: u32 = WHOLE_STEP * 3 / 2;
+/// Of two searches side by side. Noise in either's gap cuts the step, and with a smaller one both would seem to settle
+/// only because they had all but stopped.
+const LEAST_JOINT_STEP: u32 = WHOLE_STEP / 4;
+/// That floor is lifted for this many iterations after one that locked up.
+const WARY_ITERATIONS: usize = 10;
 /// A gap that grows by more than this factor shows an overshoot, and not just noise.
 const OVERSHOOT: f64 = 1.02;
 const LARGE_OVERSHOOT: f64 = 1.1;
@@ -27,17 +32,6 @@ pub struct Damping {
     pub(crate) storage_percent: u32,
 }
 
-impl Damping {
-    /// Enough for both of two searches that are to move alike.
-    #[must_use]
-    pub fn stronger(self, other: Self) -> Self {
-        Self {
-            step: self.step.min(other.step),
-            storage_percent: self.storage_percent.max(other.storage_percent),
-        }
-    }
-}
-
 pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
     match (rule, earlier) {
         (Rule::Msa, _) => WHOLE_STEP / (earlier.len() as u32 + 2),
@@ -49,6 +43,20 @@ pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
         }
         (Rule::Saving, [.., last]) => last.step,
         (Rule::Saving, []) => FIRST_STEP,
+    }
+}
+
+/// A step that suits both of two searches that are to move alike. One in which nobody switches holds no other back.
+pub fn joint_step(rule: Rule, searches: [&[Iteration]; 2]) -> u32 {
+    let is_at_rest = |earlier: &[Iteration]| earlier.last().is_some_and(|last| last.switched == 0);
+    let has_locked_up =
+        |earlier: &[Iteration]| earlier.iter().rev().take(WARY_ITERATIONS).any(Iteration::is_locked_up);
+    let [one, other] = searches.map(|earlier| (is_at_rest(earlier), step(rule, earlier)));
+    let (_, step) = one.min(other);
+    if rule == Rule::Msa || searches.into_iter().any(has_locked_up) {
+        step
+    } else {
+        step.max(LEAST_JOINT_STEP)
     }
 }
 

@@ -54,18 +54,11 @@ impl Network for Imported {
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let (file, network) = (open(root)?, root.get("network"));
-        let share = Provenance::read(root)?.sample;
-        let burst = network.get("burst").or(0.0).number(0.0..=100.0)? * (1.0 - share);
-        let share = if network.get("old").or(false).flag()? { 0.99999 } else { share };
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
         Ok(Self {
             seed: settings.seed,
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
-            sample: (share < 1.0).then_some(Sample {
-                share,
-                burst,
-                spare_storage: network.get("spare_storage").or(0.0).number(0.0..=100.0)?,
-            }),
+            sample: Sample::of(Provenance::read(root)?.sample),
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
             incidents: incidents::read(root, &file)?,
             thinning: 1,

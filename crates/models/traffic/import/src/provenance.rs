@@ -1,4 +1,4 @@
-//! What a scenario says of where its roads and trips came from. It changes no run, but how results must be read.
+//! What a scenario says of where its roads and trips came from. It bears on how results must be read.
 
 use tidewarp_model::{Scenario, ScenarioError, Setting};
 
@@ -62,7 +62,10 @@ impl Provenance {
 
     /// The lines of a scenario's `[network]`, for whatever differs from the defaults.
     pub(crate) fn settings(&self) -> String {
-        let sample = format!("sample = {:?}  # reports divide their totals by this\n", self.sample);
+        let sample = format!(
+            "sample = {:?}  # the model allows for it, and reports divide their totals by it\n",
+            self.sample
+        );
         let lines = [(self.sample < 1.0, sample.as_str()), (self.made_up, "made_up_demand = true\n")];
         lines.into_iter().filter_map(|(differs, line)| differs.then_some(line)).collect()
     }

@@ -67,6 +67,12 @@ pub trait Network: Sized + Send + Sync + 'static {
     /// Every link with one end or both among these intersections, once each, in any order.
     fn links(&self, lps: &LpSet) -> Vec<Link>;
 
+    /// If a project has changed a link, its [`Link::headway_for`] before that; or 0 if the project added it.
+    #[inline(always)]
+    fn headway_before_project(&self, _link: u32) -> Option<u32> {
+        None
+    }
+
     /// The incidents that change this link's capacity.
     fn incidents(&self, link: &Link) -> Vec<Incident>;
 
@@ -134,6 +140,15 @@ impl Link {
     /// The mean time to drive it alone, with the wait at its signal.
     pub fn empty_ms(&self) -> u32 {
         self.free_flow_ms.saturating_add(self.signal.map_or(0, Signal::mean_wait_ms))
+    }
+
+    /// The headway that the model uses. A sample's can be longer than a red light, which would then cost no
+    /// capacity at all, so it is the mean over the signal's cycle.
+    pub fn headway_for(&self, sample: Option<Sample>) -> u32 {
+        let over_cycle = |Signal { cycle_s, green_s, .. }| {
+            self.headway_ms.saturating_mul(cycle_s.into()) / u32::from(green_s)
+        };
+        sample.and(self.signal).map_or(self.headway_ms, over_cycle).max(1)
     }
 
     /// Its storage, raised where that is too little for vehicles to follow each other at its headway: a place

@@ -1,26 +1,43 @@
-//! What changes in the rules of the road when each vehicle stands for many. `journal/samples.md` has the trials.
+//! How the rules of the road change when each vehicle stands for many.
+//!
+//! Scaling capacity and storage by the share is right on average. But chance bunches a few vehicles far more than it
+//! does many, so a sample would queue, fill links and be forced into them where the real traffic flows.
+//! `journal/samples.md` has the trials behind each figure.
 
-/// The trips are a sample, and the links' capacities and storage have been scaled down to match.
+/// How many headways of unused capacity a link saves up in a very small sample.
+const SAVED_HEADWAYS: f64 = 2.0;
+/// Times in cells have 32 bits, so none may be very long.
+const LONGEST_MS: f64 = 10.0 * 24.0 * 3_600_000.0;
+
+/// The trips are a sample, and the links' capacities and storage have been multiplied by its share.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sample {
-    /// Of the real vehicles; under 1.
-    pub share: f64,
-    /// How many headways of unused capacity a link saves up. A sample's headways are long, so without this two
-    /// vehicles that meet by chance would wait as none of the real ones do.
-    pub burst: f64,
-    /// A link's extra places, in standard deviations of the number of sampled vehicles among those that fill it.
-    /// Without them it would fill by chance, and block others, when the real one has room.
-    pub spare_storage: f64,
+    share: f64,
 }
 
 impl Sample {
-    pub(crate) fn places(self, places: u32) -> u32 {
-        let deviation = (f64::from(places) * (1.0 - self.share)).sqrt();
-        places + (self.spare_storage * deviation).round() as u32
+    /// `None` for all of the trips.
+    pub fn of(share: f64) -> Option<Self> {
+        (share < 1.0).then_some(Self { share })
     }
 
-    /// A time between two real vehicles, as a time between two of the sample.
-    pub(crate) fn stretch_ms(self, ms: u32) -> u32 {
-        (f64::from(ms) / self.share) as u32
+    /// The unused capacity that a link may save up, so that a few vehicles that meet by chance need not wait.
+    pub(crate) fn most_saved_up_ms(self, headway_ms: u32) -> u32 {
+        (SAVED_HEADWAYS * (1.0 - self.share) * f64::from(headway_ms)).min(LONGEST_MS) as u32
+    }
+
+    /// Adds one standard deviation of how many of the real vehicles on a full link are in the sample.
+    pub(crate) fn places(self, places: u32) -> u32 {
+        places + (f64::from(places) * (1.0 - self.share)).sqrt().round() as u32
+    }
+
+    /// The time between two of its vehicles, given that between two real ones.
+    pub(crate) fn headway_ms(self, real_ms: u32) -> u32 {
+        (f64::from(real_ms) / self.share) as u32
+    }
+
+    /// A queue that moves frees a place only once in a long headway, which must not be taken for gridlock.
+    pub(crate) fn stuck_ms(self, real_ms: u32) -> u32 {
+        (f64::from(real_ms) / self.share.sqrt()).min(LONGEST_MS) as u32
     }
 }

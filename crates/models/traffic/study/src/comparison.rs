@@ -7,22 +7,24 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tidewarp::{Chain, EarlierRun, Exit, Folder, Scenario, note};
-use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Iteration, Rule, Runner};
-use tidewarp_import::Provenance;
-use tidewarp_traffic::link_stats_table;
+use tidewarp::{Chain, Exit, Folder, note};
+use tidewarp_assign::{CutOff, Equilibrium, Iteration};
 
 use crate::changed_links::{ChangedLink, listing};
-use crate::interval::{Confidence, Interval, mean};
+use crate::interval::{Interval, mean};
+use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
+use crate::pair::Pair;
 use crate::project::Project;
 use crate::runner::ChainRunner;
-use crate::study::{State, StudyRecord, describe, percent, unfinished_warning};
+use crate::study::{State, StudyRecord, percent, unfinished_warning};
 use crate::{outputs, page};
 
 /// The cases, which also name the results folders of their last loadings under the first seed.
 pub const PROJECT: &str = "project";
 pub const BASE: &str = "base";
-const CONFIDENCE: f64 = 0.95;
+/// Unless the user gives their number, iterations end after the first of these at which the effect has settled.
+const STAGES: [usize; 2] = [20, 40];
+const MOST_ITERATIONS: usize = 80;
 /// A case is warned of if its gap is this many times the study's goal.
 const TOLERATED_GAP: f64 = 2.0;
 
@@ -31,8 +33,8 @@ const TOLERATED_GAP: f64 = 2.0;
 pub struct Comparison {
     pub project: Project,
     pub seeds: u32,
-    /// Of each case and seed. The later half are averaged.
-    pub iterations: usize,
+    /// Of each case and seed, or `None` for as many as the effect needs to settle. The later half are averaged.
+    pub iterations: Option<usize>,
     pub keeps_iterations: bool,
     pub study_folder: PathBuf,
     pub study: StudyRecord,
@@ -50,6 +52,9 @@ pub struct ComparisonRecord {
     /// Positive if the project saves time.
     pub vehicle_hours_saved: Interval,
     pub confidence: f64,
+    /// What makes up that interval.
+    #[serde(default)]
+    pub margins: Margins,
     pub base_vehicle_hours: f64,
     pub project_vehicle_hours: f64,
     pub iterations: usize,
@@ -84,7 +89,7 @@ pub struct Case {
     pub gap: f64,
     pub vehicle_hours_by_iteration: Vec<f64>,
     #[serde(skip)]
-    iterations: Vec<Iteration>,
+    pub iterations: Vec<Iteration>,
     /// The vehicles that left each link in the last loading, by the link's number.
     #[serde(skip)]
     pub volumes: Vec<u32>,
@@ -101,8 +106,7 @@ impl Comparison {
         for run in self.study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
             runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
         }
-        let seeds = match (0..self.seeds).map(|seed| self.try_seed(&mut runner, seed)).collect::<Result<_>>()
-        {
+        let seeds = match self.try_seeds(&mut runner) {
             Err(error) if error.is::<CutOff>() => {
                 return runner.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
             }
@@ -123,78 +127,37 @@ impl Comparison {
         )
     }
 
-    fn try_seed(&self, runner: &mut ChainRunner, seed: u32) -> Result<Seed> {
-        let (scenario, rule): (Scenario, Rule) = (runner.chain.scenario().clone(), self.study.rule);
-        let start = Equilibrium::reseed(runner, &scenario, rule, &self.study.history, seed)?;
-        let mut cases = [
-            (PROJECT, start.branch(runner, PROJECT, &self.project.changes)?),
-            (BASE, start.branch(runner, BASE, &Changes::new())?),
-        ];
-        runner.discard([start.plans()])?;
-        for number in 1..=self.iterations {
-            let [one, other] = cases.each_ref().map(|(_, branch)| branch.damping(self.iterations - number));
-            for (name, branch) in &mut cases {
-                let iteration = describe(branch.iterate(runner, one.stronger(other))?);
-                note(format_args!(
-                    "seed {} of {}, iteration {number:3}, {name:7}  {iteration}",
-                    seed + 1,
-                    self.seeds
-                ));
-                if let [.., previous, _] = self.own_iterations(branch) {
-                    runner.discard_iteration(previous)?;
-                }
-            }
-        }
-        let [project, base] = cases;
-        let (project, base) = (self.conclude(runner, project, seed)?, self.conclude(runner, base, seed)?);
-        Ok(Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, base, project })
+    fn try_seeds(&self, runner: &mut ChainRunner) -> Result<Vec<Seed>> {
+        let pairs = (0..self.seeds).map(|seed| Pair::start(runner, self, seed));
+        let mut pairs = pairs.collect::<Result<Vec<_>>>()?;
+        let iterations = self.iterations.map_or_else(|| iterations_to_settle(runner, &mut pairs), Ok)?;
+        let finish = |pair: &mut Pair| pair.iterate(runner, iterations).and_then(|()| pair.conclude(runner));
+        pairs.iter_mut().map(finish).collect()
+    }
+
+    pub(crate) fn most_iterations(&self) -> usize {
+        self.iterations.unwrap_or(MOST_ITERATIONS)
     }
 
     /// Those after the study's.
-    fn own_iterations<'a>(&self, branch: &'a Equilibrium) -> &'a [Iteration] {
+    pub(crate) fn own_iterations<'a>(&self, branch: &'a Equilibrium) -> &'a [Iteration] {
         &branch.iterations[self.study.history.len()..]
     }
 
-    fn conclude(
-        &self,
-        runner: &mut ChainRunner,
-        (name, branch): (&str, Equilibrium),
-        seed: u32,
-    ) -> Result<Case> {
-        let iterations = self.own_iterations(&branch).to_vec();
-        let last = &iterations[iterations.len() - 1];
-        if seed == 0 {
-            runner.run_into(name, branch.full_loading(last), &last.plans)?;
-        }
-        let volumes = volumes(
-            runner,
-            &format!("seed-{}-{name}-volumes", seed + 1),
-            branch.full_loading(last),
-            &last.plans,
-        )?;
-        runner.discard([&last.plans, &last.loading, &last.replanning])?;
-        let averaged = &iterations[self.iterations / 2..];
-        let expansion = Provenance::of(runner.chain.scenario())?.expansion();
-        let hours = |iteration: &Iteration| expansion * iteration.vehicle_hours();
-        Ok(Case {
-            vehicle_hours: mean(averaged.iter().map(hours)),
-            gap: mean(averaged.iter().map(|iteration| iteration.gap)),
-            vehicle_hours_by_iteration: iterations.iter().map(hours).collect(),
-            iterations,
-            volumes: volumes
-                .into_iter()
-                .map(|volume| (expansion * f64::from(volume)).round() as u32)
-                .collect(),
-        })
-    }
-
     fn record(&self, seeds: Vec<Seed>, runner: &ChainRunner) -> ComparisonRecord {
-        let saved = Confidence::new(CONFIDENCE, seeds.len())
-            .interval(seeds.iter().map(|seed| seed.vehicle_hours_saved));
+        let differences = |Seed { base, project, .. }: &Seed| {
+            Difference::by_iteration(&base.iterations, &project.iterations, self.study.expansion)
+        };
+        let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
+        let margins =
+            estimate.margins(self.study.expansion, self.study.vehicle_hours / self.study.trips.max(1) as f64);
+        let (saved, iterations) = (margins.around(estimate.mean()), seeds[0].base.iterations.len());
         let of_demand = self.project.warnings(runner.chain.scenario());
         let warnings = [
+            (self.study.expansion > 1.0).then(|| sample_warning(margins)),
             self.warning(BASE, seeds.iter().map(|seed| &seed.base)),
             self.warning(PROJECT, seeds.iter().map(|seed| &seed.project)),
+            estimate.is_moving().then(|| drift_warning(margins, iterations)),
         ];
         ComparisonRecord {
             state: State::Finished,
@@ -208,9 +171,10 @@ impl Comparison {
             },
             vehicle_hours_saved: saved,
             confidence: CONFIDENCE,
+            margins,
             base_vehicle_hours: mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
             project_vehicle_hours: mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
-            iterations: self.iterations,
+            iterations,
             digest: runner.digest(),
             warnings: of_demand.into_iter().chain(warnings.into_iter().flatten()).collect(),
             wall_s: runner.chain.seconds(),
@@ -224,12 +188,16 @@ impl Comparison {
         name: &str,
         cases: impl ExactSizeIterator<Item = &'a Case> + Clone,
     ) -> Option<String> {
-        let averaged = || cases.clone().flat_map(|case| &case.iterations[self.iterations / 2..]);
+        let averaged = || cases.clone().flat_map(|case| later_half(&case.iterations));
         let gap = mean(cases.clone().map(|case| case.gap));
-        let warning = if let Some(warning) =
-            averaged().max_by_key(|iteration| iteration.unfinished).and_then(unfinished_warning)
-        {
-            warning
+        let unfinished = averaged().map(|iteration| iteration.unfinished).max().unwrap_or(0);
+        let warning = if let Some(locked_up) = averaged().find(|iteration| iteration.is_locked_up()) {
+            unfinished_warning(locked_up)?
+        } else if unfinished > 0 {
+            format!(
+                "{unfinished} trips had not arrived a day after the scenario's end. They are counted only until then, \
+                 so the true time is longer. Look for a link that lets hardly anyone through."
+            )
         } else if averaged().any(Iteration::has_extra_storage) {
             "The network locked up, and had extra storage in iterations that were averaged. Give more --iterations.".into()
         } else if gap > TOLERATED_GAP * self.study.goal {
@@ -241,21 +209,34 @@ impl Comparison {
     }
 }
 
-/// Drives a loading again with one bin for the whole run.
-fn volumes(
-    runner: &mut ChainRunner,
-    name: &str,
-    mut loading: Scenario,
-    plans: &FinishedRun,
-) -> Result<Vec<u32>> {
-    loading.overrides.extend(["output.tables=[link_stats]", "output.bin=24000h"].map(String::from));
-    let (run, mut volumes) = (runner.run(name, loading, &[plans])?, Vec::new());
-    runner.chain.fetch(&run.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
-        let &[_, _, link, volume, ..] = row else { unreachable!() };
-        volumes.resize(volumes.len().max(link as usize + 1), 0);
-        volumes[link as usize] += volume as u32;
-    });
-    Ok(volumes)
+fn iterations_to_settle(runner: &mut ChainRunner, pairs: &mut [Pair]) -> Result<usize> {
+    for iterations in STAGES {
+        pairs.iter_mut().try_for_each(|pair| pair.iterate(runner, iterations))?;
+        let estimate = Estimate::of(&Vec::from_iter(pairs.iter().map(Pair::differences)));
+        if estimate.has_settled() && !pairs.iter().any(Pair::is_being_eased) {
+            return Ok(iterations);
+        }
+        note(format_args!(
+            "The effect has not settled after {iterations} iterations, so as many again follow"
+        ));
+    }
+    Ok(MOST_ITERATIONS)
+}
+
+fn sample_warning(Margins { sample, .. }: Margins) -> String {
+    format!(
+        "A sample can misjudge a project. With every trip simulated, this effect could differ by {sample:.1} vehicle-hours \
+         either way, and the interval has been widened by that. It is an estimate from trials on other networks, \
+         so check a close decision with more of the trips."
+    )
+}
+
+fn drift_warning(Margins { drift, .. }: Margins, iterations: usize) -> String {
+    format!(
+        "The effect was still moving after {iterations} iterations, so the interval has been widened by {drift:.1} \
+         vehicle-hours either way. --iterations {} may narrow it.",
+        (2 * iterations).min(999)
+    )
 }
 
 fn in_words(hours_saved: f64) -> String {
@@ -285,10 +266,13 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
             format!("lies between a cost of {:.1} and a saving of {high:.1}", low.abs()),
         ),
     };
+    let Margins { seeds: noise, drift, sample } = record.margins;
+    let sample = if sample > 0.0 { format!(", {sample:.1} for the sample") } else { String::new() };
     let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.vehicle_hours_saved)));
     format!(
         "The project `{project}` {verdict}\n  \
          effect   {range} vehicle-hours, with {:.0}% confidence\n  \
+         margin   {noise:.1} for noise, {drift:.1} for drift{sample}\n  \
          seeds    {}\n  \
          changes  {}\n  \
          totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project\n  \

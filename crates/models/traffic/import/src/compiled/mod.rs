@@ -21,8 +21,9 @@ pub use write::compile;
 pub type Route = [u32; 2];
 
 const MAGIC: [u8; 7] = *b"TWROADS";
-/// Of the layout, as a digit. It follows the magic in every version.
-const VERSION: u8 = b'6';
+/// Of the layout and of the rules of the road, so that no run is begun under one set and resumed under another.
+/// It is a digit, and follows the magic in every version.
+const VERSION: u8 = b'7';
 
 #[derive(Clone, Copy)]
 enum Section {

@@ -36,10 +36,10 @@ pub struct Factors {
 impl Factors {
     pub const RANGE: RangeInclusive<f64> = 0.0001..=1e6;
 
-    /// Storage shrinks less than flow, as is usual with samples: a link scaled down to one or two
-    /// places would otherwise be blocked by chance meetings that the full traffic never has.
+    /// Tools that shrink storage less than flow do so to keep small links from filling by chance. The model has its
+    /// own rule for that, and more storage on long links would hide the queues that block others.
     fn for_sample(share: f64) -> Self {
-        Self { flow: share, storage: (libm::pow(share, 0.75) * 1e4).round() / 1e4 }
+        Self { flow: share, storage: share }
     }
 }
 

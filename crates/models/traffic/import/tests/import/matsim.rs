@@ -120,9 +120,10 @@ fn a_leg_with_no_way_there_is_listed() {
 fn capacity_follows_its_period_and_the_sample() {
     let headway = |files: Files, arguments: &[&str]| {
         let trips = files.import(&[arguments, &["--rounds", "1"]].concat()).run("");
-        trips[1].arrive - trips[0].arrive
+        // The first few of a sample use capacity that the link has saved up.
+        trips[5].arrive - trips[4].arrive
     };
-    let plans = |name| ring().without("plans.xml").with(name, population(2, COMMUTE));
+    let plans = |name| ring().without("plans.xml").with(name, population(6, COMMUTE));
     let config =
         r#"<config><module name="qsim"><param name="flowCapacityFactor" value="0.25"/></module></config>"#;
     assert_eq!(headway(plans("plans.xml"), &[]), 2000);
@@ -130,6 +131,14 @@ fn capacity_follows_its_period_and_the_sample() {
     assert_eq!(headway(plans("town-v1.2-10pct.plans.xml"), &[]), 20_000);
     assert_eq!(headway(plans("plans-10pct.xml").with("config.xml", config), &[]), 8000);
     assert_eq!(headway(plans("plans-10pct.xml"), &["--sample", "1"]), 2000);
+}
+
+#[test]
+fn a_samples_storage_is_scaled_like_its_flow_whatever_the_configuration_says() {
+    let config = r#"<config><module name="qsim"><param name="flowCapacityFactor" value="0.1"/>
+                    <param name="storageCapacityFactor" value="0.3"/></module></config>"#;
+    let import = ring().with("config.xml", config).import(&[]);
+    assert!(import.text("scenario.toml").contains("storage_factor = 0.1\n") && import.has_note("not by 0.3"));
 }
 
 #[test]

@@ -5,8 +5,6 @@ use tidewarp_model::{LpId, LpSet, Prefetcher, Time, aligned_vec};
 use crate::incident::capacity_at;
 use crate::{Incident, Link, Network, Sample, Settings, Signal};
 
-const MOST_SAVED_UP_MS: f64 = 3_600_000.0;
-
 /// A link as its downstream intersection sees it.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
@@ -149,18 +147,13 @@ fn after(now: Time, last_exit: i64, headway_ms: u32) -> Time {
 
 impl Approach {
     fn new(link: &Link, incidents: IncidentList, settings: &Settings, sample: Option<Sample>) -> Self {
-        // A sample's headway can be longer than a red light, which would then cost no capacity at all.
-        let headway_ms = match link.signal.filter(|_| sample.is_some()) {
-            Some(signal) => link.headway_ms.saturating_mul(signal.cycle_s.into()) / u32::from(signal.green_s),
-            None => link.headway_ms,
-        };
         Self {
             id: link.id,
             from: link.from,
             length_dm: (link.length_m * 10.0 + 0.5) as u32,
             free_flow_ms: link.free_flow_ms,
             wave_ms: link.wave_ms,
-            headway_ms: headway_ms.max(1),
+            headway_ms: link.headway_for(sample),
             exit: link.exit,
             incidents,
             signal: link.signal.unwrap_or_default(),
@@ -202,7 +195,7 @@ impl Approach {
     pub fn saved_up_ms(&self, incidents: &[Incident], sample: Sample, time: Time, last_exit: i64) -> Time {
         let headway_ms = self.headway_at(capacity_at(incidents, time).0);
         let red_ms = 1000 * Time::from(self.signal.cycle_s.saturating_sub(self.signal.green_s));
-        let most_ms = (sample.burst * f64::from(headway_ms)).min(MOST_SAVED_UP_MS) as Time + red_ms;
+        let most_ms = Time::from(sample.most_saved_up_ms(headway_ms)) + red_ms;
         ((-last_exit - i64::from(headway_ms)).max(0) as Time).min(most_ms)
     }
 

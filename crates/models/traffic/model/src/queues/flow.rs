@@ -218,8 +218,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         let (now, wake) = (self.now(), Message::Wake { queue: approach });
         let opening = next_opening(self.incidents(self.exit(exit).incidents), ready);
         let head = self.head(approach);
-        let stuck =
-            head.status != Head::NOT_REFUSED && head.refused_at.age_at(now) >= self.model.settings.stuck_ms;
+        let stuck = head.status != Head::NOT_REFUSED && head.refused_at.age_at(now) >= self.stuck_ms();
         if opening != ready {
             // Waiting at a closed link is not being stuck.
             self.clear_refusal(approach);

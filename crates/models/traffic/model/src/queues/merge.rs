@@ -10,7 +10,8 @@ use super::memory::Head;
 use crate::Network;
 
 /// Trips that start at an intersection merge like a road of 900 vehicles an hour, or of a quarter of the
-/// capacity of its best approach if that is more.
+/// capacity of its best approach if that is more. A project leaves that as it was, or a road that nobody used would
+/// have an effect.
 const ORIGIN_HEADWAY_MS: u32 = 4000;
 const ORIGIN_HEADWAYS: u32 = 4;
 
@@ -74,13 +75,14 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     pub fn get_origin_in_line(&mut self, exit: u16) {
         let headways = (0..self.span.approaches)
-            .map(|road| self.approach(road).headway_ms)
+            .map(|approach| self.approach(approach))
+            .map(|road| self.model.network.headway_before_project(road.id).unwrap_or(road.headway_ms))
             .filter(|&headway| headway > 0);
         let longest_ms = self
             .model
             .network
             .sample()
-            .map_or(ORIGIN_HEADWAY_MS, |sample| sample.stretch_ms(ORIGIN_HEADWAY_MS));
+            .map_or(ORIGIN_HEADWAY_MS, |sample| sample.headway_ms(ORIGIN_HEADWAY_MS));
         let headway_ms = headways.map(|ms| ms.saturating_mul(ORIGIN_HEADWAYS)).fold(longest_ms, u32::min);
         let turn = self.take_turn(exit, headway_ms);
         let space = self.space_mut(exit);
@@ -94,12 +96,17 @@ impl<N: Network> Intersection<'_, '_, N> {
         self.space(exit).served.wrapping_add(headway_ms)
     }
 
+    pub fn stuck_ms(&self) -> u32 {
+        let real_ms = self.model.settings.stuck_ms;
+        self.model.network.sample().map_or(real_ms, |sample| sample.stuck_ms(real_ms))
+    }
+
     fn set_alarm(&mut self, approach: u16) {
         let now = self.now();
         let head = self.head_mut(approach);
         head.alarm_set = 1;
         let waited_ms = head.refused_at.age_at(now);
-        let left_ms = self.model.settings.stuck_ms - waited_ms;
+        let left_ms = self.stuck_ms() - waited_ms;
         self.remind_at(now + u64::from(left_ms), Message::Alarm { approach });
     }
 
@@ -109,7 +116,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         let head = self.head_mut(approach);
         head.alarm_set = 0;
         let Head { status: Head::IN_LINE, refused_at, .. } = *head else { return };
-        if refused_at.age_at(self.now()) < self.model.settings.stuck_ms {
+        if refused_at.age_at(self.now()) < self.stuck_ms() {
             self.set_alarm(approach);
         } else {
             self.stand_down(approach);

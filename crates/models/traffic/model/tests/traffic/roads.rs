@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
-use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Settings, Traffic};
+use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::output::Output;
 
@@ -15,6 +15,7 @@ pub const STORAGE: u64 = 21;
 #[derive(Clone, Default)]
 pub struct Roads {
     pub links: Vec<Link>,
+    pub sample: Option<Sample>,
     incidents: Vec<(u32, Incident)>,
     /// In order of time, each with its links.
     trips: Vec<(Time, Vec<u32>)>,
@@ -87,6 +88,10 @@ impl Network for Roads {
 
     fn intersections(&self) -> u32 {
         self.links.iter().map(|link| link.from.max(link.to) + 1).max().unwrap()
+    }
+
+    fn sample(&self) -> Option<Sample> {
+        self.sample
     }
 
     fn location(&self, intersection: LpId) -> [f64; 2] {

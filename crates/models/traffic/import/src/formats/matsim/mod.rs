@@ -108,7 +108,16 @@ fn sample(config: &HashMap<String, String>, plans: &Path, notes: &mut Notes) -> 
     let factor = |name: &str| config.get(name)?.parse().ok().filter(|factor| Factors::RANGE.contains(factor));
     if let Some(flow) = factor("flowCapacityFactor") {
         notes.remark(format!("by the configuration, the plans are a sample of {flow} (--sample)"));
-        return Factors { flow, storage: factor("storageCapacityFactor").unwrap_or(1.0) };
+        let storage = factor("storageCapacityFactor").unwrap_or(1.0);
+        if flow >= 1.0 {
+            return Factors { flow, storage };
+        }
+        if storage != flow {
+            notes.remark(format!(
+                "storage is scaled like flow, and not by {storage} (network.storage_factor)"
+            ));
+        }
+        return Factors::for_sample(flow);
     }
     let share = share_in(&plain_name(plans));
     notes.guess(match share {

@@ -1,0 +1,111 @@
+//! The base and the project under one seed. They are iterated side by side, on the same draws and by the same steps.
+
+use anyhow::Result;
+use tidewarp::{EarlierRun, Scenario, Time, note};
+use tidewarp_assign::{Changes, Equilibrium, FinishedRun, Iteration, Runner};
+use tidewarp_traffic::link_stats_table;
+
+use crate::comparison::{BASE, Case, Comparison, PROJECT, Seed};
+use crate::interval::mean;
+use crate::margins::{Difference, later_half};
+use crate::runner::ChainRunner;
+use crate::study::describe;
+
+/// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
+const OVERTIME_MS: Time = 24 * 3_600_000;
+
+pub struct Pair<'a> {
+    comparison: &'a Comparison,
+    /// From 0.
+    seed: u32,
+    expansion: f64,
+    cases: [(&'static str, Equilibrium); 2],
+}
+
+impl<'a> Pair<'a> {
+    pub fn start(runner: &mut ChainRunner, comparison: &'a Comparison, seed: u32) -> Result<Self> {
+        let (scenario, study) = (runner.chain.scenario().clone(), &comparison.study);
+        let start = Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed)?;
+        let start = start.with_overtime(OVERTIME_MS)?;
+        let cases = [
+            (PROJECT, start.branch(runner, PROJECT, &comparison.project.changes)?),
+            (BASE, start.branch(runner, BASE, &Changes::new())?),
+        ];
+        runner.discard([start.plans()])?;
+        Ok(Self { comparison, seed, expansion: study.expansion, cases })
+    }
+
+    /// Goes on until each case has had this many iterations of its own.
+    pub fn iterate(&mut self, runner: &mut ChainRunner, iterations: usize) -> Result<()> {
+        let (comparison, seed) = (self.comparison, self.seed + 1);
+        for number in comparison.own_iterations(&self.cases[0].1).len() + 1..=iterations {
+            let [(_, project), (_, base)] = &self.cases;
+            let damping = project.damping_beside(base, comparison.most_iterations() - number);
+            for (name, branch) in &mut self.cases {
+                let iteration = describe(branch.iterate(runner, damping)?);
+                note(format_args!(
+                    "seed {seed} of {}, iteration {number:3}, {name:7}  {iteration}",
+                    comparison.seeds
+                ));
+                if let [.., previous, _] = comparison.own_iterations(branch) {
+                    runner.discard_iteration(previous)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn differences(&self) -> Vec<Difference> {
+        let [project, base] = self.cases.each_ref().map(|(_, branch)| self.comparison.own_iterations(branch));
+        Difference::by_iteration(base, project, self.expansion)
+    }
+
+    /// Whether either case had extra storage in the iterations that would be averaged now.
+    pub fn is_being_eased(&self) -> bool {
+        later_half(self.comparison.own_iterations(&self.cases[0].1)).iter().any(Iteration::has_extra_storage)
+    }
+
+    pub fn conclude(&self, runner: &mut ChainRunner) -> Result<Seed> {
+        let [project, base] = &self.cases;
+        let (project, base) = (self.conclude_case(runner, project)?, self.conclude_case(runner, base)?);
+        Ok(Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, base, project })
+    }
+
+    fn conclude_case(&self, runner: &mut ChainRunner, (name, branch): &(&str, Equilibrium)) -> Result<Case> {
+        let iterations = self.comparison.own_iterations(branch).to_vec();
+        let last = &iterations[iterations.len() - 1];
+        if self.seed == 0 {
+            runner.run_into(name, branch.full_loading(last), &last.plans)?;
+        }
+        let name = format!("seed-{}-{name}-volumes", self.seed + 1);
+        let volumes = volumes(runner, &name, branch.in_overtime(branch.full_loading(last)), &last.plans)?;
+        runner.discard([&last.plans, &last.loading, &last.replanning])?;
+        let hours =
+            Vec::from_iter(iterations.iter().map(|iteration| self.expansion * iteration.vehicle_hours()));
+        let expanded = |volume| (self.expansion * f64::from(volume)).round() as u32;
+        Ok(Case {
+            vehicle_hours: mean(later_half(&hours).iter().copied()),
+            gap: mean(later_half(&iterations).iter().map(|iteration| iteration.gap)),
+            vehicle_hours_by_iteration: hours,
+            iterations,
+            volumes: volumes.into_iter().map(expanded).collect(),
+        })
+    }
+}
+
+/// Drives a loading again with one bin for the whole run.
+fn volumes(
+    runner: &mut ChainRunner,
+    name: &str,
+    mut loading: Scenario,
+    plans: &FinishedRun,
+) -> Result<Vec<u32>> {
+    loading.overrides.extend(["output.tables=[link_stats]", "output.bin=24000h"].map(String::from));
+    let (run, mut volumes) = (runner.run(name, loading, &[plans])?, Vec::new());
+    runner.chain.fetch(&run.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
+        let &[_, _, link, volume, ..] = row else { unreachable!() };
+        volumes.resize(volumes.len().max(link as usize + 1), 0);
+        volumes[link as usize] += volume as u32;
+    });
+    Ok(volumes)
+}

@@ -1,0 +1,52 @@
+# An interval that allows for not having converged
+
+**Problem.** Closing link 33-24 of Eastern Massachusetts cost 3,645 vehicle-hours [3,608, 3,683] after the default 20 iterations, and 3,442
+[3,410, 3,474] after 80. All seeds start from the same study and are equally far from equilibrium, so they agree with each other and are wrong together.
+On 30 projects drawn at random in six small towns, that 95% interval covered the answer of 200 iterations 12 times.
+
+## The effect only seemed to settle
+
+The step shrinks whenever the gap rises, and near equilibrium the gap rises by chance in every other iteration. Two cases that share the
+smaller of their steps lose it faster still. After 40 iterations it was mostly at its floor of 1/32, and nothing moved because hardly anyone switched.
+A test of whether the effect had settled would have passed for the wrong reason. So a comparison's step now stays at 1/4 or more, unless the network has just locked up.
+
+| project | least step | saved after 20 | 40 | 80 | 160 | the project's last gap |
+|---|---|---|---|---|---|---|
+| Widening 33-24 | 1/32 | 943 | 910 | about 885 | 868 after 120 | 0.30% |
+| | **1/4** | 943 | 902 | about 848 | about 795 | 0.14% |
+| A bypass in a town | 1/32 | 16 | 20 | 26 | 30 | 1.63% |
+| | **1/4** | 27 | 29 | 31 | 32 | 0.23% |
+
+We had feared that a larger step would keep the gap up, and it lowered it in all seven projects that were tried. A study's own floor was left alone, since we had
+no time to try that near gridlock.
+
+## Iterate, or widen?
+
+**A wrong guess** was that the error halves when the iterations double, as the gap does. The last change would then be all that is left. But the widening above loses about 50
+vehicle-hours in *each* doubling, and shows no sign of stopping at a gap of 0.14%. And the closure turned round: it cost 2,276, then 2,240, and then 2,375. So the margin is on both
+sides, and it is the last doubling's change times the doublings that remain to 320 iterations.
+
+These are the same 30 projects. Each rule was worked out from the first iterations of the long comparisons, with the new least step. Widths and errors are relative to the effect plus 0.1% of all travel time.
+
+| rule | covered | median margin | mean error | mean iterations |
+|---|---|---|---|---|
+| 20 iterations, and the seeds' margin alone | 12 | 0.13 | 0.44 | 20 |
+| Iterating until it settles, and the seeds' margin alone | 20 | 0.11 | | 39 |
+| 20 iterations, widened by the last change | 24 | 0.24 | 0.44 | 20 |
+| 20 iterations, widened by four times that | 29 | 0.59 | 0.44 | 20 |
+| Both, stopping as soon as the drift is within its own noise | 29 | 0.37 | 0.20 | 41 |
+| **Both, stopping when the drift is small** | 29 | 0.22 | 0.17 | 60 |
+| 80 iterations, widened | 30 | 0.23 | 0.15 | 80 |
+
+Iterating alone is not honest, and widening alone is honest but says little. Both together cost three times the iterations of before, on average. Whoever cannot afford that
+gives `--iterations 20`, and gets the wide interval. [The evidence](../docs/evidence/verdicts.md#drift) tries the four main rules on other projects and networks.
+
+## A gain that drivers are slow to find
+
+A test with a known answer then failed. A new road saves each of 600 trips one minute in thirty, which is 10 vehicle-hours, and 80 iterations found 3.8. There were two reasons.
+
+- The base had a gap of zero, which never falls, so its step never grew and held the project's back. A case in which nobody switches now has no say.
+- A trip's chance to switch goes with the share that it saves. For a very small share the effect grows in a straight line for thousands of iterations, and no multiple of the
+  drift covers it, nor would a long comparison show it. But the gap does: it is the time that drivers could still save. So the margin is at least the difference of that time between the cases.
+
+In such a case the verdict is often "no effect that can be told", with a warning, although the sign is plain. A rule of switching that finds small gains sooner would be the real cure.

@@ -1,0 +1,61 @@
+# Making a sample behave like the whole
+
+**Problem.** On Eastern Massachusetts, a lane added to link 33-24 saved 841 vehicle-hours with all the trips, and 248 with a tenth of them.
+Kelheim, a real sample of 1%, stayed at a gap of 15% however long it was iterated. These turned out to be two faults with one cause.
+
+## The cause
+
+Chance bunches a few vehicles far more than it does many. So in a sample a small link fills, and blocks others, when the real one has
+room. The usual cure, which we had copied, is to scale storage by the share to the power 0.75. At 10% that gives *every* link 1.8 times its
+room, long ones too, and the real queues no longer reach the junctions that they block. Much of a widening's benefit is in ending just that.
+
+Flow has the same trouble, and had no cure. At 1%, a street of 600 vehicles an hour lets one out every ten minutes. Two that meet by chance make
+a delay that no real driver has, and that no average over five minutes can predict. That was Kelheim's gap, and nearly a quarter of its
+vehicle-hours.
+
+## What was tried
+
+There were 22 projects on Eastern Massachusetts, Anaheim, Lima at three times its demand, and Sioux Falls at 0.35 of its own. Twenty were drawn
+at random, and the other two widen and close 33-24. Each had 20 iterations, under two seeds for the whole and three for a sample. The error
+is the difference from the whole's effect, over that effect plus 0.2% of all travel time. Commit `f498979` has each rule behind a key.
+
+| scaling | mean error at 10% | at 2% | widening 33-24 at 10% (whole: 943) | closing it (whole: 2,282) | Lima's hours at 2% (whole: 11,197) |
+|---|---|---|---|---|---|
+| Storage by the power 0.75, as before | 0.19 | 0.52 | 731 | 2,396 | 14,315 |
+| Storage like flow | 0.23 | | 830 | 2,797 | |
+| … and origins that merge at the sample's rate | 0.21 | 0.59 | 1,000 | 2,916 | 14,270 |
+| … … and `stuck` over the share | 0.25 | 0.67 | 1,013 | 3,631 | 14,168 |
+| … … and 1 headway saved up | 0.15 | 0.46 | 962 | 2,443 | 12,036 |
+| … … and 2 | 0.16 | 0.30 | 992 | 2,880 | 11,591 |
+| … … and 4 | 0.16 | 0.45 | 885 | 2,595 | 11,308 |
+| Storage by the power 0.9, and 2 headways | 0.17 | | 779 | 2,453 | |
+| Like flow with a deviation to spare, 2 headways | | 0.35 | | | 11,536 |
+| **… and `stuck` over the root of the share** | **0.10** | **0.23** | 909 | 2,090 | 11,510 |
+| The same with 1 headway | 0.12 | 0.41 | 946 | 2,519 | 12,004 |
+| The same with two deviations | | 0.38 | | | 11,492 |
+
+The figures are noisy, and the best of a dozen is flattered by being the best. [The evidence](../docs/evidence/verdicts.md#samples) has other projects and networks.
+
+| headways saved up | Kelheim's gap | its vehicle-hours |
+|---|---|---|
+| 0 | 14.8% | 43,585 |
+| 1 | 2.7% | 35,128 |
+| **2** | under 1% | 33,914 |
+| 4 | under 1% | 33,727 |
+
+## The choice
+
+**A wrong guess** was that scaling storage like flow would be enough, since it mends the one project that we began with. Over all the projects
+it was worse than before. It overstated closures, by 34% on Anaheim at 10% and nearly fourfold on 33-24 at 2%, and at 2% it reported
+gridlock on two networks that have none. So the old exponent had a reason, and only its form was wrong. The excess that chance puts on a link grows
+with the root of its places, and that is what a link now gets: much for a small one, and little for a long one.
+
+Saving up capacity costs no state. The link's time of last exit is set back by what is left over. Its price is that a real queue is up to two
+headways shorter than it should be, which is 36 s for a lane at 10%. Chance lengthens a sample's queues by about as much, so the totals come out
+right, but a perfectly even stream shows the bias. A widening that ends the blocking of one junction by such a stream is understated by 14%.
+
+Signals were found by reading, since none of these networks has any. A headway of 20 s let two vehicles through 24 s of green, where the real
+flow was 1.2 of them. At 1% a red light cost next to no capacity. This is checked only against a calculation by hand.
+
+No scaling makes a sample exact, so a comparison's interval [is widened for it](../docs/reference/studies.md#the-interval-exactly). A fixed percentage
+would not do: effects of thousands of hours were within a tenth, and those of tens were often out by half. The error went with the root of the effect, as that of a count does.
