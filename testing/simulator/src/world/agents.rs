@@ -6,6 +6,7 @@ use tidewarp_checkpoint::{EpochId, Outcome};
 use tidewarp_protocol::{AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent};
 
 use super::checker::is_new_checkpoint;
+use super::deadly_run::DEADLY_RUN;
 use super::machine::{Life, MachineId, machine_at};
 use super::register::Operation;
 use super::{Event, RUN, World};
@@ -89,9 +90,9 @@ impl World<'_> {
                     self.ask_register(life, Operation::Swap { expected, new });
                 }
                 AgentOutput::Answer { request, result } => self.hear_answer(life.machine, request, result),
-                AgentOutput::Stopping { run: RUN, reason } => self.judge_stop(life.machine, &reason),
                 AgentOutput::PartKept(_) => {}
-                AgentOutput::Stopping { run, reason } => self.note_other_stop(run, &reason),
+                AgentOutput::Stopping { run: DEADLY_RUN, reason } => self.note_deadly_stop(&reason),
+                AgentOutput::Stopping { run, reason } => self.judge_stop(life.machine, run, &reason),
                 AgentOutput::Published(manifest) => {
                     if manifest.outcome != Outcome::Running {
                         self.checker.logged.clear();
@@ -144,9 +145,7 @@ impl World<'_> {
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
                     let workers: u32 = work.workers_per_machine.iter().sum();
-                    if self.checker.run_of_epoch.get(epoch) == Some(&RUN) {
-                        self.checker.work = Some(work.clone());
-                    }
+                    self.checker.work.insert(self.checker.run_of_epoch[epoch], work.clone());
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
                     self.mark_times(Mark::SixHundredWorkers, (workers >= 600).into());
                     if !work.sources.is_empty() {

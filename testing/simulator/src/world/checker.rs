@@ -45,18 +45,20 @@ pub struct Checker {
     /// The faults that each machine has logged since anything last happened.
     pub logged: BTreeSet<(MachineId, String)>,
     /// Stops that a coordinator has decided on for a reason that is not so.
-    pub false_stops: Vec<(MachineId, StopReason)>,
+    pub false_stops: Vec<(MachineId, RunId, StopReason)>,
     pub resting_since: Option<Duration>,
     /// Every epoch that was recorded, in order of time.
     epochs: Vec<EpochId>,
     /// For each epoch, the latest round, and the earliest time that any worker has reported in it.
     reported: BTreeMap<EpochId, (u64, Time)>,
-    /// The processes that have held office since the run last saved a new checkpoint.
-    pub coordinators: BTreeSet<(MachineId, u64)>,
+    /// When each process that has held office last wrote the record.
+    pub coordinators: BTreeMap<(MachineId, u64), Duration>,
+    /// When each run last had a new checkpoint recorded.
+    pub advanced_at: BTreeMap<RunId, Duration>,
     /// Several runs have epochs at the same time.
     pub run_of_epoch: BTreeMap<EpochId, RunId>,
-    /// That of the watched run's latest epoch that had any.
-    pub work: Option<Arc<Work>>,
+    /// That of each run's latest epoch that had any.
+    pub work: BTreeMap<RunId, Arc<Work>>,
 }
 
 impl Checker {
@@ -127,11 +129,14 @@ impl World<'_> {
             known.map(Entry::run).all(|run| record.entry(run).is_some() || record.deleted.contains_key(&run)),
             "a run has dropped out of the record"
         );
-        self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation));
+        self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation), self.now);
         self.check_queue(record);
         self.note_checkpoints(record);
         for other in record.runs.iter().filter(|entry| entry.run() != RUN) {
-            self.check_named_gvt(other);
+            self.check_stop(other, record);
+            if self.check_named_gvt(other) {
+                self.check_copies(&self.checker.other_manifests[&other.manifest], false);
+            }
         }
         let Some(entry) = new.filter(|&new| Some(new) != old.as_ref()) else { return };
         self.narrate(format_args!("recorded: {entry:?}"));
@@ -221,9 +226,6 @@ impl World<'_> {
         let went_back = self.checker.saved.as_ref().is_some_and(|last| last.gvt > saved.gvt);
         self.mark_times(Mark::WentBack, (went_back && entry.standing == Standing::CatchingUp).into());
         self.mark_times(Mark::Recomputing, (entry.standing == Standing::Recomputing).into());
-        if saved.id.sequence > 0 {
-            self.checker.coordinators.clear();
-        }
         self.mark(Mark::Published);
         self.checker.saved = Some(saved);
         if let Some(machine) = self.rng.pick_any(self.survivors()) {
@@ -293,7 +295,7 @@ impl World<'_> {
 
     /// A run that is stopped may list pieces that were lost after they had been saved. Says whether it lists none.
     fn check_copies(&self, manifest: &Manifest, may_list_lost_pieces: bool) -> bool {
-        let name = manifest_name(RUN, manifest.id);
+        let name = manifest_name(manifest.run(), manifest.id);
         assert!(self.has_copies(manifest, &name), "{name} was published with too few durable copies");
         let mut short = manifest
             .pieces()

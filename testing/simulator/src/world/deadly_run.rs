@@ -13,7 +13,7 @@ use super::machine::MachineId;
 use crate::Mark;
 
 pub const DEADLY_REQUEST: u64 = 1 << 61;
-const DEADLY_RUN: RunId = RunId(0xdead);
+pub const DEADLY_RUN: RunId = RunId(0xdead);
 const POISON: &str = "deadly=true";
 /// Under one record, and between two refusals.
 const MOST_DEATHS: usize = 4;
@@ -90,10 +90,8 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn note_other_stop(&mut self, run: RunId, reason: &StopReason) {
-        if run == DEADLY_RUN {
-            self.deadly_run.deaths.clear();
-            self.mark_times(Mark::DeadlyRunStopped, matches!(reason, StopReason::CoordinatorsLost(_)).into());
-        }
+    pub(super) fn note_deadly_stop(&mut self, reason: &StopReason) {
+        self.deadly_run.deaths.clear();
+        self.mark_times(Mark::DeadlyRunStopped, matches!(reason, StopReason::CoordinatorsLost(_)).into());
     }
 }

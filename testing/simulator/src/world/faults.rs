@@ -10,8 +10,6 @@ use crate::{Aim, Disks, Fault, Mark};
 
 /// A fault waits no longer than this for its moment.
 const LONGEST_AIM: Duration = Duration::from_secs(3);
-/// An agent may take this long to try a disk again after it was full.
-const DISK_DISTRUST: Duration = Duration::from_secs(25);
 const LONG_FAULT: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
@@ -85,9 +83,7 @@ impl World<'_> {
         self.mark(Mark::Struck(fault));
         self.mark_losses();
 
-        let until = self.now
-            + length
-            + if matches!(fault, Fault::FullDisk | Fault::HungDisk) { DISK_DISTRUST } else { Duration::ZERO };
+        let until = self.now + length;
         self.injector.calm_at = self.injector.calm_at.max(until);
         self.copies.note_fault(fault, self.now, until);
         touched.into_iter().for_each(|machine| extend(&mut self.machines[machine].disturbed_until, until));

@@ -175,7 +175,9 @@ impl World<'_> {
             }
             (DEADLY_REQUEST, _) => self.hear_of_deadly_run(&result),
             (DELETION_REQUEST..REUSED_ID_REQUEST, _) => self.hear_of_deletion(request, &result),
-            (..OTHER_RUN_REQUEST, Err(Refusal::Stopped(reason))) => self.check_reason(coordinator, reason),
+            (..OTHER_RUN_REQUEST, Err(Refusal::Stopped(reason))) => {
+                self.check_reason(coordinator, RUN, reason)
+            }
             _ => {}
         }
         if !self.operator.requests.contains(&request) {
@@ -285,7 +287,10 @@ impl World<'_> {
             waited < LONGEST_WAIT * (1 + u32::from(self.checker.resting_since.is_some())),
             "the cluster is stuck"
         );
-        if !self.is_running() || self.waits_its_turn() || (self.now > since + SETTLING && !self.can_go_on()) {
+        if !self.is_running()
+            || self.waits_its_turn()
+            || (self.now > since + SETTLING && !self.can_go_on(RUN))
+        {
             self.operator.excused_at = self.now;
         }
         let stall = self.now - since.max(self.operator.excused_at);

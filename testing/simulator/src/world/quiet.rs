@@ -30,12 +30,12 @@ impl World<'_> {
 
     /// A checkpoint counts once, as it is recorded. The members hear of it later than the coordinator, or never.
     pub(super) fn note_checkpoints(&mut self, record: &Record) {
-        let old = self.register.record.iter().flat_map(|old| &old.runs);
-        let mut settled = old.filter_map(|old| Some((old.settled, record.entry(old.run())?.settled)));
-        if settled
-            .any(|(old, new)| old.epoch == new.epoch && new.sequence.checked_sub(old.sequence) == Some(1))
-        {
-            self.checker.logged.clear();
+        for old in self.register.record.iter().flat_map(|old| &old.runs) {
+            let Some(new) = record.entry(old.run()).map(|entry| entry.settled) else { continue };
+            if old.settled.epoch == new.epoch && new.sequence.checked_sub(old.settled.sequence) == Some(1) {
+                self.checker.logged.clear();
+                self.checker.advanced_at.insert(old.run(), self.now);
+            }
         }
     }
 

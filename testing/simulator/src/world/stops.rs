@@ -3,12 +3,12 @@
 use std::iter::repeat;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Outcome, StopReason};
+use tidewarp_checkpoint::{Outcome, RunId, StopReason};
 use tidewarp_protocol::{Entry, Record, Standing};
 
-use super::World;
 use super::checker::is_whole;
 use super::machine::{Machine, MachineId, machine_at};
+use super::{RUN, World};
 use crate::{Mark, Stop};
 
 pub const CANCELLED: &str = "the operator cancelled it";
@@ -19,40 +19,31 @@ const FULL_PERCENT: u64 = 75;
 
 impl World<'_> {
     /// A stop is judged when it is decided. One that is false does no harm until the register or a client hears of it.
-    pub(super) fn judge_stop(&mut self, coordinator: MachineId, reason: &StopReason) {
+    pub(super) fn judge_stop(&mut self, coordinator: MachineId, run: RunId, reason: &StopReason) {
         let subject = &self.plan.subject;
         // A coordinator that is in trouble itself cannot tell what the rest lack. But it must leave the run to them if they
         // lack nothing.
         let is_alone = !self.is_sound(&self.machines[coordinator]);
         let (lacks_machines, lacks_a_piece) =
-            (self.sound_machines().count() < self.plan.settings.copies as usize, self.lacks_a_piece());
+            (self.sound_machines().count() < self.plan.settings.copies as usize, self.lacks_a_piece(run));
         let may_be_wrong = is_alone && (lacks_machines || lacks_a_piece);
         let (stop, is_true) = match reason {
             StopReason::Cancelled(note) => {
-                (Stop::Cancelled, self.operator.has_cancelled && note == CANCELLED)
+                let was_asked =
+                    if run == RUN { self.operator.has_cancelled } else { run.0 <= self.plan.earlier_runs };
+                (Stop::Cancelled, was_asked && note == CANCELLED)
             }
             StopReason::ModelFault(text) => (
                 Stop::ModelFault,
                 subject.truth.fault.as_ref().is_some_and(|fault| *text == fault.to_string()),
             ),
             StopReason::NoRoom(_) => {
-                let were_short = self
-                    .checker
-                    .work
-                    .as_ref()
-                    .is_some_and(|it| self.would_overfill(it.workers_per_machine.len()));
-                (
-                    Stop::NoRoom,
-                    were_short && (self.would_overfill(self.sound_machines().count()) || may_be_wrong),
-                )
+                let members = self.checker.work.get(&run).map_or(0, |work| work.workers_per_machine.len());
+                let lacks_room = self.would_overfill(run, self.sound_machines().count());
+                (Stop::NoRoom, self.would_overfill(run, members) && (lacks_room || may_be_wrong))
             }
             StopReason::CoordinatorsLost(count) => {
-                let is_lost = |&&(machine, incarnation): &&(MachineId, u64)| {
-                    let machine = &self.machines[machine];
-                    machine.incarnation != incarnation || !self.is_sound(machine)
-                };
-                let lost = self.checker.coordinators.iter().filter(is_lost).count();
-                (Stop::CoordinatorsLost, *count >= 4 && lost >= *count as usize)
+                (Stop::CoordinatorsLost, *count >= 4 && self.coordinators_lost(run) >= *count as usize)
             }
             StopReason::TooFewMachines { .. } => (Stop::TooFewMachines, lacks_machines || may_be_wrong),
             StopReason::DisksFull { .. } => {
@@ -68,7 +59,7 @@ impl World<'_> {
                     let until = it.workers_crash_until.max(it.restarts_until);
                     !until.is_zero() && self.now < until + SETTLING
                 };
-                (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on())
+                (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on(run))
             }
             StopReason::OtherBuild => (
                 Stop::OtherBuild,
@@ -78,39 +69,50 @@ impl World<'_> {
                 panic!("the run stopped for no good reason: {reason}")
             }
         };
-        self.operator.resumed_by = None;
-        self.checker.false_stops.retain(|(by, other)| (*by, other) != (coordinator, reason));
-        if is_true {
-            self.mark(Mark::Stopped(stop));
-        } else {
-            self.narrate(format_args!("m{coordinator} has decided on a false stop"));
-            self.checker.false_stops.push((coordinator, reason.clone()));
+        let decision = (coordinator, run, reason.clone());
+        self.checker.false_stops.retain(|other| *other != decision);
+        if !is_true {
+            self.narrate(format_args!("m{coordinator} has decided on a false stop of run {run}"));
+            self.checker.false_stops.push(decision);
+        }
+        if run == RUN {
+            self.operator.resumed_by = None;
+            self.mark_times(Mark::Stopped(stop), is_true.into());
         }
     }
 
     pub(super) fn check_stop(&self, entry: &Entry, record: &Record) {
         if let Outcome::Stopped { reason } = &entry.outcome {
-            self.check_reason(machine_at(&record.coordinator), reason);
+            self.check_reason(machine_at(&record.coordinator), entry.run(), reason);
         }
     }
 
-    pub(super) fn check_reason(&self, coordinator: MachineId, reason: &StopReason) {
-        let is_false =
-            self.checker.false_stops.iter().any(|(by, other)| (*by, other) == (coordinator, reason));
-        assert!(!is_false, "the run stopped for a reason that is not so: {reason}");
+    pub(super) fn check_reason(&self, coordinator: MachineId, run: RunId, reason: &StopReason) {
+        let is_false = self.checker.false_stops.contains(&(coordinator, run, reason.clone()));
+        assert!(!is_false, "run {run} stopped for a reason that is not so: {reason}");
+    }
+
+    /// Of those that have held office since the run last saved a new checkpoint.
+    fn coordinators_lost(&self, run: RunId) -> usize {
+        let since = self.checker.advanced_at.get(&run).copied().unwrap_or_default();
+        let is_lost = |&(&(machine, incarnation), &seen_at): &(&(MachineId, u64), &Duration)| {
+            let machine = &self.machines[machine];
+            seen_at > since && (machine.incarnation != incarnation || !self.is_sound(machine))
+        };
+        self.checker.coordinators.iter().filter(is_lost).count()
     }
 
     /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
-    pub(super) fn can_go_on(&self) -> bool {
+    pub(super) fn can_go_on(&self, run: RunId) -> bool {
         self.now > self.register.troubled_until()
             && self.sound_machines().count() >= self.plan.settings.copies as usize
-            && !self.lacks_a_piece()
-            && !self.would_overfill(self.sound_machines().count())
+            && !self.lacks_a_piece(run)
+            && !self.would_overfill(run, self.sound_machines().count())
     }
 
     /// Whether the tiles would overfill the workers of so many machines, each having as many as in the last epoch.
-    fn would_overfill(&self, machines: usize) -> bool {
-        let (subject, Some(work)) = (&self.plan.subject, &self.checker.work) else { return false };
+    fn would_overfill(&self, run: RunId, machines: usize) -> bool {
+        let (subject, Some(work)) = (&self.plan.subject, self.checker.work.get(&run)) else { return false };
         let fewest = work.workers_per_machine.iter().copied().min().unwrap_or(0);
         let places = work.workers_per_machine.iter().copied().filter(|&it| it > 0).chain(repeat(fewest));
         let workers: u32 = places.take(machines).sum();
@@ -128,17 +130,14 @@ impl World<'_> {
     }
 
     /// Whether the sound machines have no whole checkpoint that the run may go on from.
-    fn lacks_a_piece(&self) -> bool {
-        let least_gvt = self
-            .register
-            .entry()
-            .filter(|entry| entry.standing == Standing::Current)
-            .map_or(0, |entry| entry.gvt);
+    fn lacks_a_piece(&self, run: RunId) -> bool {
+        let entry = self.register.record.as_ref().and_then(|record| record.entry(run));
+        let least_gvt =
+            entry.filter(|entry| entry.standing == Standing::Current).map_or(0, |entry| entry.gvt);
         let is_held = |name: String| self.sound_machines().any(|machine| machine.disk.holds(&name));
         !self
             .checker
-            .manifests
-            .values()
+            .manifests_of(run)
             .any(|manifest| manifest.gvt >= least_gvt && is_whole(manifest, is_held))
     }
 }
