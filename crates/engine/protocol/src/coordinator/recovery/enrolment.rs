@@ -87,7 +87,7 @@ impl Enrolment {
         }
     }
 
-    /// A healthy machine that is no candidate, if a sick one is being waited for because there are too few others.
+    /// A healthy machine that cannot be a member of this epoch, if a sick one is being waited for because there are too few others.
     pub fn stand_in(&self, needs: Needs, context: &JobContext) -> Option<Address> {
         let roster = context.roster;
         let is_needed = |it: &Candidate| {
@@ -98,7 +98,12 @@ impl Enrolment {
         if !context.is_review_due || !self.candidates.iter().any(|it| !it.has_answered() && is_needed(it)) {
             return None;
         }
-        let is_candidate = |machine| self.candidates.iter().any(|it| it.address == machine);
+        // A disk that has refused a write may have room again by now. Heartbeats tell of a new fault a little late.
+        let is_late = context.now > self.began + self.probe_timeout;
+        let is_out_of_date =
+            |it: &Candidate| is_late && it.inventory.as_ref().is_some_and(|it| it.disk_fault.is_some());
+        let is_candidate =
+            |machine| self.candidates.iter().any(|it| it.address == machine && !is_out_of_date(it));
         let mut fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
         fit.find(|&(machine, _)| !is_candidate(machine.clone())).map(|(machine, _)| machine.clone())
     }
