@@ -49,6 +49,8 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [bounds](bounds.md) | What can a client, a model or 600 machines make an agent hold or do? |
 | [security](security.md) | What must one folder of credentials do? |
 | [simulator](simulator.md) | How are a hundred thousand failures tried in minutes, and replayed? |
+| [kept-cases](kept-cases.md) | How does a bug that one seed found stay found? |
+| [giving-way](giving-way.md) | How does a coordinator know that a shortage is not just its own view? |
 | [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |

@@ -17,7 +17,7 @@ its first act, and this one had been paused before it got that far. Its parent n
 ## By the deterministic simulator
 
 A seed's number says how soon the bug showed. It replays the failure only on the commit that it failed on;
-[simulator.md](simulator.md) says how the fixes stay guarded.
+[kept-cases.md](kept-cases.md) says how the fixes stay guarded.
 
 ### Wrong answers
 
@@ -144,8 +144,7 @@ None of these lost a row or made a GVT fall, but the eighth left fewer copies th
       takes six seconds to resign (7,022,416).
 
     A shortage is now borne for up to 15 s more if a living machine was left out, or if the office has lately changed hands or been
-    claimed by a better connected agent (`Stage::benefit_of_doubt`). There is a limit because a lasting partial partition must still
-    end in a stop. So a coordinator whose network stays too slow to enrol anyone for longer than that can still stop a run.
+    claimed by a better connected agent. [giving-way.md](giving-way.md) has the rule as it now is.
 
 ### After the kernel's memory was rearranged
 
@@ -212,13 +211,42 @@ A stop for full disks needed no disk to be full. And the test of a lossy network
 The third had hidden two bugs, in about one seed of 330. A disk that *hung* was reported as full, with the advice to delete some runs.
 And a disk that had been full twice was not tested again for 10 s, so a run could stop for want of it after it had room.
 
-The reader's other findings are not mended yet:
-- A disturbed coordinator's false stop is accepted during trouble with the register, and for 8 s after.
-- The test that a long run does not hold up a repair does not prove that a repair was needed in its case of a lost register.
+Of the reader's other findings, four are [mended below](#after-the-last-excuses-were-taken-out). These are the rest:
 - The black-box check accepts 410 for a stop without a manifest, and does not confirm that the manifest is gone.
 - The placement test allows a worker 1.2 times the mean and a tile, where it allowed 1.13, because cells are now kept whole.
-- Nothing checks that a refused deletion leaves no tombstone on some of the disks.
-- Seeds that are kept as regressions draw other plans as faults are added, so they may no longer reach their cases.
+
+## After the last excuses were taken out
+
+Six seeds were still failing, and [the checker was made stricter](simulator.md#a-third-look-at-the-checker) once more. Each name below is
+that of a [kept case](kept-cases.md). None of these gave a wrong row or a GVT that fell.
+
+1. **A disk that had been full and then hung was called full for ever** (`full-disk-then-hangs`, `full-disk-hangs-before-its-test`). The
+   write that would have shown it had room never finished, and a hang was noted only on a disk with no other fault. The run stopped with
+   the advice to delete some runs. A hang now replaces the older fault.
+2. **A cut-off coordinator stopped a run for lost pieces** (`cut-off-coordinator-has-a-newcomer`, `cut-off-coordinator-has-three-newcomers`,
+   `cut-off-while-the-register-fails`). [giving-way.md](giving-way.md) tells of it.
+3. **A list left out a run without saying why** (`census-before-the-hosts-have-told`). A new record's census began once every host had sent a
+   heartbeat. But a heartbeat meant for the last term does not say what the host holds, so those hosts were named as unheard. A list
+   with unheard hosts is given at once, so it skipped the second in which unlisted machines can speak. The census now waits for the holdings.
+4. **"No room" was final while a machine was merely away** (by reading; `room-is-only-absent`). The check before an epoch and the check during
+   one had a rule each. They now share the one that waits out the run's patience unless every known machine is at work.
+5. **A run that was found finished on one disk was confirmed with pieces missing.** That was by design, so that clients need not wait, and
+   the checker excused it. It named a GVT whose pieces had too few copies. Such a run now catches up like any other, and finishes as soon as
+   an epoch finds every piece. The state of an unconfirmed finish is gone, with its seven special cases.
+6. **A command that changed nothing was confirmed from the record alone** (`cancel-of-a-finished-run-that-is-lost`,
+   `cancel-of-a-finished-run-on-one-disk`), even if every disk with the run had been lost long before. A deletion likewise counted the
+   tombstones of machines that had since died. Both now wait until enough living machines show the command on their disks.
+7. **Disks were told of a deletion before the register had it** (`coordinator-dies-with-a-tombstone-unrecorded`, and one seed in fifteen once
+   it was checked). If the coordinator died then, a list showed a run whose tombstone was on a machine that had been heard. One that had been
+   replaced could have deleted a run that its successor refused to. The record now comes first, except on a lone machine, whose register may
+   be on the very disk that is to be freed.
+8. **A run stopped for disks that had had room for half a minute** (`disks-have-room-again-during-an-enrolment`,
+   `disk-was-full-when-the-enrolment-began`). The recovery had been waiting for a hung disk all that time, and then went by the inventories
+   from its start. It now starts again when such a disk is well.
+
+The sixth seed, 8,062,581, was an error of the checker (`sick-machine-has-the-memory`). It demanded that a run go on without a sick machine,
+but counted that machine's workers when it judged whether the rest had the memory. They had not: six tiles of 8 MiB do not fit four workers
+of 16 MiB. It now counts the workers of the machines that are well, and in return excuses a stall only above 75% of the budget, not 50%.
 
 ## A port that had changed hands
 

@@ -25,6 +25,8 @@ overrules all the old ones. The deletion is acknowledged once as many disks have
 
 ## Details that matter
 
+- The register has the tombstone before any disk is told, so that a coordinator which has been replaced deletes nothing. A lone
+  machine does not wait for that, since its register may be on the disk that is to be freed.
 - The tombstone is written first, and a starting agent removes the files of any run that has one. If the disk is too full even for
   an empty file, the files go first.
 - A write that was under way can land after its run was deleted. When the agent hears of it, it deletes the run again.

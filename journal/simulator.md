@@ -53,9 +53,8 @@ That check was added late, and found bugs 15, 16 and 19 of [bugs-found.md](bugs-
 ## Wrong guesses
 
 - **That a failing seed is a regression test.** It is only until the timing changes. With its bug put back, seed 26447
-  passed after a few changes to the pacing. The seeds are still run, but the real guards are invariants and directed sweeps
-  (`tests/sim/regressions.rs`), and the planted bugs show that those work. The fixes numbered 11 to 16 and 18 to 21 have
-  only their seeds and the large campaigns.
+  passed after a few changes to the pacing. We went on keeping seeds for a long time all the same, and now
+  [keep plans](kept-cases.md).
 - **That the audit is enough to show a wrong GVT.** With that bug put back, a sweep of 120 plans aimed at it passed.
   Checking each announced GVT against the workers' reports made the same sweep fail.
 - **That any planted bug would be caught.** A coordinator that takes in *reports* from an old epoch passed 40,000
@@ -87,7 +86,28 @@ These checks are new:
 
 A quarter of the seeds now have a machine fall behind or die, and then a blackout with old or empty disks and one slow boot. One
 in a hundred begins with over 32 earlier runs, and one in a hundred has a city on many machines whose workers share cores, where
-the default planner differs from the other. These are added to a seed's plain plan, which stays as it was.
+the default planner differs from the other.
+
+## A third look at the checker
+
+Someone who had written none of it read every check for what it lets pass. [bugs-found.md](bugs-found.md#after-the-last-excuses-were-taken-out)
+has the bugs that the stricter checks then found.
+
+| the checker allowed | it now demands |
+|---|---|
+| A run that was found finished could be confirmed with pieces lost | The same copies as for any other GVT |
+| A confirmed command or deletion could count a copy that was lost at any time | A lost copy counts only if no inventory has been taken since, and its agent is still running or ended less than 8 s ago |
+| A coordinator in trouble could stop a run falsely within 8 s of trouble with the register | No false stop |
+| Such a coordinator could count living predecessors as lost | That they were lost |
+| A machine counted as disturbed for 25 s more if its disk had been full or hung | The same 8 s as after any other fault |
+| Memory counted as short above half of the least budget | Three quarters of the run's own budget |
+| A deletion could be put off for ever in a calm cluster, for any reason | Only while the run may be on a host that was never heard |
+| Nothing was asked of a refused deletion | No disk ever has a tombstone that no record has held, and a refused run loses no file |
+| The stops of other runs than the watched one, and the copies behind their GVTs, were not judged | The same as of the watched run |
+
+Three allowances stay, since no system could do without them. A copy that a fault took after the epoch's inventory still counts when a
+checkpoint is published. A machine counts as well only 8 s after its last fault. And a coordinator that is in trouble may name the wrong
+shortage, if the machines that are well could not have gone on either.
 
 ## Changes to the checks after a failure
 
