@@ -128,6 +128,9 @@ Nearly every failure was fixed in the system. These were put down to the simulat
   had rightly replaced (seeds 4,006,724 and 4,012,721). A copy whose deletion has passed its own check now counts.
 - The checker took an epoch's members from the holders of its scenario, which are out of date if that is lost (seed 5,016,448).
   It now takes them from the broadcast that begins the epoch.
+- A run that had lost every disk was submitted again, and refused after its first manifest had been written. The checker took that
+  manifest for a survivor of the lost run, and objected to a 404 (`lost-run-is-submitted-again-in-vain`). A manifest of the present
+  record now obliges an agent only once that record has entered the run or confirmed a command for it.
 - For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
   at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
   delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).

@@ -1,6 +1,6 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
-use tidewarp_checkpoint::{Manifest, Outcome, RunId, manifest_name};
+use tidewarp_checkpoint::{Lineage, Manifest, Outcome, RunId, manifest_name};
 use tidewarp_protocol::{Command, NoAnswer, Record, RunList};
 
 use super::World;
@@ -37,6 +37,7 @@ impl World<'_> {
             copies >= self.plan.settings.copies as usize,
             "a command was confirmed, but is on {copies} disks"
         );
+        self.checker.taken_on.extend(self.register.record.iter().map(|record| (run, record.lineage())));
         if !self.checker.acknowledged.contains(&run) {
             self.checker.acknowledged.push(run);
         }
@@ -61,11 +62,21 @@ impl World<'_> {
     }
 
     fn witnesses(&self, run: RunId, record: &Record) -> impl Iterator<Item = &Machine> {
+        let lineage = Some(record.lineage());
         self.owed_a_hearing(record).filter(move |machine| {
-            self.checker
-                .manifests_of(run)
+            self.owed_manifests(run, lineage)
                 .any(|manifest| machine.disk.holds(&manifest_name(run, manifest.id)))
         })
+    }
+
+    /// If a run has lost every disk and is submitted again in vain, the manifests of that try are owed to nobody.
+    pub(super) fn owed_manifests(
+        &self,
+        run: RunId,
+        lineage: Option<Lineage>,
+    ) -> impl Iterator<Item = &Manifest> {
+        let is_taken_on = lineage.is_some_and(|lineage| self.checker.taken_on.contains(&(run, lineage)));
+        self.checker.manifests_of(run).filter(move |it| is_taken_on || Some(it.id.epoch.lineage) != lineage)
     }
 
     /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not a

@@ -39,6 +39,8 @@ pub struct Checker {
     pub complete: BTreeSet<CheckpointId>,
     /// The runs of which a command has been confirmed, in order.
     pub acknowledged: Vec<RunId>,
+    /// Each run, with each record that has had an entry for it or under which it was confirmed.
+    pub taken_on: BTreeSet<(RunId, Lineage)>,
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,
@@ -130,6 +132,7 @@ impl World<'_> {
             "a run has dropped out of the record"
         );
         self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation), self.now);
+        self.checker.taken_on.extend(record.runs.iter().map(|entry| (entry.run(), record.lineage())));
         self.check_queue(record);
         self.note_checkpoints(record);
         for other in record.runs.iter().filter(|entry| entry.run() != RUN) {

@@ -335,9 +335,10 @@ impl World<'_> {
                 dead: Vec::new(),
             });
         }
-        let mut manifests = self.checker.manifests.values();
-        let can_recompute =
-            manifests.any(|it| exists(manifest_name(RUN, it.id)) && exists(it.scenario.id.to_string()));
+        let lineage = self.register.record.as_ref().map(|record| record.lineage());
+        let can_recompute = self
+            .owed_manifests(RUN, lineage)
+            .any(|it| exists(manifest_name(RUN, it.id)) && exists(it.scenario.id.to_string()));
         assert!(!can_recompute, "a run that could be recomputed was refused");
         self.end_at_rest(Ending::NothingLeft);
     }
