@@ -243,6 +243,15 @@ that of a [kept case](kept-cases.md). None of these gave a wrong row or a GVT th
 8. **A run stopped for disks that had had room for half a minute** (`disks-have-room-again-during-an-enrolment`,
    `disk-was-full-when-the-enrolment-began`). The recovery had been waiting for a hung disk all that time, and then went by the inventories
    from its start. It now starts again when such a disk is well.
+9. **A run that lacked memory took back every sick machine** (`one-sick-machine-is-enough`), and kept one whose workers died even when the
+   others had become enough. It now asks for one machine more than it has found to be too few.
+10. **An agent that kept restarting counted as merely slow** (`restarting-agent-beside-a-slow-machine`), so it was kept whenever half of the
+    machines were slow. It now goes as readily as one whose workers die.
+11. **Failures were added up across a cure** (`failures-of-a-cured-machine`). Eight came of a machine whose workers died. It recovered, a disk
+    was full for a moment, and the run stopped at once. The count now starts again when such a machine is well.
+12. **A cut-off newcomer took the census of a new record** (`cut-off-newcomer-takes-the-census`), and a list left out a run that another
+    unlisted machine held. That one had been challenging it all along. A coordinator that has yet to take the census now gives way as one that
+    lacks a piece does.
 
 The sixth seed, 8,062,581, was an error of the checker (`sick-machine-has-the-memory`). It demanded that a run go on without a sick machine,
 but counted that machine's workers when it judged whether the rest had the memory. They had not: six tiles of 8 MiB do not fit four workers

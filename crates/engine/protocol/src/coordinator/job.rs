@@ -12,7 +12,7 @@ use super::planning::Plan;
 use super::recovery::{Base, Goal, Launch, Model, Needs, plan_epoch};
 use super::stage::Stage;
 use crate::model_info::ModelInfo;
-use crate::{AgentOutput, Entry, Refusal, Standing, Turn, timing};
+use crate::{AgentOutput, Ailment, Entry, Refusal, Standing, Turn, timing};
 
 /// The run stops after this many bursts of failures with no checkpoint between, if they have also used up its patience twice.
 const MOST_FAILURES: u32 = 10;
@@ -59,8 +59,9 @@ pub struct Job {
     setbacks: Setbacks,
     /// Whether the next epoch follows a failure, and so counts as a recovery.
     follows_failure: bool,
-    /// Whether it has been found to need the memory of every machine, sick or not.
-    is_cramped: bool,
+    /// How many machines were to run workers in the last epoch, and the most that have been found to lack the memory.
+    machines_tried: usize,
+    machines_too_few: usize,
 }
 
 /// Since the run last saved a checkpoint.
@@ -73,11 +74,21 @@ struct Setbacks {
     /// Those that may have come about only because a worker was slow.
     slow_failures: u32,
     short_since: Option<Duration>,
+    /// How many machines were known to kill their workers, at the last failure.
+    machines_dying: usize,
 }
 
 impl Setbacks {
     fn none(now: Duration) -> Self {
-        Self { since: now, failures: 0, bursts: 0, burst_ends: now, slow_failures: 0, short_since: None }
+        Self {
+            since: now,
+            failures: 0,
+            bursts: 0,
+            burst_ends: now,
+            slow_failures: 0,
+            short_since: None,
+            machines_dying: 0,
+        }
     }
 }
 
@@ -94,7 +105,8 @@ impl Job {
             setbacks: Setbacks::none(now),
             follows_failure: false,
             intent,
-            is_cramped: false,
+            machines_tried: 0,
+            machines_too_few: 0,
         }
     }
 
@@ -197,6 +209,7 @@ impl Job {
                     None
                 };
                 let base = Base { is_commanded: self.intent != Intent::Continue && !is_repair, ..base };
+                self.machines_tried = findings.working();
                 let plan = plan_epoch(findings, base, launch, context)?;
                 context.events.extend(plan.started());
                 self.follows_failure = false;
@@ -227,7 +240,7 @@ impl Job {
         let recorded = || context.record.entry(self.run()).map(|entry| entry.demand.copies);
         let copies = self.settings.as_ref().map(|settings| settings.copies).or_else(recorded);
         let copies = copies.unwrap_or_else(|| Settings::default().copies) as usize;
-        let least_members = if self.is_cramped { usize::MAX } else { copies };
+        let least_members = copies.max(self.machines_too_few + 1);
         Needs { least_members, copies, their_pieces: self.is_repair() || self.setbacks.short_since.is_some() }
     }
 
@@ -243,6 +256,12 @@ impl Job {
             EpochEnd::Join(_) => Ok(Duration::ZERO),
             EpochEnd::Failure(last) => {
                 context.events.push(JobEvent::Failed);
+                // Failures that a machine caused say nothing of the run's chances once that machine is well.
+                let alive = context.roster.alive();
+                let dying = alive.iter().filter(|(_, it)| it.ailment == Some(Ailment::WorkersDie)).count();
+                if std::mem::replace(&mut setbacks.machines_dying, dying) > dying {
+                    setbacks.bursts = 0;
+                }
                 setbacks.failures += 1;
                 if now >= setbacks.burst_ends {
                     (setbacks.bursts, setbacks.burst_ends) = (setbacks.bursts + 1, now + timing::BURST);
@@ -262,7 +281,9 @@ impl Job {
                 Err(reason)
             }
             EpochEnd::Shortage(reason) => {
-                self.is_cramped |= matches!(reason, StopReason::NoRoom(_));
+                if matches!(reason, StopReason::NoRoom(_)) {
+                    self.machines_too_few = self.machines_too_few.max(self.machines_tried);
+                }
                 let since = *setbacks.short_since.get_or_insert(now);
                 let may_wait = self.stage.bears_shortage(since + patience, context);
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)

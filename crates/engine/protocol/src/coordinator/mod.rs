@@ -432,9 +432,11 @@ impl Coordinator {
     fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
         // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
         let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
-        let may_do_better = recorded.challenge.map(|reach| reach as usize).is_some_and(|reach| {
-            reach > self.roster.alive().len() || (self.is_short && reach >= hosts_to_match)
-        });
+        let is_short = self.is_short || self.record.census == Census::NotTaken;
+        let may_do_better = recorded
+            .challenge
+            .map(|reach| reach as usize)
+            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && reach >= hosts_to_match));
         // It counts as a contest even if a write that is due anyway will answer it.
         if may_do_better {
             self.roster.note_contest(now);

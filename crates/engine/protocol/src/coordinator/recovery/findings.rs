@@ -60,6 +60,11 @@ impl Findings {
         Self { epoch, history, needs, machines, holders, manifests: Vec::new(), scenario: None }
     }
 
+    /// How many of the machines are to run workers.
+    pub fn working(&self) -> usize {
+        self.machines.partition_point(|machine| machine.role == Role::Works)
+    }
+
     /// A machine to ask for each manifest of the history.
     pub fn manifest_sources(&self) -> BTreeMap<CheckpointId, Address> {
         let mut sources = BTreeMap::new();

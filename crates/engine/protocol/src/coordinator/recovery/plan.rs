@@ -72,7 +72,7 @@ pub fn plan_epoch(
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
     let members: Vec<&Machine> = findings.machines.iter().filter(|it| it.role != Role::Lends).collect();
-    let working = members.partition_point(|member| member.role == Role::Works);
+    let working = findings.working();
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
         (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
             // Another build may lay the model out otherwise, which matters only once something has been computed.
