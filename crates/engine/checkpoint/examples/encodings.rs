@@ -5,7 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use tidewarp_checkpoint::{Manifest, StatePiece};
+use tidewarp_checkpoint::{Manifest, Share, StatePiece};
 use tidewarp_format::MANIFEST;
 
 const MACHINES: u32 = 100;
@@ -22,6 +22,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("CBOR     {:9} {write:9} {read:8}", cbor.len());
     let (write, read) = (time(|| MANIFEST.pack(&manifest)), time(|| MANIFEST.unpack::<Manifest>(&postcard)));
     println!("postcard {:9} {write:9} {read:8}", postcard.len());
+    let machine = manifest.scenario.holders[0].clone();
+    println!("a machine's share takes {} µs to work out", time(|| Share::of(&manifest, &machine)));
     Ok(())
 }
 

@@ -36,7 +36,7 @@ impl Coordinator {
             let disks = count(&|held| {
                 let mut own =
                     held.manifests.iter().map(|it| &it.summary).filter(|it| it.history == entry.history);
-                own.any(|it| entry.outcome != Outcome::Finished || it.outcome == Outcome::Finished)
+                own.any(|it| entry.outcome == Outcome::Running || it.outcome == entry.outcome)
             });
             if let Outcome::Stopped { reason } = &entry.outcome
                 && disks < entry.demand.copies as usize
