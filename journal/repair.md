@@ -93,3 +93,27 @@ than about two seconds each time can keep the office, and repairs wait.
 Where the run cannot do without such a machine, it does in the end stop. The simulator's judge of stops knew only dying
 workers as a true cause of repeated failures, and now counts an agent that keeps dying as well. It still demands that the
 sound machines could not have gone on.
+
+## What it costs
+
+In a calm night no repair runs, and the coordinator does not even look at the rule, since no saved run's facts change. Each
+agent works out its share of each manifest, which takes 29 µs for a manifest of the main job's size, beside the 270 µs of
+decoding it (`checkpoint/examples/encodings.rs`, on one core of a busy machine). A heartbeat grows by some twenty bytes for each
+manifest. A night on 100 machines was not timed before and after.
+
+We expected the protocol crate to shrink by 200 lines, and it grew by about 115. The repair job, its queue, the patrol, the seals
+and the record of format 0 did go. But the old design was short because it knew nothing until an epoch had looked. The facts,
+the members that only keep copies, the metrics and the handling of restarts are all new. The engine and cluster crates
+together stayed the same size, because the reader of format 0 went too.
+
+## Whether the checks can fail
+
+The simulator judges the rule from the disks. It ends no seed until the rule holds for every run, and fails one in which it is broken
+for three minutes while nothing prevents a repair. Each of these planted bugs is caught.
+
+| planted bug | caught by |
+|---|---|
+| `count-copies-but-not-zones` | seed 116 |
+| `take-a-missing-file-for-intact` | seed 143 |
+| `never-read-in-a-scrub` | seed 52 |
+| `give-the-sick-no-copies`, `repair-only-the-newest-run`, `admit-a-restarting-agent` | `tests/sim/copies.rs` |
