@@ -117,3 +117,6 @@ for three minutes while nothing prevents a repair. Each of these planted bugs is
 | `take-a-missing-file-for-intact` | seed 143 |
 | `never-read-in-a-scrub` | seed 52 |
 | `give-the-sick-no-copies`, `repair-only-the-newest-run`, `admit-a-restarting-agent` | `tests/sim/copies.rs` |
+
+Two campaigns of 30,000 fresh seeds each, from 20,000,000 and from 21,000,000, had one failure each. Neither was a breach of the
+rule. Both are mended, and kept as the cases `finished-run-is-lost-during-a-cancel` and `attempt-from-an-earlier-term`.

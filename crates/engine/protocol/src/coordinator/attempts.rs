@@ -25,6 +25,14 @@ pub fn forget(record: &mut Record, run: RunId) {
     }
 }
 
+/// For a process that takes office again. Its jobs ended with its last term, and nothing must wait for them.
+pub fn forget_own(record: &mut Record) {
+    let incarnation = record.incarnation;
+    if record.attempts.iter().any(|attempt| attempt.incarnation == incarnation) {
+        record.change().attempts.retain(|attempt| attempt.incarnation != incarnation);
+    }
+}
+
 pub fn check(record: &Record, run: RunId, roster: &Roster) -> Result<(), StopReason> {
     let losses = losses(record, run, roster);
     if losses < MOST_LOSSES { Ok(()) } else { Err(StopReason::CoordinatorsLost(losses as u32)) }

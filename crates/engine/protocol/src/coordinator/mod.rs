@@ -87,10 +87,11 @@ impl Coordinator {
     pub fn new(
         now: Duration,
         config: &AgentConfig,
-        record: Record,
+        mut record: Record,
         predecessor: Option<Address>,
         outbox: &mut Outbox,
     ) -> Self {
+        attempts::forget_own(&mut record);
         let mut roster = Roster::new(now, config, predecessor);
         if record.term > 1 {
             roster.note_contest(now);
