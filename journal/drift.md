@@ -41,6 +41,20 @@ These are the same 30 projects. Each rule was worked out from the first iteratio
 Iterating alone is not honest, and widening alone is honest but says little. Both together cost three times the iterations of before, on average. Whoever cannot afford that
 gives `--iterations 20`, and gets the wide interval. [The evidence](../docs/evidence/verdicts.md#drift) tries the four main rules on other projects and networks.
 
+## A second look
+
+That rule then did badly on the two projects that we began with. The closure stopped at 40 iterations, just as it turned round, and covered a long run with 4 vehicle-hours to spare.
+The widening missed by 2. So we set some variants against all 42 long comparisons that we had by then, before reading any result from other networks.
+
+| the change in one doubling is taken to be | covered | median margin | mean iterations |
+|---|---|---|---|
+| The last one | 39 | 0.19 | 60 |
+| The last one, with a doubling more to go | 40 | 0.23 | 63 |
+| **The last one, or half of the one before** | 41 | 0.21 | 64 |
+| The last one plus its standard error | 42 | 0.22 | 72 |
+
+The last of these seldom stops before 80. The chosen one has a cost too: a closure whose first jams take long to dissolve gets a wide interval.
+
 ## A gain that drivers are slow to find
 
 A test with a known answer then failed. A new road saves each of 600 trips one minute in thirty, which is 10 vehicle-hours, and 80 iterations found 3.8. There were two reasons.
@@ -49,4 +63,4 @@ A test with a known answer then failed. A new road saves each of 600 trips one m
 - A trip's chance to switch goes with the share that it saves. For a very small share the effect grows in a straight line for thousands of iterations, and no multiple of the
   drift covers it, nor would a long comparison show it. But the gap does: it is the time that drivers could still save. So the margin is at least the difference of that time between the cases.
 
-In such a case the verdict is often "no effect that can be told", with a warning, although the sign is plain. A rule of switching that finds small gains sooner would be the real cure.
+In such a case the verdict is often "too uncertain to call", with a warning, although the sign is plain. A rule of switching that finds small gains sooner would be the real cure.

@@ -17,7 +17,7 @@ vehicle-hours.
 
 There were 22 projects on Eastern Massachusetts, Anaheim, Lima at three times its demand, and Sioux Falls at 0.35 of its own. Twenty were drawn
 at random, and the other two widen and close 33-24. Each had 20 iterations, under two seeds for the whole and three for a sample. The error
-is the difference from the whole's effect, over that effect plus 0.2% of all travel time. Commit `f498979` has each rule behind a key.
+is the difference from the whole's effect, over that effect plus 0.2% of all travel time. Commit `a330ad2` has each rule behind a key.
 
 | scaling | mean error at 10% | at 2% | widening 33-24 at 10% (whole: 943) | closing it (whole: 2,282) | Lima's hours at 2% (whole: 11,197) |
 |---|---|---|---|---|---|

@@ -29,7 +29,8 @@ def intervals(default, long):
     """The middle and the margin, by each of the rules."""
     early = statistics.mean(after(20, long))
     noise = STUDENT * statistics.stdev(after(20, long)) / math.sqrt(5)
-    drift = 4 * abs(early - statistics.mean(after(10, long)))
+    at_10, at_5 = (statistics.mean(after(iterations, long)) for iterations in (10, 5))
+    drift = 4 * max(abs(early - at_10), abs(at_10 - at_5) / 2)
     mean, margins = default["vehicle_hours_saved"]["mean"], default["margins"]
     return [(early, noise), (early, noise + drift), (mean, margins["seeds"]), (mean, margins["seeds"] + margins["drift"])]
 

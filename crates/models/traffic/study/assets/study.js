@@ -83,7 +83,8 @@ function showComparison({ comparison, effects, changed }) {
   const { project, effect, vehicle_hours_saved: saved, seeds, iterations, base_vehicle_hours } = comparison;
   const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
   showHeader(project, `A project against its base · ${work}`, comparison.warnings, "The project's last loading under the first seed, against the base's");
-  const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", "Within the noise"] };
+  const unclear = Math.abs(saved.mean) > comparison.margins.seeds ? "Too uncertain to call" : "Within the noise";
+  const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", unclear] };
   const meanGap = (name) => gapText(sum(seeds, (seed) => seed[name].gap) / seeds.length);
   byId("study-figures").append(
     figure("The project", element(...verdicts[effect]), `${format.percent(Math.abs(saved.mean) / base_vehicle_hours || 0)} of all travel time`),

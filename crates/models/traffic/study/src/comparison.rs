@@ -254,6 +254,7 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         ..
     } = record;
     let Interval { mean, low, high } = record.vehicle_hours_saved;
+    let Margins { seeds: noise, drift, sample } = record.margins;
     let (verdict, range) = match record.effect {
         Effect::Saves => {
             (format!("{} vehicle-hours", in_words(mean)), format!("saves {low:.1} to {high:.1}"))
@@ -262,11 +263,15 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
             (format!("{} vehicle-hours", in_words(mean)), format!("costs {:.1} to {:.1}", -high, -low))
         }
         Effect::None => (
-            "has no effect that can be told from the noise".into(),
+            if mean.abs() > noise {
+                "has an effect that is too uncertain to call"
+            } else {
+                "has no effect that can be told from the noise"
+            }
+            .into(),
             format!("lies between a cost of {:.1} and a saving of {high:.1}", low.abs()),
         ),
     };
-    let Margins { seeds: noise, drift, sample } = record.margins;
     let sample = if sample > 0.0 { format!(", {sample:.1} for the sample") } else { String::new() };
     let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.vehicle_hours_saved)));
     format!(

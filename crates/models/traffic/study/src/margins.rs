@@ -56,6 +56,8 @@ pub struct Estimate {
     saving: Interval,
     /// How much that has changed since there were half as many.
     drift: Interval,
+    /// The same for the doubling before. An effect that is turning round hardly changes for a while.
+    earlier_drift: f64,
     /// Drivers are so slow to take up a small gain that the drift can show only a part of it.
     unclaimed: Interval,
     iterations: usize,
@@ -70,9 +72,13 @@ impl Estimate {
         };
         let saved = |seed: &[Difference]| averaged(seed, |difference| difference.saved);
         let unclaimed = |seed: &[Difference]| averaged(seed, |difference| difference.unclaimed);
+        let drift_until = |count: usize| {
+            confidence.interval(seeds.iter().map(|seed| saved(&seed[..count]) - saved(&seed[..count / 2])))
+        };
         Self {
             saving: confidence.interval(seeds.iter().map(|seed| saved(seed))),
-            drift: confidence.interval(seeds.iter().map(|seed| saved(seed) - saved(&seed[..iterations / 2]))),
+            drift: drift_until(iterations),
+            earlier_drift: drift_until(iterations / 2).mean,
             unclaimed: confidence.interval(seeds.iter().map(|seed| unclaimed(seed))),
             iterations,
         }
@@ -103,7 +109,8 @@ impl Estimate {
 
     fn drift_margin(&self) -> f64 {
         let doublings = (LONG_RUN / self.iterations as f64).log2().max(1.0);
-        (doublings * self.drift.mean.abs()).max(self.unclaimed.mean.abs())
+        let in_a_doubling = self.drift.mean.abs().max(self.earlier_drift.abs() / 2.0);
+        (doublings * in_a_doubling).max(self.unclaimed.mean.abs())
     }
 }
 
@@ -136,8 +143,16 @@ mod tests {
     }
 
     #[test]
+    fn an_effect_that_is_turning_round_has_not_settled() {
+        let turning = |number: f64| 1000.0 + 100.0 * (number / 21.0).log2().abs();
+        let short = estimate(40, turning);
+        let Interval { low, high, .. } = short.margins(1.0, 0.5).around(short.mean());
+        assert!(!short.has_settled() && (low..=high).contains(&estimate(80, turning).mean()));
+    }
+
+    #[test]
     fn a_steady_effect_of_all_the_trips_has_only_students_margin() {
-        let steady = estimate(20, |number| if number < 4.0 { 0.0 } else { 100.0 });
+        let steady = estimate(20, |number| if number < 3.0 { 0.0 } else { 100.0 });
         let Margins { seeds, drift, sample } = steady.margins(1.0, 0.5);
         assert!(steady.has_settled() && (seeds - 2.484).abs() < 0.001 && drift + sample == 0.0);
     }
