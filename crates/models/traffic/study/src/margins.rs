@@ -26,9 +26,12 @@ pub struct Margins {
 }
 
 impl Margins {
+    pub fn sum(self) -> f64 {
+        self.seeds + self.drift + self.sample
+    }
+
     pub fn around(self, mean: f64) -> Interval {
-        let margin = self.seeds + self.drift + self.sample;
-        Interval { mean, low: mean - margin, high: mean + margin }
+        Interval { mean, low: mean - self.sum(), high: mean + self.sum() }
     }
 }
 
