@@ -24,7 +24,7 @@ for name in "${names[@]}"; do
     bug=$patches/$name.patch
     mapfile -t checks < <(sed -n 's/^Check: //p' "$bug")
     mapfile -t patterns < <(sed -n 's/^Expect: //p' "$bug")
-    if ! patch --dry-run --force --silent -p1 <"$bug"; then
+    if ! patch --dry-run --fuzz=0 --force --silent -p1 <"$bug"; then
         echo "STALE   $name: the patch no longer applies"
         missed=1
         continue
