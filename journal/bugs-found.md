@@ -252,6 +252,10 @@ that of a [kept case](kept-cases.md). None of these gave a wrong row or a GVT th
 12. **A cut-off newcomer took the census of a new record** (`cut-off-newcomer-takes-the-census`), and a list left out a run that another
     unlisted machine held. That one had been challenging it all along. A coordinator that has yet to take the census now gives way as one that
     lacks a piece does.
+13. **A living coordinator was counted as the fourth to be lost** (`fourth-coordinator-is-only-unheard`). Its successor does not wait to hear
+    from it, so as to recover quickly, and stopped the run in its first moment. It now waits if the run would otherwise be stopped.
+14. **The cure for the sixth confirmed a cancel from old manifests** (`finished-run-is-lost-during-a-cancel`), if a finished run was stopped for
+    lost pieces while the cancel waited. Only manifests that show the stop now count.
 
 The sixth seed, 8,062,581, was an error of the checker (`sick-machine-has-the-memory`). It demanded that a run go on without a sick machine,
 but counted that machine's workers when it judged whether the rest had the memory. They had not: six tiles of 8 MiB do not fit four workers

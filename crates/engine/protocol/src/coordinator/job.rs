@@ -166,8 +166,10 @@ impl Job {
             Stage::Waiting { .. }
                 if attempts::must_wait(context.record, self.history.run, context.roster) => {}
             Stage::Waiting { .. } => {
-                let grace =
-                    if self.intent == Intent::Continue { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
+                // The last coordinator may only seem lost because it has had no time to speak.
+                let is_suspect = attempts::check(context.record, self.run(), context.roster).is_err();
+                let is_urgent = self.intent == Intent::Continue && !is_suspect;
+                let grace = if is_urgent { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
                 self.stage.recover_if_due(self.history, needs, grace, context);
                 if self.stage.epoch().is_some() {
                     attempts::check(context.record, self.run(), context.roster).map_err(EpochEnd::Fatal)?;
