@@ -120,3 +120,8 @@ for three minutes while nothing prevents a repair. Each of these planted bugs is
 
 Two campaigns of 30,000 fresh seeds each, from 20,000,000 and from 21,000,000, had one failure each. Neither was a breach of the
 rule. Both are mended, and kept as the cases `finished-run-is-lost-during-a-cancel` and `attempt-from-an-earlier-term`.
+
+A third campaign, from 22,000,000 at `97558f2`, had one failure that is **not mended**. In seed 22015993 a deletion was confirmed
+while only one disk had it. A one-way split held back a machine's heartbeats for half a minute, and its disk was wiped meanwhile.
+When the split ended, the coordinator appears to have taken an old heartbeat for news of a living machine. A heartbeat has nothing that shows
+its age, so the cure is probably for a confirmation to wait for heartbeats that echo something said after the command came.
