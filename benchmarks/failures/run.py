@@ -146,7 +146,7 @@ def main():
     times, answers = {fault: [] for fault in ["calm", *options.only]}, set()
     with tempfile.TemporaryDirectory() as folder:
         shim = Path(folder, "hang.so")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("hang.c")], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, ROOT / "testing/blackbox/rig/hang.c"], check=True)
         for repeat in range(options.repeats):
             for fault, seconds in times.items():
                 # Each repeat strikes at another point between two checkpoints.

@@ -32,10 +32,14 @@ def parse_options():
     parser.add_argument("--binary", type=Path, default=PROJECT / "target/release/tidewarp")
     parser.add_argument("--seeds", type=int, nargs="+", help="the long form: one random story for each seed")
     parser.add_argument("--only", nargs="+", help="the names of the stories to play")
-    parser.add_argument("--jobs", type=int, default=max(2, CORES // 3), help="stories at a time")
+    parser.add_argument("--jobs", type=int, default=max(min(2, CORES), CORES // 3), help="stories at a time")
     parser.add_argument("--out", type=Path, help="keep histories and logs here, even if all goes well")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    options = parser.parse_args()
+    # A wait may take some 80 s of one core, so with less a busy story would be taken for one that hangs.
+    if options.jobs > CORES:
+        parser.error(f"each story needs a core, and there are only {CORES}")
+    return options
 
 
 def oracle_folder(options, story):
@@ -45,15 +49,18 @@ def oracle_folder(options, story):
 def play(options, story):
     """Runs inside the story's own namespaces. Whatever goes wrong is written to the history."""
     rows = json.loads((oracle_folder(options, story) / "summary.json").read_text())["rows"]
-    cluster = Cluster(options.binary, options.out / story.name, story.machines, story.operators_etcd)
+    folder = options.out / story.name
+    cluster = Cluster(options.binary, folder, story.machines, story.operators_etcd, story.zones, story.agent_options)
     arguments = [*story.workload.scenario, "--checkpoint-interval", "200ms", *story.options]
     trial = Trial(cluster, options.binary, arguments, rows, random.Random(story.name))
     try:
+        trial.start_run()
         for episode in story.episodes:
             trial.play(episode)
         trial.finish_run(story.afterwards)
     except Exception:
         trial.run.history.add("trouble", what=traceback.format_exc(limit=-6))
+    trial.close()
     # After a failure some clients still wait, and would hold up an orderly exit.
     os._exit(0)
 

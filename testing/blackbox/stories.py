@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from rig import episodes, folders, lost_record, small_runs, stops
+from rig import copies, deletions, episodes, folders, lost_record, queue, relays, sickness, small_runs, stops, study
 
 HERE = Path(__file__).resolve().parent
 
@@ -19,6 +19,7 @@ class Workload:
 PHOLD = Workload("phold", (HERE / "phold.toml",), ("--set", "phold.work_ns=0"))
 BULKY = Workload("bulky", (HERE / "bulky.toml",), PHOLD.oracle_options)
 LEDGER = Workload("ledger", (HERE / "ledger.toml",), PHOLD.oracle_options)
+SCATTERED = Workload("scattered", (HERE / "scattered.toml",))
 TRAFFIC = Workload("traffic", (HERE / "town.toml",))
 
 
@@ -33,12 +34,16 @@ class Story:
     operators_etcd: bool = False
     options: list = field(default_factory=list)
     afterwards: list = field(default_factory=list)
+    zones: str = ""
+    agent_options: list = field(default_factory=list)
 
 
 IMPATIENT = ["--patience", "8s"]
 # For more machines, so that the run lasts as long.
 SLOWER = ["--set", "phold.work_ns=16_000"]
 AT_ONCE = ["--set", "phold.work_ns=0"]
+# So that two machines are at it for longer than the others are sick.
+LONGER = ["--set", "phold.work_ns=100_000"]
 
 PROCESSES = [episodes.kill_worker, episodes.kill_agent, episodes.kill_coordinator, episodes.salvage]
 NETWORK = [episodes.cut_off_coordinator, episodes.cut_one_way, episodes.cut_one_link, episodes.pause_coordinator]
@@ -46,8 +51,53 @@ DISKS = [episodes.return_with_old_disk, episodes.return_with_corrupt_disk, episo
 # With the agents' own etcd these would take its majority too, and then nobody may answer at all.
 WITHOUT_A_MAJORITY = [stops.fill_all_disks_but_one, episodes.kill_operators_etcd, stops.leave_one_machine]
 IDS = [small_runs.reuse_an_id, small_runs.hide_a_run_on_a_late_machine, small_runs.cut_power_on_a_submission]
+DELETIONS = [
+    deletions.refuse_to_delete_unfinished_runs,
+    deletions.cut_power_on_a_deletion,
+    deletions.hide_a_deletion_on_a_late_machine,
+]
+SICKNESS = [
+    sickness.kill_a_machines_workers,
+    sickness.starve_a_machines_workers,
+    sickness.hang_a_disk,
+    sickness.kill_every_machines_workers,
+]
 
+
+def stutter(name, machines, runs):
+    """So many machines on so few cores fall silent now and then, which is not the fault that is meant."""
+    afterwards = [relays.start_runs_beside_stuttering_agents(runs)]
+    return Story(name, SCATTERED, machines, [], afterwards=afterwards, agent_options=["--machine-timeout", "6000"])
+
+
+# The slowest come first.
 SHORT = [
+    Story("sick", PHOLD, 3, SICKNESS, options=IMPATIENT),
+    Story("restarts", PHOLD, 3, [], options=AT_ONCE, afterwards=[copies.repair_beside_a_restarting_agent]),
+    Story(
+        "zones",
+        PHOLD,
+        5,
+        [copies.lose_a_zone, copies.kill_the_workers_outside_zone_a],
+        options=LONGER,
+        afterwards=[copies.destroy_zone_a],
+        zones="aabbc",
+    ),
+    stutter("relays", 16, runs=10),
+    Story("vanished", PHOLD, 3, [], options=AT_ONCE, afterwards=[copies.remove_files_under_living_agents]),
+    Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run]),
+    Story("deletion", PHOLD, 3, [], options=AT_ONCE, afterwards=DELETIONS),
+    Story("queue", PHOLD, 3, [], options=AT_ONCE, afterwards=[queue.keep_the_queue_through_faults]),
+    Story("study", PHOLD, 3, [], options=AT_ONCE, afterwards=[study.study_through_faults]),
+    Story(
+        "manifest",
+        PHOLD,
+        3,
+        [stops.lose_the_manifest],
+        operators_etcd=True,
+        options=IMPATIENT,
+        afterwards=[deletions.delete_on_a_lone_machine],
+    ),
     Story("network", PHOLD, 3, NETWORK),
     Story(
         "stops", PHOLD, 3, [episodes.cut_off_coordinator, *WITHOUT_A_MAJORITY], operators_etcd=True, options=IMPATIENT
@@ -77,8 +127,8 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    earlier = Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run])
-    return [memory, earlier, *(draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))]
+    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))
+    return [memory, stutter("many-relays", 25, runs=50), *random_stories]
 
 
 def drawn(seed):

@@ -29,5 +29,14 @@ class Oracle:
         return bisect_left(self.tables[table]["time"], time, key=lambda scalar: scalar.as_py())
 
     @cache
+    def time_after(self, table, rows):
+        """The least GVT at which this many rows are saved."""
+        return self.tables[table]["time"][min(rows, self.rows(table)) - 1].as_py() + 1 if rows else 0
+
+    def in_whole_parts(self, table, rows):
+        """How many of these first rows are in parts that a later row has closed."""
+        return max((part["first_row"] for part in self.parts[table] if part["first_row"] < rows), default=0)
+
+    @cache
     def values(self, table, first_row, rows):
         return fingerprint(self.tables[table].slice(first_row, rows))

@@ -3,12 +3,14 @@
 from collections import Counter
 from functools import cache
 
-from .promises import PROMISES, answers
+from .knowledge import answers
+from .promises import PROMISES
 
 
 def landed(history):
-    """The faults after whose start an agent was asked, and said that the run had not yet finished."""
+    """The faults after whose start an agent said that the run had not yet finished, or a study or a queue was at work."""
     unfinished = [entry.began for entry in answers(history) if entry.answer["state"] != "finished"]
+    unfinished += [entry.began for entry in history("at work")]
     return [fault for fault in history("fault") if fault.ended < max(unfinished, default=0)]
 
 

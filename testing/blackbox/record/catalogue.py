@@ -1,9 +1,13 @@
-"""Clients that deal with all of a cluster's runs: they list them, look them up and submit small ones."""
+"""Clients that deal with all of a cluster's runs: they list them, look them up, and submit, cancel and delete small ones."""
 
 import json
 import random
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from .api import BROKEN
 from .history import now
@@ -25,6 +29,10 @@ work_ns = 0
 [output]
 tables = ["events"]
 """
+# It saves checkpoints until it is cancelled, and hardly any rows.
+ENDLESS = ["phold.end=1_000_000_000_000_000", "phold.work_ns=1_000_000"]
+# Longer than an agent takes to give up on a command.
+COMMAND_S = 30
 
 
 def new_id():
@@ -56,17 +64,40 @@ def browse(run):
     look_up(run, new_id())
 
 
-def submit_small(run, run_id, seed, agent=None, timeout_s=30):
+def submit_small(run, run_id, seed, agent=None, overrides=(), **settings):
     """Each seed makes another scenario."""
     agent, began = agent or random.choice(run.api.agents), now()
     text = SMALL_SCENARIO.format(seed=seed)
-    scenario = {"model": "phold", "file": "small.toml", "text": text, "overrides": [], "files": {}}
-    status, said = run.api.fetch(
-        f"{agent}/runs/{run_id}", method="PUT", body=json.dumps({"scenario": scenario}), timeout_s=timeout_s
-    )
+    scenario = {"model": "phold", "file": "small.toml", "text": text, "overrides": list(overrides), "files": {}}
+    body = json.dumps({"scenario": scenario, **({"settings": settings} if settings else {})})
+    status, said = run.api.fetch(f"{agent}/runs/{run_id}", method="PUT", body=body, timeout_s=COMMAND_S)
     if status == 204:
         run.history.add("accepted", run=run_id, seed=seed)
     return run.history.add("submission", began, run=run_id, seed=seed, status=status, said=said.decode())
+
+
+def cancel(run, run_id, agent=None, reason="no longer needed"):
+    agent, began = agent or random.choice(run.api.agents), now()
+    body = json.dumps({"reason": reason})
+    status, said = run.api.fetch(f"{agent}/runs/{run_id}/cancel", method="POST", body=body, timeout_s=COMMAND_S)
+    return run.history.add("cancellation", began, run=run_id, status=status, said=said.decode())
+
+
+def delete(run, run_id, is_over, agent=None):
+    agent, began = agent or random.choice(run.api.agents), now()
+    status, said = run.api.fetch(f"{agent}/runs/{run_id}", method="DELETE", timeout_s=COMMAND_S)
+    return run.history.add("deletion", began, run=run_id, is_over=is_over, status=status, said=said.decode())
+
+
+def run_sequentially(run, seed):
+    """Records the right rows of a small run."""
+    with tempfile.TemporaryDirectory() as scratch:
+        scenario, out = Path(scratch, "small.toml"), Path(scratch, "out")
+        scenario.write_text(SMALL_SCENARIO.format(seed=seed))
+        command = [run.binary, "run", scenario, "--sequential", "--no-report", "--out", out]
+        subprocess.run(command, check=True, capture_output=True)
+        rows = pa.concat_tables(map(pq.read_table, sorted(out.glob("events/*.parquet"))))
+    run.history.add("small oracle", seed=seed, values=fingerprint(rows))
 
 
 def read_small(run, run_id):

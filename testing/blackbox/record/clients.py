@@ -106,11 +106,10 @@ def intrude(run):
     """Tries something that needs the token, without it."""
     agent, token = random.choice(run.api.agents), run.api.token
     table = f"{run.url(agent)}/tables/{random.choice(run.tables)}"
-    reads = [f"{agent}/{path}" for path in ("runs", "agent", "metrics", "pieces/0")] + [table, f"{table}/parts"]
-    reads += [run.url(agent) + path for path in ("", "/manifest", "/overview", "/tiles", "/timeline")]
-    commands = [("PUT", f"{agent}/runs/{'0' * 16}")] + [
-        ("POST", f"{run.url(agent)}/{to}") for to in ("cancel", "resume")
-    ]
+    reads = [f"{agent}/{path}" for path in ("runs", "lineage", "agent", "metrics", "pieces/0")] + [table, f"{table}/parts"]
+    reads += [run.url(agent) + path for path in ("", "/manifest", "/overview", "/tiles", "/timeline", "/parts-kept")]
+    commands = [("PUT", f"{agent}/runs/{'0' * 16}"), ("DELETE", run.url(agent))]
+    commands += [("POST", f"{run.url(agent)}/{to}") for to in ("cancel", "resume")]
     method, url = random.choice([("GET", url) for url in reads] + commands)
     offers = {
         "none": None,

@@ -23,15 +23,32 @@ def execute(run, verb, *arguments, started=lambda process: None, **facts):
     return run.history.add("command", began, verb=verb, exit_code=process.returncode, said=said, **facts)
 
 
+def query(run, verb, *arguments):
+    """Runs a command that prints JSON. Returns nothing if it printed none."""
+    began = now()
+    done = subprocess.run([run.binary, verb, *arguments, "--json"], capture_output=True, text=True, env=run.environment)
+    if done.stdout:
+        return done
+    run.history.add("failed query", began, verb=verb, exit_code=done.returncode, said=done.stderr)
+
+
+def ask_runs(run):
+    """`tidewarp runs` as one more client. Its exit code stands for the header of an incomplete list."""
+    began = now()
+    if done := query(run, "runs", *run.cluster):
+        facts = {"incomplete": done.stderr if done.returncode == 1 else None, "runs": json.loads(done.stdout)}
+        status = 200 if done.returncode in (0, 1) else f"exit code {done.returncode}"
+        return run.history.add("list", began, agent="tidewarp runs", status=status, **facts)
+
+
 def ask_status(run):
     """`tidewarp status` as one more client."""
     began = now()
-    command = [run.binary, "status", *run.address, "--json"]
-    done = subprocess.run(command, capture_output=True, text=True, env=run.environment)
-    if done.returncode == 0:
+    if done := query(run, "status", *run.address):
         answer = {**json.loads(done.stdout), "overview": None}
         answer["tables"] = [{"name": name, "rows": rows} for name, rows in answer["rows"].items()]
-        run.history.add("status", began, agent="tidewarp status", status=200, answer=answer)
+        status = 200 if done.returncode == 0 else f"exit code {done.returncode}"
+        run.history.add("status", began, agent="tidewarp status", status=status, answer=answer)
 
 
 def read_summary(folder):
@@ -56,18 +73,24 @@ def inspect(run, folder, verb, *arguments, accident=None, stray=None):
     files = {table: list(describe_folder(folder / table)) for table in run.tables}
     facts = {"accident": accident, "stray": stray, "exit_code": command.exit_code, "folder": str(folder)}
     rows = {table: sum(file["rows"] for file in files[table]) for table in run.tables}
-    run.history.add("folder", command.began, **facts, rows=rows, said=command.said, files=files)
+    return run.history.add("folder", command.began, **facts, rows=rows, said=command.said, files=files)
 
 
 def salvage(run, disks):
     """Returns what can be read from these data folders alone: each table's rows up to the first gap, and all that are found."""
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch) / "salvaged"
-        command = execute(run, "salvage", *disks, "--out", out)
+        command = execute(run, "salvage", *disks, "--run", run.id, "--out", out)
+        gvt = (read_summary(out) or {}).get("published_gvt")
         rows = {table: record_parts(run, out, table, "salvage") for table in run.tables}
         later = {table: sum(part["rows"] for part in describe_folder(out / "after-gaps" / table)) for table in rows}
     found = {table: rows[table] + later[table] for table in rows}
-    return {"disks": [str(disk) for disk in disks], "said": command.said[-300:], "rows": rows, "found": found}
+    facts = {"disks": [str(disk) for disk in disks], "exit_code": command.exit_code, "said": command.said[-300:]}
+    return {**facts, "rows": rows, "found": found, "gvt": gvt}
+
+
+def read_run_id(folder):
+    return f"{json.loads((folder / 'run.json').read_text())['engine']['cluster']['job']['run']:016x}"
 
 
 def record_parts(run, folder, table, client):

@@ -1,6 +1,5 @@
 """One run on a cluster, with the crowd of clients that watches it."""
 
-import json
 import os
 import random
 import threading
@@ -85,9 +84,8 @@ class Run:
 
         wait_for("the cluster to form", listing)
         self.attend("run", *arguments, "--out", self.results, *self.cluster)
-        request = self.results / "run.json"
-        wait_for("the run to be requested", request.exists)
-        run = f"{json.loads(request.read_text())['engine']['cluster']['job']['run']:016x}"
+        wait_for("the run to be requested", (self.results / "run.json").exists)
+        run = commands.read_run_id(self.results)
         wait_for("the run to be listed", lambda: listing(run))
         self.history.add("accepted", run=run, seed=None)
         self.history.add("watching", run=run)
@@ -97,6 +95,7 @@ class Run:
         self.repeat(partial(clients.intrude, self), 0.2)
         self.repeat(partial(catalogue.browse, self), 0.2)
         self.repeat(partial(commands.ask_status, self), 1)
+        self.repeat(partial(commands.ask_runs, self), 2)
         for table in self.tables:
             self.read_with(clients.StreamReader(self, table, steps_back=False), 0.2)
             self.read_with(clients.StreamReader(self, table, steps_back=True), 0.2)
@@ -168,6 +167,10 @@ class Run:
         """Records a fault that is now in force."""
         self.history.add("fault", name=fault, machines=[str(machine) for machine in machines])
 
+    def note_lost_record(self, began=None):
+        """Most of etcd's members have died since then, or an operator's etcd was wiped. Nothing else may cost a run its GVT."""
+        self.history.add("record lost", began)
+
     def endure(self, fault, *machines):
         """Records a fault that is now in force, and demands that the run go on in spite of it."""
         self.note(fault, *machines)
@@ -184,9 +187,12 @@ class Run:
         finally:
             self.history.add("unheard", began, hosts=[str(machine) for machine in machines])
 
-    def expect_stop(self, names=(), keeps_pieces=False):
-        """The next fault justifies a stop, whose message must have these names."""
-        self.history.add("doom", names=list(names), keeps_pieces=keeps_pieces)
+    def expect_stop(self, names, pieces):
+        """The next fault justifies a stop, whose message must have these names.
+
+        It leaves the saved pieces all "kept" within reach, or some "away" on machines that are off, or some "lost".
+        """
+        self.history.add("doom", names=list(names), pieces=pieces)
 
     def await_stop(self):
         """Waits until the command has ended and every kind of reader has heard why. False if it finished instead."""
@@ -206,9 +212,10 @@ class Run:
         self.status("the run to resume", lambda status: status["state"] != "stopped")
         self.history.add("resumed")
 
-    def parts(self, table):
+    def parts(self, table, run_id=None):
         def look():
-            status, answer = self.api.ask(f"{self.url(random.choice(self.api.agents))}/tables/{table}/parts")
+            agent = random.choice(self.api.agents)
+            status, answer = self.api.ask(f"{agent}/runs/{run_id or self.id}/tables/{table}/parts")
             return status == 200 and answer
 
         return wait_for("a list of parts", look)["parts"]
@@ -230,11 +237,14 @@ class Run:
             wait_for("copies", look)
         self.history.add("copies", began, short=sorted(short))
 
+    def await_readers(self):
+        wait_for("every reader to reach the end", lambda: all(reader.complete for reader in self.readers))
+
     def read_to_the_end(self):
         """Lets every client finish, while newcomers fetch all the parts once more."""
         for table in self.tables:
             self.read_with(clients.PartReader(self, table), 0.1)
-        wait_for("every reader to reach the end", lambda: all(reader.complete for reader in self.readers))
+        self.await_readers()
         self.over.set()
         for thread in self.threads:
             thread.join()

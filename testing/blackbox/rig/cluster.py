@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPConnection
 
 from record.api import Api
+from record.history import now
 from record.run import wait_for
 
 from .machine import ROUTER, Machine, address, mount_disk, shell, start_router
@@ -58,13 +59,17 @@ class Etcd:
 
 
 class Cluster:
-    def __init__(self, binary, folder, size, operators_etcd):
-        self.folder = folder
+    def __init__(self, binary, folder, size, operators_etcd, zones="", agent_options=()):
+        """Each letter of `zones` is one machine's."""
+        self.folder, self.zones = folder, zones
+        self.etcd_members = max(count for count in (1, 3, 5) if count <= size)
+        self.on_record_lost = lambda began: None
         credentials = folder / "credentials"
         subprocess.run([binary, "credentials", credentials], check=True, capture_output=True)
         start_router()
         hosts = ",".join(map(address, range(size)))
         self.agent_command = [binary, "agent", "--hosts", hosts, "--credentials", credentials, "--cores", "1"]
+        self.agent_command += agent_options
         self.etcd = Etcd(folder) if operators_etcd else None
         if self.etcd:
             self.agent_command += ["--etcd", ",".join(self.etcd.urls)]
@@ -74,7 +79,8 @@ class Cluster:
         self.api = Api([machine.url for machine in self.machines], credentials)
 
     def add_machine(self):
-        machine = Machine(len(self.machines), self.folder, self.agent_command)
+        number = len(self.machines)
+        machine = Machine(number, self.folder, self.agent_command, self.zones[number : number + 1])
         self.machines.append(machine)
         machine.start()
         return machine
@@ -94,12 +100,25 @@ class Cluster:
     def others(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
+    def living(self):
+        return [machine for machine in self.machines if machine.agent.poll() is None]
+
+    def in_zone(self, zone):
+        return [machine for machine in self.machines if machine.zone == zone]
+
     def switch_off(self, *machines):
         # Freezing comes first, so that none outlives another for long enough to react.
         for machine in machines:
             machine.signal(signal.SIGSTOP)
+        began = now()
         for machine in machines:
             machine.kill()
+        self.count_etcd_members(began)
+
+    def count_etcd_members(self, began):
+        """After a fault that has killed some. None ever starts from a disk, so without a majority the record is gone."""
+        if not self.etcd and 2 * sum(machine.runs_etcd() for machine in self.machines) < self.etcd_members:
+            self.on_record_lost(began)
 
     def switch_on(self, *machines):
         for machine in machines:

@@ -5,7 +5,10 @@ import signal
 from contextlib import suppress
 
 from record import commands
+from record.history import now
 from record.run import wait_for
+
+from . import small_runs
 
 
 def kill_child(trial, name, children):
@@ -17,7 +20,10 @@ def kill_child(trial, name, children):
                 return [machine]
         return trial.run.status()["state"] != "running" and trial.cluster.machines
 
-    trial.run.endure(name, *wait_for(f"a chance to {name}", hit))
+    began = now()
+    victims = wait_for(f"a chance to {name}", hit)
+    trial.cluster.count_etcd_members(began)
+    trial.run.endure(name, *victims)
 
 
 def kill_worker(trial):
@@ -29,9 +35,10 @@ def kill_etcd_member(trial):
 
 
 def kill_agent(trial):
-    machine = trial.any_machine()
+    machine, began = trial.any_machine(), now()
     machine.agent.kill()
     wait_for("an agent's children to die with it", lambda: not machine.processes())
+    trial.cluster.count_etcd_members(began)
     trial.run.endure("kill an agent", machine)
     machine.start()
 
@@ -162,13 +169,15 @@ def salvage(trial):
 
 
 def harm_an_earlier_run(trial):
-    """A finished run must be served and repaired without waiting for a long one to end. For PHOLD only."""
+    """A finished run must be served and repaired without waiting for others to end, of which one never does."""
     trial.finish_run()
     earlier = trial.run
-    trial.start_run("--set", "phold.work_ns=800_000")
+    trial.start_run()
+    endless = small_runs.start_endless(trial)
     trial.run.advance()
     with trial.cluster.down(*trial.cluster.machines):
         trial.cluster.machines[0].wipe()
         trial.run.note("kill every machine and wipe one, with an earlier run on the disks")
     earlier.await_copies()
-    assert trial.run.status()["state"] == "running", "the earlier run was kept waiting"
+    small_runs.await_work(trial, endless)
+    small_runs.cancel(trial, endless)

@@ -7,7 +7,8 @@ is cut. The first and the second come back, the second with an old or empty disk
 import time
 from contextlib import ExitStack
 
-from record import commands
+from record import catalogue, commands
+from record.history import now
 from record.run import wait_for
 
 from . import small_runs
@@ -52,9 +53,9 @@ def boot_late(trial, machine):
 def change_settings(trial, *options):
     """Stops the run and resumes it. False if it finished first."""
     run = trial.run
-    run.expect_stop(names=["other settings"])
-    commands.execute(run, "cancel", *run.address, "--reason", "other settings")
-    if stopped := run.await_stop():
+    run.expect_stop(names=["other settings"], pieces="away")
+    commands.execute(run, "cancel", *run.address, "--reason", "other settings", expected=0)
+    if stopped := trial.await_stop():
         run.resume(*options)
     return stopped
 
@@ -95,12 +96,12 @@ def stop_without_a_checkpoint(trial):
     """Returns the machine that has one, still off, or nothing if the run finished after all."""
     run = trial.run
     *early, late = cut_power_after_the_disks_differ(trial, "empty")
-    run.expect_stop(names=[late.address])
+    run.expect_stop(names=[late.address], pieces="lost")
     with run.unheard(late):
         trial.cluster.switch_on(*early)
         if run.results_left().exit_code != 0:
             commands.execute(run, "resume", run.results, "--no-report", expected=3)
-            run.await_stop()
+            trial.await_stop()
             return late
     late.start()
 
@@ -150,14 +151,12 @@ def cut_power_on_a_cancel(trial):
     """The cancel was acknowledged, so it must outlive the record and any one disk."""
     cluster, run = trial.cluster, trial.run
     coordinator = cluster.coordinator()
-    run.expect_stop(names=["wrong seed"], keeps_pieces=True)
-    cancel = commands.execute(run, "cancel", *run.address, "--reason", "wrong seed")
+    run.expect_stop(names=["wrong seed"], pieces="kept")
+    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed", expected=0)
     with cluster.down(*cluster.machines):
         coordinator.wipe()
         run.note("cancel, and at once cut the power and wipe a disk", coordinator)
-    if cancel.exit_code == 0 and run.status()["state"] != "finished":
-        run.history.add("cancelled", cancel.ended)
-    if stopped := run.await_stop():
+    if stopped := trial.await_stop():
         run.resume()
     return stopped
 
@@ -166,15 +165,15 @@ def cancel_on_a_lone_machine(trial):
     """Needs the operator's etcd, which would take the cancel although no second disk can."""
     cluster, run = trial.cluster, trial.run
     lone = cluster.coordinator()
-    run.expect_stop(names=["wrong seed"])
+    run.expect_stop(names=["wrong seed"], pieces="away")
     with cluster.down(*cluster.others(lone)):
         run.note("cancel with one machine left", *cluster.others(lone))
         if run.status()["state"] == "running":
-            status, _ = run.api.fetch(f"{run.url(lone.url)}/cancel", method="POST", body='{"reason": "wrong seed"}')
+            status = catalogue.cancel(run, run.id, lone.url, "wrong seed").status
             if run.status()["state"] != "finished":
                 run.history.add("lone request", what="cancel", status=status)
-    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed")
-    if stopped := run.await_stop():
+    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed", expected=0)
+    if stopped := trial.await_stop():
         run.resume()
     return stopped
 
@@ -183,10 +182,11 @@ def wipe_operators_etcd(trial):
     """The agents live on, and find their record gone."""
     etcd = trial.cluster.etcd
     await_a_fifth(trial)
+    began = now()
     for member in etcd.members:
         etcd.kill(member)
     etcd.wipe()
-    trial.run.history.add("etcd wiped")
+    trial.run.note_lost_record(began)
     trial.run.note("wipe the operator's etcd")
     for member in etcd.members:
         etcd.start(member)

@@ -8,7 +8,8 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
+import sys
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from record.run import wait_for
@@ -36,7 +37,7 @@ def address(number):
 
 
 class Machine:
-    def __init__(self, number, folder, agent_command):
+    def __init__(self, number, folder, agent_command, zone=None):
         self.address = address(number)
         self.name = f"{self.address}:{PORT}"
         self.url = f"https://{self.name}"
@@ -44,7 +45,8 @@ class Machine:
         self.data = self.disk / "data"
         self.log = folder / f"agent{number}.log"
         self.link = f"wire{number}"
-        self.command = [*agent_command, "--data", self.data]
+        self.zone = zone
+        self.command = [*agent_command, "--data", self.data, *(["--zone", zone] if zone else [])]
         mount_disk(self.disk)
 
         holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
@@ -76,6 +78,29 @@ class Machine:
                 if os.readlink(process / "ns/net") == network and int(process.name) != self.holder:
                     found.append(int(process.name))
         return found
+
+    def runs_etcd(self):
+        for process in self.processes():
+            with suppress(OSError):
+                if Path(f"/proc/{process}/comm").read_text() == "etcd\n":
+                    return True
+        return False
+
+    @contextmanager
+    def suffering(self, ailment):
+        """`ailment` names a function of `ailments.py`."""
+        command = [sys.executable, Path(__file__).with_name("ailments.py"), ailment, str(self.agent.pid)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            process.stdout.readline()
+            yield
+
+    def files_of(self, run_id):
+        """Those that take any room, by name."""
+        sizes = {}
+        for path in self.data.glob(f"saved/{run_id}*"):
+            with suppress(FileNotFoundError):
+                sizes[path.name] = path.stat().st_size
+        return {name: size for name, size in sizes.items() if size}
 
     def signal(self, number):
         """Signals every process of this machine, and returns whether there was any."""

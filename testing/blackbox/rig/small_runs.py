@@ -8,30 +8,66 @@ from record.run import wait_for
 MANY = 36
 
 
-def submit(trial, run_id, seed):
-    """Repeats the request while the documents say to, and returns whether it was accepted."""
+def insist(request):
+    """Repeats a command while the documents say to, and returns whether it was accepted."""
 
     def look():
-        status = catalogue.submit_small(trial.run, run_id, seed).status
+        status = request().status
         return status not in (None, 503) and status
 
-    return wait_for("an answer to a submission", look) == 204
+    return wait_for("an answer to a command", look) == 204
 
 
-def read(trial, run_id):
-    """Waits for the run to end and reads it, unless the cluster denies that there is such a run."""
+def submit(trial, run_id, seed, **options):
+    return insist(lambda: catalogue.submit_small(trial.run, run_id, seed, **options))
+
+
+def submit_new(trial, seed=0, **options):
+    run_id = catalogue.new_id()
+    assert submit(trial, run_id, seed, **options), "a new run was refused"
+    return run_id
+
+
+def cancel(trial, run_id):
+    assert insist(lambda: catalogue.cancel(trial.run, run_id)), "a cancel was refused"
+
+
+def await_work(trial, run_id):
+    """Waits until the run is running, and has saved more."""
+    counts = set()
+
+    def look():
+        entry = catalogue.look_up(trial.run, run_id)
+        if entry.status == 200 and entry.answer["state"] == "running":
+            counts.add(entry.answer["events_committed"])
+        return len(counts) > 1
+
+    wait_for("a run to be at work", look)
+
+
+def start_endless(trial, **settings):
+    run_id = submit_new(trial, overrides=catalogue.ENDLESS, **settings)
+    await_work(trial, run_id)
+    return run_id
+
+
+def await_end(trial, run_id):
+    """Returns the first answer that the run has ended, or that there is no such run."""
 
     def look():
         entry = catalogue.look_up(trial.run, run_id)
         return (entry.status == 404 or entry.status == 200 and entry.answer["state"] not in ("queued", "running")) and entry
 
-    if wait_for("a small run to end", look).status == 200:
+    return wait_for("a small run to end", look)
+
+
+def read(trial, run_id):
+    if await_end(trial, run_id).status == 200:
         wait_for("a small run's rows", lambda: catalogue.read_small(trial.run, run_id))
 
 
 def complete_one(trial, seed=0):
-    run_id = catalogue.new_id()
-    assert submit(trial, run_id, seed), "a new run was refused"
+    run_id = submit_new(trial, seed)
     read(trial, run_id)
     return run_id
 
@@ -51,13 +87,14 @@ def cut_power(trial):
 
 def remember_many(trial):
     runs = [complete_one(trial, seed) for seed in range(MANY)]
-    cut_power(trial)
-    # The next submission is to meet a record that has been filled again.
-    for run_id in runs[-30:]:
-        read(trial, run_id)
-    runs.append(complete_one(trial, MANY))
-    for run_id in reversed(runs):
-        read(trial, run_id)
+    # The next submission meets a record that is still being filled, and after another cut one that has been filled.
+    for read_first in (0, 30):
+        cut_power(trial)
+        for run_id in runs[len(runs) - read_first :]:
+            read(trial, run_id)
+        runs.append(complete_one(trial, len(runs)))
+        for run_id in reversed(runs):
+            read(trial, run_id)
     # This time no submission prods the cluster.
     cut_power(trial)
     await_a_complete_list(trial)
@@ -115,16 +152,16 @@ def submit_to_a_lone_machine(trial):
     cluster = trial.cluster
     lone = cluster.coordinator()
     with cluster.down(*cluster.others(lone)):
-        entry = catalogue.submit_small(trial.run, catalogue.new_id(), seed=0, agent=lone.url, timeout_s=5)
+        entry = catalogue.submit_small(trial.run, catalogue.new_id(), seed=0, agent=lone.url)
         trial.run.history.add("lone request", what="submission", status=entry.status)
     await_a_complete_list(trial)
 
 
 def cut_power_on_a_submission(trial):
     """The submission was acknowledged, so it must outlive the record and any one disk."""
-    cluster, run_id = trial.cluster, catalogue.new_id()
+    cluster = trial.cluster
     coordinator = cluster.coordinator()
-    assert submit(trial, run_id, seed=0), "a new run was refused"
+    run_id = submit_new(trial)
     with cluster.down(*cluster.machines):
         coordinator.wipe()
         trial.run.note("submit, and at once cut the power and wipe a disk", coordinator)

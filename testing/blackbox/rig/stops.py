@@ -12,10 +12,10 @@ from record.run import wait_for
 
 def cancel(trial):
     run = trial.run
-    run.expect_stop(names=["wrong seed"], keeps_pieces=True)
-    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed")
+    run.expect_stop(names=["wrong seed"], pieces="kept")
+    commands.execute(run, "cancel", *run.address, "--reason", "wrong seed", expected=0)
     run.note("cancel")
-    if stopped := run.await_stop():
+    if stopped := trial.await_stop():
         run.resume("--workers", trial.draws.randint(2, 7))
     return stopped
 
@@ -28,12 +28,12 @@ def lose_every_holder(trial):
     if holders == cluster.machines:
         cluster.add_machine()
         run.advance()
-    run.expect_stop(names=[".parquet", *(urlsplit(url).netloc for url in part["urls"])])
+    run.expect_stop(names=[".parquet", *(urlsplit(url).netloc for url in part["urls"])], pieces="lost")
     with cluster.down(*holders):
         for machine in holders:
             machine.wipe()
     run.note("lose every holder of a piece", *holders)
-    if stopped := run.await_stop():
+    if stopped := trial.await_stop():
         commands.execute(run, "resume", run.results, "--no-report", expected=3)
         run.resume("--recompute")
     return stopped
@@ -42,10 +42,10 @@ def lose_every_holder(trial):
 def fill_all_disks_but_one(trial):
     """Nothing more may be published now, since a second copy has nowhere to go."""
     cluster, run = trial.cluster, trial.run
-    run.expect_stop(keeps_pieces=True)
+    run.expect_stop(names=["no room", "disks"], pieces="kept")
     with cluster.full(*cluster.others(cluster.coordinator())):
         run.note("fill every disk but one")
-        stopped = run.await_stop()
+        stopped = trial.await_stop()
         trial.salvage_without_each_disk()
     if stopped:
         run.resume()
@@ -54,10 +54,27 @@ def fill_all_disks_but_one(trial):
 
 def leave_one_machine(trial):
     run, lost = trial.run, trial.cluster.others(trial.any_machine())
-    run.expect_stop(names=[machine.address for machine in lost])
+    run.expect_stop(names=[machine.address for machine in lost], pieces="away")
     with trial.cluster.down(*lost):
         run.note("lose all machines but one", *lost)
-        stopped = run.await_stop()
+        stopped = trial.await_stop()
+    if stopped:
+        run.resume()
+    return stopped
+
+
+def lose_the_manifest(trial):
+    """Needs the operator's etcd. The one machine that is left was off while the last checkpoints were saved."""
+    cluster, run = trial.cluster, trial.run
+    stale = trial.any_machine()
+    lost = cluster.others(stale)
+    cluster.switch_off(stale)
+    run.endure("lose a machine", stale)
+    run.expect_stop(names=["manifest", *(machine.address for machine in lost)], pieces="away")
+    with cluster.down(*lost):
+        stale.start()
+        run.note("lose every machine that has the last manifest", *lost)
+        stopped = trial.await_stop()
     if stopped:
         run.resume()
     return stopped
@@ -70,12 +87,12 @@ def shrink_until_the_state_cannot_fit(trial):
         for machine in cluster.machines[2:]:
             # One at a time, so that no piece is lost and only memory is short.
             run.await_copies()
-            run.expect_stop(names=["memory"])
+            run.expect_stop(names=["memory"], pieces="kept")
             lost.enter_context(cluster.down(machine))
             run.note("shrink the cluster", machine)
             if any(run.advance()["state"] != "running" for _ in range(2)):
                 break
-        stopped = run.await_stop()
+        stopped = trial.await_stop()
     if stopped:
         run.resume()
     return stopped

@@ -1,9 +1,13 @@
 """Keeps a cluster busy with one run after another, for as long as there are faults to inject."""
 
+from contextlib import suppress
+
 from judge.verdict import landed
-from record import commands
+from record import catalogue, commands
 from record.history import now
-from record.run import Hang, Run, piece_name, rows_saved
+from record.run import Hang, Run, piece_name, rows_saved, wait_for
+
+ALARMS = ("panicked", "AUDIT FAILED")
 
 
 class Trial:
@@ -11,21 +15,19 @@ class Trial:
         """`rows` has the number of rows that each table ends with."""
         self.cluster, self.binary, self.arguments, self.rows, self.draws = cluster, binary, arguments, rows, draws
         self.runs = []
-        self.start_run()
+        cluster.on_record_lost = lambda began: self.run.note_lost_record(began)
 
     @property
     def run(self):
         return self.runs[-1]
 
-    def start_run(self, *options):
+    def start_run(self):
         folder = self.cluster.folder / f"run{len(self.runs)}"
         earlier = self.run.history.read("accepted") if self.runs else []
         self.runs.append(Run(self.cluster.api, self.binary, folder, sorted(self.rows)))
         for entry in earlier:
             self.run.history.add("accepted", run=entry.run, seed=entry.seed)
-        if self.cluster.etcd:
-            self.run.history.add("operator's etcd")
-        self.run.submit(*self.arguments, *options)
+        self.run.submit(*self.arguments)
 
     def finish_run(self, afterwards=()):
         if self.run.results_left().exit_code != 0:
@@ -33,6 +35,16 @@ class Trial:
         for episode in afterwards:
             episode(self)
         self.run.read_to_the_end()
+
+    def close(self):
+        """Adds what the judge needs besides, however the story has ended."""
+        for run in self.runs:
+            if run.history.read("small run"):
+                for seed in {entry.seed for entry in run.history.read("accepted")} - {None}:
+                    catalogue.run_sequentially(run, seed)
+        for machine in self.cluster.machines:
+            alarms = [line for line in machine.log.read_text().splitlines() if any(word in line for word in ALARMS)]
+            self.run.history.add("log", machine=machine.name, alarms=alarms)
 
     def play(self, episode):
         """Plays an episode when the run has just saved something. If it came too late, the next run gets it too."""
@@ -63,11 +75,41 @@ class Trial:
     def holds(self, machine, part):
         return self.run.api.fetch(f"{machine.url}/pieces/{piece_name(part)}?local=true")[0] != 404
 
+    def await_stop(self):
+        """As the run's own. The stop may blame a lost manifest, so this also looks for the furthest that is in reach."""
+        if stopped := self.run.await_stop():
+            began = now()
+            found = commands.salvage(self.run, [machine.data for machine in self.cluster.living()])
+            assert found["exit_code"] in (0, 3), found
+            self.run.history.add("manifest search", began, furthest_gvt=found["gvt"])
+        return stopped
+
+    def await_copies_on_disks(self, *run_ids):
+        """Waits until living machines in two zones have each part. Nothing is asked to read one, which would start a repair."""
+        run, began = self.run, now()
+        tables = {run_id: run.tables if run_id == run.id else ["events"] for run_id in run_ids}
+        short = {run_id: [part for table in tables[run_id] for part in run.parts(table, run_id)] for run_id in run_ids}
+
+        def look():
+            for run_id, parts in list(short.items()):
+                files = {machine: machine.files_of(run_id) for machine in self.cluster.living()}
+                holders = ([it for it in files if files[it].get(piece_name(part)) == part["bytes"]] for part in parts)
+                if all(len({machine.zone or machine for machine in machines}) >= 2 for machines in holders):
+                    del short[run_id]
+            return not short
+
+        with suppress(Hang):
+            wait_for("copies", look)
+        run.history.add("copies", began, short=sorted(short))
+
+    def salvage_without(self, *lost):
+        began = now()
+        found = commands.salvage(self.run, [machine.data for machine in self.cluster.others(*lost)])
+        self.run.history.add("salvage", began, **found)
+
     def salvage_without_each_disk(self):
         for lost in self.cluster.machines:
-            began = now()
-            found = commands.salvage(self.run, [machine.data for machine in self.cluster.others(lost)])
-            self.run.history.add("salvage", began, **found)
+            self.salvage_without(lost)
 
     def survey_disks(self):
         """Records what each disk holds by itself, and what the others hold without it. No disk is harmed between surveys."""

@@ -1,0 +1,87 @@
+"""Saved results stay saved."""
+
+import math
+from itertools import accumulate, combinations
+
+from ..knowledge import answers, gvt_known
+
+
+def exactly_the_saved_whole_parts_are_listed(history, oracle):
+    """A part that ends with the last saved row may still be growing, until the run has finished."""
+    for entry in answers(history, "parts"):
+        edges = list(accumulate((rows for _, _, rows, _ in entry.answer["parts"]), initial=0))
+        yield [first_row for _, first_row, _, _ in entry.answer["parts"]] == edges[:-1], entry
+        if (gvt := entry.answer["published_gvt"]) is not None:
+            saved = oracle.rows_before(entry.table, gvt)
+            whole = saved if entry.answer["state"] == "finished" else oracle.in_whole_parts(entry.table, saved)
+            yield whole <= edges[-1] <= saved, entry
+
+
+def parts_follow_from_the_scenario_alone(history, oracle):
+    """So each is the sequential run's, whatever the history, the checkpoints and the workers."""
+    right = {(table, part["name"]): part for table, parts in oracle.parts.items() for part in parts}
+    for entry in history("part"):
+        if entry.name.startswith("part-"):
+            yield entry.content == right.get((entry.table, entry.name), {}).get("content"), entry
+        else:
+            yield entry.name == "tail.parquet" and entry.client in ("salvage", "the results folder"), entry
+    for entry in answers(history, "parts"):
+        brief = [[part[key] for key in ("name", "first_row", "rows", "bytes")] for part in oracle.parts[entry.table]]
+        yield entry.answer["parts"] == brief[: len(entry.answer["parts"])], entry
+
+
+def parts_never_change(history, oracle):
+    first = {}
+    for entry in history("part"):
+        if entry.name.startswith("part-"):
+            original = first.setdefault((entry.table, entry.name), entry)
+            yield entry.content == original.content, (original, entry)
+    for entry in answers(history, "parts"):
+        yield (
+            all(first.setdefault((entry.table, n), part) == part for n, part in enumerate(entry.answer["parts"])),
+            entry,
+        )
+
+
+def saved_parts_are_on_two_machines(history, oracle):
+    """By the cluster's own account, except from a fault that takes every copy of something until it has been mended."""
+    losses = [
+        (doom.ended, min((entry.ended for entry in history("copies") if entry.began > doom.ended), default=math.inf))
+        for doom in history("doom")
+        if doom.pieces == "lost"
+    ]
+    for entry in answers(history, "parts"):
+        if entry.answer["parts"] and not any(lost <= entry.ended and entry.began <= mended for lost, mended in losses):
+            yield entry.fewest_holders >= 2, entry
+
+
+def saved_rows_outlive_any_one_disk(history, oracle):
+    known = gvt_known(history, oracle)
+    for entry in history("salvage"):
+        gvt = known(entry.began)
+        yield all(rows >= oracle.rows_before(table, gvt) for table, rows in entry.rows.items()), (gvt, entry)
+
+
+def no_saved_row_leaves_an_intact_disk(history, oracle):
+    """Unless it has moved: then the loss of no single disk may take it."""
+    for before, after in combinations(history("survey"), 2):
+        for disk, tables in before.alone.items():
+            for table, rows in tables.items():
+                safe = min(others[table] for others in after.without.values())
+                yield max(after.alone[disk][table], safe) >= rows, (disk, before, after)
+
+
+def lost_copies_are_made_again(history, oracle):
+    for entry in history("copies"):
+        yield not entry.short, entry
+
+
+def other_runs_keep_their_results(history, oracle):
+    seeds = {entry.run: entry.seed for entry in reversed(history("accepted"))}
+    right = {entry.seed: entry.values for entry in history("small oracle")}
+    for entry in history("small run"):
+        yield entry.values == right.get(seeds[entry.run]), entry
+    cancelled, finished = {entry.run for entry in history("cancellation")}, {}
+    for entry in answers(history, "lookup"):
+        if entry.run in finished or entry.answer["state"] not in ("queued", "running") and entry.run not in cancelled:
+            yield entry.answer["state"] == "finished" and finished.setdefault(entry.run, entry.answer) == entry.answer, entry

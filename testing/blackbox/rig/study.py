@@ -1,0 +1,77 @@
+"""A study, which is a chain of runs that read each other's tables, and faults between its first run and its last."""
+
+import json
+import threading
+from pathlib import Path
+
+from record import commands
+from record.history import now
+from record.run import wait_for
+
+from .small_runs import await_a_complete_list
+
+SCENARIO = Path(__file__).resolve().parents[1] / "town.toml"
+OPTIONS = ["--set", "city.intersections=2500", "--set", "demand.trips=20_000", "--gap", 0, "--iterations", 8, "--no-report"]
+EXACT = ("state", "digest", "iterations", "gap", "trips", "unfinished", "vehicle_hours")
+
+
+class Study:
+    def __init__(self, run, name):
+        self.run, self.folder, self.began = run, run.folder / name, now()
+
+    def start(self, *command):
+        """In the background."""
+        processes = []
+
+        def attend():
+            self.command = commands.execute(self.run, *command, started=processes.append)
+
+        self.thread = threading.Thread(target=attend)
+        self.thread.start()
+        self.process = wait_for("a command to start", lambda: processes)[0]
+
+    def finished_runs(self):
+        record = self.folder / "chain-record.json"
+        runs = json.loads(record.read_text())["runs"] if record.exists() else []
+        return [{key: run[key] for key in ("name", "id", "digest", "place")} for run in runs]
+
+    def advance(self):
+        """Waits for two more runs, since one may have been all but over."""
+        wanted = len(self.finished_runs()) + 2
+        wait_for("a study to go on", lambda: len(self.finished_runs()) >= wanted or not self.thread.is_alive())
+        assert self.thread.is_alive(), f"the study ended too soon: {self.command}"
+        self.run.history.add("at work")
+
+    def record(self, kind):
+        wait_for("a study's command to end", lambda: not self.thread.is_alive())
+        summary = json.loads((self.folder / "study.json").read_text())
+        facts = {"exit_code": self.command.exit_code, "said": self.command.said, "runs": self.finished_runs()}
+        self.run.history.add(kind, self.began, summary={key: summary.get(key) for key in EXACT}, **facts)
+
+
+def study_through_faults(trial):
+    cluster, run = trial.cluster, trial.run
+    right = Study(run, "sequential-study")
+    right.start("assign", SCENARIO, *OPTIONS, "--out", right.folder, "--sequential")
+    study = Study(run, "study")
+    study.start("assign", SCENARIO, *OPTIONS, "--out", study.folder, *run.cluster)
+    study.advance()
+
+    coordinator = cluster.coordinator()
+    with cluster.down(coordinator):
+        coordinator.wipe()
+        run.note("lose the coordinator and its disk during a study", coordinator)
+        study.advance()
+    with cluster.down(*cluster.machines):
+        run.note("cut the power during a study")
+    study.advance()
+
+    study.process.kill()
+    study.record("killed study")
+    run.note("kill a study's command")
+    study.start("resume", study.folder, "--no-report", "--workers", 2)
+    study.advance()
+
+    study.record("study")
+    right.record("sequential study")
+    await_a_complete_list(trial)
