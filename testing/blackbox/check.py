@@ -11,6 +11,7 @@ import sys
 import tempfile
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import stories
@@ -88,7 +89,10 @@ def check(options, chosen):
             )
             oracles[story.workload] = Oracle(oracle_folder(options, story))
     with ThreadPoolExecutor(options.jobs) as pool:
-        list(pool.map(lambda story: play_isolated(options, story), chosen))
+        list(pool.map(partial(play_isolated, options), [story for story in chosen if not story.is_crowded]))
+    for story in chosen:
+        if story.is_crowded:
+            play_isolated(options, story)
     verdict = Verdict()
     for story in chosen:
         for run in sorted((options.out / story.name).glob("run*")):

@@ -37,6 +37,11 @@ class Story:
     zones: str = ""
     agent_options: list = field(default_factory=list)
 
+    @property
+    def is_crowded(self):
+        """Beside such a story other machines get so little of a core that they are rightly found sick, and so do its own."""
+        return self.machines > 16
+
 
 IMPATIENT = ["--patience", "8s"]
 # For more machines, so that the run lasts as long.
@@ -83,7 +88,7 @@ SHORT = [
         afterwards=[copies.destroy_zone_a],
         zones="aabbc",
     ),
-    stutter("relays", 16, runs=10),
+    stutter("relays", 20, runs=10),
     Story("vanished", PHOLD, 3, [], options=AT_ONCE, afterwards=[copies.remove_files_under_living_agents]),
     Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run]),
     Story("deletion", PHOLD, 3, [], options=AT_ONCE, afterwards=DELETIONS),

@@ -156,6 +156,7 @@ def test_a_comparison_colours_only_what_stands_out_from_the_noise(page, comparis
     page.goto((comparison / "report.html").as_uri())
     saved = json.loads((comparison / "comparison.json").read_text())["vehicle_hours_saved"]
     expect(figure(page, "The project")).to_have_text("Saves time")
+    expect(figure(page, "Vehicle-hours")).to_have_text(re.compile(r"^saves [\d,.]+$"))
     assert number(figure(page, "Vehicle-hours").inner_text()) == pytest.approx(saved["mean"], abs=0.5)
 
     # Student's t is 4.604 for 99% and five seeds.

@@ -1,4 +1,7 @@
-"""On 16 machines or more, relays pass frames on. One whose agent stutters may be asked to before it knows the others' ports."""
+"""On 16 machines or more, relays pass frames on. On more than 16, the first agents also pass orders on to the rest.
+
+If one of those stutters, the relays below it may be given a frame to pass on before they have been told the others' ports.
+"""
 
 import re
 import shutil
@@ -16,18 +19,20 @@ def run_beside(trial, machine):
         run.note("pause an agent for 60 ms in every 80", machine)
         run.history.add("at work")
         said = commands.inspect(run, folder, "run", *trial.arguments, *run.cluster, "--out", folder, "--no-report").said
-    run.history.add("accepted", run=commands.read_run_id(folder), seed=None)
-    recoveries, endings = commands.read_summary(folder)["recoveries"], re.findall(r"epoch \d+ ended: (.*)", said)
+    run_id, recoveries = commands.read_run_id(folder), commands.read_summary(folder)["recoveries"]
+    run.history.add("accepted", run=run_id, seed=None)
+    logs = "".join(it.log.read_text() for it in trial.cluster.machines)
+    endings = re.findall(rf"epoch \d+ ended: (.*) run={run_id}", logs)
     run.history.add("run beside a stutter", began, recoveries=recoveries, endings=endings)
     shutil.rmtree(folder)
     return f"on {len(trial.cluster.machines)} machines" in said
 
 
 def start_runs_beside_stuttering_agents(times):
-    """The start of each run is one chance. The agents take turns, but for etcd's hosts."""
+    """The start of each run is one chance. The first agents take turns."""
 
     def episode(trial):
-        machines = cycle(trial.cluster.machines[trial.cluster.etcd_members :])
+        machines = cycle(trial.cluster.others(trial.cluster.coordinator())[:2])
         for _ in range(times):
             wait_for("a run on every machine", lambda: run_beside(trial, next(machines)))
 

@@ -32,7 +32,7 @@ impl Recording {
     /// Replays it to a new agent, with this in place of the message at a position. Says whether there was one.
     ///
     /// The tasks that follow are run, but the agent is given the recorded results, since the disk is not the same.
-    /// Only its plans are its own: a recorded one may be for workers that the changed epoch has not.
+    /// Only the plans that it asks for afterwards are its own: a recorded one may be for workers that the changed epoch has not.
     pub fn replay_with(&self, position: usize, message: Message) -> bool {
         let Some((_, Some(AgentInput::Message { from, .. }))) = self.steps.get(position) else {
             return false;
@@ -41,14 +41,23 @@ impl Recording {
         let mut agent = Agent::new(self.config.clone(), self.disk.clone(), Duration::ZERO);
         let (disk, simulation) = (FakeDisk::default(), self.simulation.clone());
         let catalog: Catalog = Arc::new(move |_| Ok(simulation.clone()));
+        let mut earlier_plans_due = 0;
         for (step, (now, input)) in self.steps.iter().enumerate().take(position + AFTERMATH) {
             match changed.take_if(|_| step == position).or_else(|| input.clone()) {
-                Some(AgentInput::TaskDone(result)) if result.is_plan() && changed.is_none() => {}
+                Some(AgentInput::TaskDone(result)) if result.is_plan() => {
+                    if earlier_plans_due > 0 {
+                        earlier_plans_due -= 1;
+                        agent.handle(*now, AgentInput::TaskDone(result));
+                    }
+                }
                 Some(input) => agent.handle(*now, input),
                 None => agent.tick(*now),
             }
             while let Some(output) = agent.poll_output() {
-                if let (AgentOutput::BlockingTask(task), None) = (output, &changed) {
+                let AgentOutput::BlockingTask(task) = output else { continue };
+                if changed.is_some() {
+                    earlier_plans_due += u32::from(task.is_plan());
+                } else {
                     let result = task.run(&disk, &catalog);
                     if result.is_plan() {
                         agent.handle(*now, AgentInput::TaskDone(result));

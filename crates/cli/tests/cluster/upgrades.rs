@@ -85,8 +85,9 @@ fn a_record_that_cannot_be_read_is_left_untouched_and_named() {
     job.finish(&cluster);
     let readable = record(&cluster, None);
     let format_0 = fs::read(sample(0).join("record")).unwrap();
-    let records: [(&[u8], _); 2] = [
+    let records: [(&[u8], _); 3] = [
         (b"tidewarp record 77\nanything at all", "record is format 77, and this build reads up to "),
+        (b"not a record", "record cannot be decoded"),
         (&format_0, "record cannot be decoded by this build: it is format 0"),
     ];
     for (bytes, refusal) in records {

@@ -147,6 +147,10 @@ impl Task {
 }
 
 impl BlockingTask {
+    pub fn is_plan(&self) -> bool {
+        matches!(self.task, Task::Plan(_))
+    }
+
     /// Roughly. `None` if it does not change the disk.
     pub fn bytes_to_write(&self) -> Option<usize> {
         match &self.task {

@@ -84,7 +84,7 @@ def a_slow_machine_breaks_nothing(history, oracle):
     for entry in history("run beside a stutter"):
         yield len(entry.endings) >= entry.recoveries, entry
         for ending in entry.endings:
-            yield re.fullmatch(r"\S+ (is left out, because .*|joined)", ending), entry
+            yield re.fullmatch(r"\S+ (is left out, because .*|joins)", ending), entry
 
 
 def nothing_panics_or_fails_an_audit(history, oracle):

@@ -31,6 +31,21 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
     sweep(plans, fault, &[Mark::CoordinatorDeposed]);
 }
 
+/// GVT is held back only at a checkpoint that lies before the end, so the piece must be lost in the midst of the run.
+#[test]
+fn workers_may_retreat_while_recomputing() {
+    for (milliseconds, may_follow_finish) in [(30_000, true), (600, false), (1500, false)] {
+        let delay = Duration::from_millis(milliseconds);
+        let fault = PlannedFault { after: None, delay, fault: Fault::LostPiece, may_follow_finish };
+        let plans = (1..).map(Plan::draw_plain).filter(|plan| {
+            let has_many_cuts =
+                plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
+            plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
+        });
+        sweep(plans, fault, &[Mark::Recomputing, Mark::Retreat]);
+    }
+}
+
 /// The first run finishes, a second takes over a minute, and the fault strikes early in that. The simulation ends once the
 /// first is in the record again with all its copies, and that must not have to wait for the second.
 #[test]
