@@ -53,10 +53,9 @@ def was_record_lost(history, moment):
     return any(loss.began < moment for loss in history("record lost"))
 
 
-def by_record(history, entries):
-    """Groups the requests that surely met the same record, since none was lost between them."""
-    losses = history("record lost")
-    for since, until in zip([0, *(loss.ended for loss in losses)], [*(loss.began for loss in losses), math.inf]):
+def between(events, entries):
+    """Groups the requests that no event can have come between."""
+    for since, until in zip([0, *(event.ended for event in events)], [*(event.began for event in events), math.inf]):
         yield [entry for entry in entries if since < entry.began and entry.ended < until]
 
 

@@ -208,9 +208,10 @@ class Run:
         return wait_for("readers to hear of the stop", lambda: len(heard()) == 2)
 
     def resume(self, *options):
+        began = now()
         self.attend("resume", self.results, *options)
         self.status("the run to resume", lambda status: status["state"] != "stopped")
-        self.history.add("resumed")
+        self.history.add("resumed", began, recomputes="--recompute" in options)
 
     def parts(self, table, run_id=None):
         def look():

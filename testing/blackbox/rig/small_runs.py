@@ -3,6 +3,7 @@
 from base64 import b64encode
 
 from record import catalogue
+from record.history import now
 from record.run import wait_for
 
 MANY = 36
@@ -126,12 +127,14 @@ def hide_a_run_on_a_late_machine(trial):
     cluster.switch_off(second, late)
     second.wipe()
     trial.run.note("cut the power; the only disk that knows of a run returns late", late)
+    began = now()
     with trial.run.unheard(late):
         cluster.switch_on(first, second)
         complete_one(trial, seed=1)
         for _ in range(10):
             catalogue.list_runs(trial.run)
             catalogue.look_up(trial.run, hidden)
+    trial.run.history.add("hidden run", began, hidden=hidden)
     late.start()
     await_a_complete_list(trial)
     read(trial, hidden)
@@ -152,7 +155,9 @@ def submit_to_a_lone_machine(trial):
     cluster = trial.cluster
     lone = cluster.coordinator()
     with cluster.down(*cluster.others(lone)):
-        entry = catalogue.submit_small(trial.run, catalogue.new_id(), seed=0, agent=lone.url)
+        # The answer comes once the run's patience is used up.
+        patience = {"secs": 5, "nanos": 0}
+        entry = catalogue.submit_small(trial.run, catalogue.new_id(), seed=0, agent=lone.url, patience=patience)
         trial.run.history.add("lone request", what="submission", status=entry.status)
     await_a_complete_list(trial)
 

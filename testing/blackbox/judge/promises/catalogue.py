@@ -1,9 +1,9 @@
 """A cluster remembers its runs, their order and their deletion."""
 
 import math
-from itertools import combinations
+from itertools import combinations, product
 
-from ..knowledge import answers, by_record, deletions_asked, highest_before, runs_known
+from ..knowledge import answers, between, deletions_asked, highest_before, runs_known
 
 
 def no_run_is_left_out_in_silence(history, oracle):
@@ -45,7 +45,7 @@ def an_unheard_host_is_admitted(history, oracle):
 
 def a_list_is_doubted_only_after_the_record_is_lost(history, oracle):
     """Otherwise a cluster could excuse every omission."""
-    for lists in by_record(history, answers(history, "list")):
+    for lists in between(history("record lost"), answers(history, "list")):
         was_complete = highest_before(lists, lambda entry: not entry.incomplete)
         for entry in lists:
             yield not (entry.incomplete and was_complete(entry.began)), entry
@@ -67,13 +67,21 @@ def an_id_belongs_to_one_scenario(history, oracle):
 
 
 def runs_are_listed_oldest_first(history, oracle):
-    """Of two runs, the older is the one that was acknowledged before the other was asked for."""
+    """Of two runs, the older is the one that was acknowledged before the other was asked for.
+
+    A run that only an unheard host knows of cannot be ordered against one that is submitted meanwhile.
+    """
     asked = {entry.run: entry.began for entry in reversed(history("submission"))}
     acknowledged = {entry.run: entry.ended for entry in reversed(history("submission")) if entry.status == 204}
-    owned_before = {entry.run for entry in history("accepted") if entry.ended < asked.get(entry.run, math.inf)}
+    submitted = acknowledged.keys() - {e.run for e in history("accepted") if e.ended < asked.get(e.run, math.inf)}
+    unordered = {
+        (run, span.hidden)
+        for span, run in product(history("hidden run"), submitted)
+        if span.began < asked[run] < span.ended
+    }
     for entry in answers(history, "list"):
-        listed = [run["run"] for run in entry.runs if run["run"] in acknowledged.keys() - owned_before]
-        yield not any(acknowledged[second] < asked[first] for first, second in combinations(listed, 2)), entry
+        pairs = set(combinations([run["run"] for run in entry.runs if run["run"] in submitted], 2)) - unordered
+        yield not any(acknowledged[second] < asked[first] for first, second in pairs), entry
 
 
 def queued_runs_take_their_turns(history, oracle):

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from ..knowledge import (
     answers,
-    by_record,
+    between,
     dooms,
     gvt_known,
     gvts_told,
@@ -72,8 +72,10 @@ def the_gvt_is_withheld_only_while_catching_up(history, oracle):
 
 
 def no_row_is_withdrawn_under_one_record(history, oracle):
-    """This is what is left of the order of GVTs while they are withheld."""
-    for entries, table in product(by_record(history, answers(history)), oracle.tables):
+    """This is what is left of the order of GVTs while they are withheld. Only `resume --recompute` may then go back."""
+    withheld = min((entry.ended for entry, gvt in gvts_told(history) if gvt is None), default=math.inf)
+    setbacks = [e for e in history("record lost", "resumed") if e.kind == "record lost" or e.recomputes and e.ended > withheld]
+    for entries, table in product(between(setbacks, answers(history)), oracle.tables):
         statuses = [entry for entry in entries if table in rows_told(entry)]
         lists = [entry for entry in entries if entry.kind == "parts" and entry.table == table]
         counted = highest_before(statuses, lambda entry: rows_told(entry)[table])

@@ -59,6 +59,10 @@ impl Api {
         retry_while_unsure(|| async move {
             let entry = self.entry(run).await?;
             match (self.manifest(run, entry.manifest).await, &entry.outcome) {
+                // Clients of an earlier record may have seen it finished.
+                (Some(manifest), Outcome::Running) if manifest.is_final() => {
+                    Err(Failure::unsure("the run had reached its end, and its pieces are being looked for"))
+                }
                 (Some(manifest), _) => Ok(Published { entry, manifest }),
                 (None, Outcome::Stopped { reason }) => Err(Failure::stopped(reason)),
                 (None, _) => Err(Failure::unsure("no agent within reach has the published manifest")),

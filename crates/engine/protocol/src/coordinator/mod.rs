@@ -297,6 +297,8 @@ impl Coordinator {
     }
 
     fn serve_queue(&mut self, now: Duration) {
+        let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
+        self.queue.at_end = at_end.map(Entry::run).collect();
         let idle =
             self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
@@ -305,7 +307,9 @@ impl Coordinator {
             let run = entry.run();
             if entry.turn == Turn::Started {
                 self.start_run(now, Job::after_failure(now, entry.history));
-            } else if self.queue.may_start(run, entry.demand, &self.record) {
+            } else if !self.queue.at_end.contains(&run)
+                && self.queue.may_start(run, entry.demand, &self.record)
+            {
                 self.start_run(now, Job::new(now, entry.history, Intent::Continue));
                 self.record.enter(Entry { turn: Turn::Started, ..entry.clone() });
             } else {

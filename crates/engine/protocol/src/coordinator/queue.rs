@@ -3,7 +3,7 @@
 //! The queue itself is the record's list of runs. Runs are put in classes by size, and each class is served in order and
 //! apart from the others. So a small run does not wait for a large one, and no stream of small ones can hold up a large one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_checkpoint::{Address, Demand, RunId};
 
@@ -17,6 +17,9 @@ fn size_class(demand: Demand) -> u32 {
 #[derive(Default)]
 pub struct Queue {
     started: BTreeMap<RunId, Started>,
+    /// Runs whose last checkpoint has been found on too few disks. They need a repair and no workers, so nobody waits
+    /// behind them.
+    pub at_end: BTreeSet<RunId>,
 }
 
 struct Started {
@@ -33,7 +36,8 @@ impl Queue {
     pub fn may_start(&self, run: RunId, demand: Demand, record: &Record) -> bool {
         let class = size_class(demand);
         let running = self.started.values().filter(|other| other.size_class == class).count();
-        let mut earlier = record.runs.iter().take_while(|entry| entry.run() != run);
+        let earlier = record.runs.iter().take_while(|entry| entry.run() != run);
+        let mut earlier = earlier.filter(|entry| !self.at_end.contains(&entry.run()));
         self.turn(run) == Turn::Started
             || running < demand.runs_at_once as usize
                 && !earlier.any(|entry| entry.is_queued() && size_class(entry.demand) == class)
@@ -90,6 +94,8 @@ mod tests {
         assert!(may_start(&queue, 2, Demand { runs_at_once: 2, ..LARGE }));
         queue.end(RunId(1));
         assert!(may_start(&queue, 2, LARGE) && !may_start(&queue, 3, LARGE) && !may_start(&queue, 4, LARGE));
+        queue.at_end.insert(RunId(2));
+        assert!(may_start(&queue, 3, LARGE));
     }
 
     #[test]

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, RunId, Tombstone};
+use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId, Tombstone};
 
 use super::lateness::Lateness;
 use super::triage;
 use crate::copysets::Rule;
 use crate::timing::{self, MACHINE_SILENCE};
-use crate::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, RunHoldings};
+use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, RunHoldings};
 
 pub struct Roster {
     pub build: u64,
@@ -325,6 +325,12 @@ impl Roster {
             .filter_map(move |machine| machine.holdings.get(&run))
             .flat_map(|held| &held.manifests)
             .map(|held| &held.summary)
+    }
+
+    /// Whether the checkpoint of a run that was found on the disks is its last.
+    pub fn shows_end_of(&self, entry: &Entry) -> bool {
+        let is_last = |it: &ManifestSummary| it.id == entry.manifest && it.outcome == Outcome::Finished;
+        entry.published_gvt().is_none() && self.manifests(entry.run()).any(is_last)
     }
 
     /// Each machine that is alive, with what it holds of a run.
