@@ -88,7 +88,7 @@ SHORT = [
         afterwards=[copies.destroy_zone_a],
         zones="aabbc",
     ),
-    stutter("relays", 20, runs=10),
+    stutter("relays", 25, runs=25),
     Story("vanished", PHOLD, 3, [], options=AT_ONCE, afterwards=[copies.remove_files_under_living_agents]),
     Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run]),
     Story("deletion", PHOLD, 3, [], options=AT_ONCE, afterwards=DELETIONS),
