@@ -54,6 +54,8 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [bugs-found](bugs-found.md) | What did the fault tests find, and why was it there? |
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |
+| [black-box-excuses](black-box-excuses.md) | What did that check let pass, and why did some of its stories time out? |
+| [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
 
 ## Traffic
 

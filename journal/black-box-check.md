@@ -120,4 +120,4 @@ fault must justify.
 At `3e523b7`, on four cores, the short form kept every promise in 184 s, as did seeds 203 and 211 to 214 and the lost-record stories of
 seeds 211 to 216. The stories `memory` and `earlier` failed in that pass, which ran six or seven stories at once: each run was still saving
 rows when the three minutes for a hang were up. Played once more with the four cores to themselves, both passed. So give the long form
-no more `--jobs` than its default.
+no more `--jobs` than its default. That rerun was no pass, and [the cause](black-box-excuses.md#the-timeouts) was found later.

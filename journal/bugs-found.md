@@ -211,9 +211,9 @@ A stop for full disks needed no disk to be full. And the test of a lossy network
 The third had hidden two bugs, in about one seed of 330. A disk that *hung* was reported as full, with the advice to delete some runs.
 And a disk that had been full twice was not tested again for 10 s, so a run could stop for want of it after it had room.
 
-Of the reader's other findings, four are [mended below](#after-the-last-excuses-were-taken-out). These are the rest:
-- The black-box check accepts 410 for a stop without a manifest, and does not confirm that the manifest is gone.
-- The placement test allows a worker 1.2 times the mean and a tile, where it allowed 1.13, because cells are now kept whole.
+Of the reader's other findings, four are [mended below](#after-the-last-excuses-were-taken-out), and one in
+[the black-box check](black-box-excuses.md). One is left: the placement test allows a worker 1.2 times the mean and a tile,
+where it allowed 1.13, because cells are now kept whole.
 
 ## After the last excuses were taken out
 
@@ -232,7 +232,8 @@ that of a [kept case](kept-cases.md). None of these gave a wrong row or a GVT th
    one had a rule each. They now share the one that waits out the run's patience unless every known machine is at work.
 5. **A run that was found finished on one disk was confirmed with pieces missing.** That was by design, so that clients need not wait, and
    the checker excused it. It named a GVT whose pieces had too few copies. Such a run now catches up like any other, and finishes as soon as
-   an epoch finds every piece. The state of an unconfirmed finish is gone, with its seven special cases.
+   an epoch finds every piece. The state of an unconfirmed finish is gone, with its seven special cases. That brought back
+   [an older bug](black-box-excuses.md#a-finished-run-ran-again-again), which now has a smaller cure.
 6. **A command that changed nothing was confirmed from the record alone** (`cancel-of-a-finished-run-that-is-lost`,
    `cancel-of-a-finished-run-on-one-disk`), even if every disk with the run had been lost long before. A deletion likewise counted the
    tombstones of machines that had since died. Both now wait until enough living machines show the command on their disks.

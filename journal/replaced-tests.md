@@ -1,0 +1,35 @@
+# A second reading of replaced tests
+
+A fault test may be replaced only by one as strict, and someone who did not make the change must check that. These are the verdicts on
+every test that was changed or removed after `d2a2f1a`, up to UPTO. [The black-box check's own changes](black-box-excuses.md) are apart.
+
+## Made stricter again
+
+| test | what had been lost | now |
+|---|---|---|
+| `replay_with`, which feeds the fuzzer's agent (`88d6fae`) | It dropped every recorded plan after the changed message, even one that had been asked for before. So a plan under way never met a changed message, and the balancer waited for ever | Such a plan is delivered |
+| `workers_may_retreat_while_recomputing` (removed in `ba6c544`) | The case that replaced it catches a planted bug that the sweep missed, but is one plan where the sweep had 360 | Both are kept |
+| `a_record_that_cannot_be_read_is_left_untouched_and_named` (`d755e6f`) | A record of version 0 had taken the place of plain garbage | Both are tried |
+| The comparison's page in `test_study.py` (`70eac36`) | The figure is now "saves 12" or "costs 12", and the test read only the number, so it lost the sign | It reads the word too |
+
+## As strict as before, or stricter
+
+| test | why |
+|---|---|
+| `sweep` (`88d6fae`) | The same 120 plans must keep the promises, and five must still reach the case. It only draws more plans to find those five |
+| `a_long_run_does_not_hold_up_the_repair_of_an_earlier_one` | The second run is shorter, which leaves the repair less time. It now also proves that the first run was over and that there was damage, and has a third case |
+| The planted bug `accept-an-old-frame` | Workers no longer check a frame's epoch, since the relay's greeting does. The bug moved with the check, and the simulator still catches it |
+| Seeds that were kept as regressions | Each of the 42 is now a case with its own seed, which runs at least eight times and must take its path. `5bb0e7f` changed the last step of a new case's path, after the step that it is about |
+| The simulator's checks of stops | Memory must be three quarters full where half sufficed, and the allowances for a troubled register and a disk that had been full are gone. Every run's stops are judged |
+| `checks.rs` of the importer | The same facts under new wording. `--length-unit` no longer overrules a contradiction, and a new test demands that refusal |
+| `has_note` | It reads the whole printed summary, since guesses have moved out of the notes. No other line could supply the phrases that the tests look for |
+| `comparing.rs`, `reporting.rs` | Their networks now state the units that were guessed. The assertions are the same, and a new test covers the guess |
+
+## Narrower, and rightly
+
+| check | what it no longer demands | why that was wrong |
+|---|---|---|
+| `can_go_on` | That a run go on without a sick machine when the others would be over three quarters full | The run may stop at four fifths, and tiles take a little more than they claim. Only that margin is lenient |
+| `owed_manifests` (`d7b802a`) | That a list or `--recompute` know of a submission which no record entered and nobody acknowledged | The promise begins with the acknowledgement |
+| The stop for repeated failures | That workers crashed, if instead their agent kept restarting | That fault is new, and guarantees.md names it |
+| Tests of version 0 (`d755e6f`) | That its data folders are salvaged and its record is taken up | The feature was removed, and the refusal is tested. That is a loss to users, which formats.md states |
