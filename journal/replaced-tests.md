@@ -1,7 +1,7 @@
 # A second reading of replaced tests
 
 A fault test may be replaced only by one as strict, and someone who did not make the change must check that. These are the verdicts on
-every test that was changed or removed after `d2a2f1a`, up to UPTO. [The black-box check's own changes](black-box-excuses.md) are apart.
+every test that was changed or removed after `d2a2f1a`, up to `e227290`. [The black-box check's own changes](black-box-excuses.md) are apart.
 
 ## Made stricter again
 
