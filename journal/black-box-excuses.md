@@ -81,3 +81,12 @@ queue for ten minutes. This was [the first bug](black-box-check.md#what-it-found
 The old cure was a state of its own for such a run, and it named a GVT whose pieces were short. We did not bring it back. A queued run is repaired
 anyway, and that repair finishes it, or takes it back to an earlier checkpoint, or stops it. So the queue now merely passes over a run whose
 checkpoint is its last, and agents answer 503 for it. The list of runs shows it as queued meanwhile, since a 503 there would hide all the others.
+
+## A manifest that was called lost too soon
+
+Seed 302 then met the case that the word "manifest" had been guarding. Just after a cancel, one agent answered as if the run's manifest were lost, on a cluster
+with every machine up. It had read the record, and before it looked for the manifest that the record named, the cancel had been saved in a new one
+and the old tidied away. A reader of parts or rows would have got 410 with saved rows still to come. The agent now reads the record once more, and
+calls the manifest lost only if the record still names it. `late_answers.rs` holds back etcd's answer to one agent, and failed at its first try before.
+
+Seed 303 showed a mistake in one of the new demands. A `resume` that ended at the next stop was asked for the names of the stop before.

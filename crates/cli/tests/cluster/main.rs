@@ -9,6 +9,7 @@ mod failures;
 mod formats;
 mod intruders;
 mod job;
+mod late_answers;
 mod lineage;
 mod object_store;
 mod queue;

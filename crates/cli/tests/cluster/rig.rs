@@ -167,6 +167,13 @@ impl Cluster {
         self.boot_program(machine, Path::new(PROGRAM));
     }
 
+    /// This agent reaches the operator's etcd by another way than the rest.
+    pub fn boot_with_etcd_at(&mut self, machine: usize, url: String) {
+        let usual = std::mem::replace(&mut self.operators_etcd.as_mut().unwrap().1, url);
+        self.boot(machine);
+        self.operators_etcd.as_mut().unwrap().1 = usual;
+    }
+
     pub fn boot_program(&mut self, machine: usize, program: &Path) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{machine}.log")));
         let agent = self

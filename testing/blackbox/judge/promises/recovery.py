@@ -3,6 +3,7 @@
 import math
 import re
 from bisect import bisect_left
+from collections import defaultdict
 
 from ..knowledge import answers, dooms, gvt_known, stops
 
@@ -18,11 +19,17 @@ def runs_recover_unless_they_cannot(history, oracle):
 
 
 def a_stop_is_loud_and_says_why(history, oracle):
+    """A client that was waiting while the run was resumed may hear of either stop."""
+    expected = defaultdict(list)
+    for doom, told in dooms(history):
+        for entry, _ in told:
+            expected[id(entry)].append(doom.names)
     for doom, told in dooms(history):
         kinds = {entry.kind for entry, _ in told}
         yield kinds >= {"status", "stream", "follow", "results"}, (f"only {kinds} were told", doom)
         for entry, reason in told:
-            yield all(name in reason for name in doom.names) and reason, (doom.names, entry)
+            named = any(all(name in reason for name in names) for names in expected[id(entry)])
+            yield reason and named, (expected[id(entry)], entry)
             yield getattr(entry, "exit_code", 3) == 3, entry
         results = [entry for entry, _ in told if entry.kind == "results"]
         for entry in results[:1]:

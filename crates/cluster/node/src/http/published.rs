@@ -64,7 +64,10 @@ impl Api {
                     Err(Failure::unsure("the run had reached its end, and its pieces are being looked for"))
                 }
                 (Some(manifest), _) => Ok(Published { entry, manifest }),
-                (None, Outcome::Stopped { reason }) => Err(Failure::stopped(reason)),
+                // A manifest that the record no longer names may just have been tidied away.
+                (None, Outcome::Stopped { reason }) if self.entry(run).await?.manifest == entry.manifest => {
+                    Err(Failure::stopped(reason))
+                }
                 (None, _) => Err(Failure::unsure("no agent within reach has the published manifest")),
             }
         })
