@@ -225,9 +225,10 @@ fn iterations_to_settle(runner: &mut ChainRunner, pairs: &mut [Pair]) -> Result<
 
 fn sample_warning(margins: Margins) -> String {
     format!(
-        "A sample can misjudge a project. With every trip simulated, the effect could differ by {:.1} vehicle-hours either \
-         way; the interval has been widened by {:.1} to allow for that. In trials, samples of 10% were typically out by a \
-         tenth and samples of 2% by a third, and some by far more. Check a close decision with more of the trips.",
+        "A sample can misjudge a project. With every trip simulated, the effect could be anywhere in the interval, \
+         which reaches {:.1} vehicle-hours either way; {:.1} of that is for the sample. In trials, samples of 10% were \
+         typically out by a tenth and samples of 2% by a third, and some by far more. \
+         Check a close decision with more of the trips.",
         margins.sum(),
         margins.sample
     )
