@@ -39,12 +39,12 @@ These are the same 30 projects. Each rule was worked out from the first iteratio
 | 80 iterations, widened | 30 | 0.23 | 0.15 | 80 |
 
 Iterating alone is not honest, and widening alone is honest but says little. Both together cost three times the iterations of before, on average. Whoever cannot afford that
-gives `--iterations 20`, and gets the wide interval. [The evidence](../docs/evidence/verdicts.md#drift) tries the four main rules on other projects and networks.
+gives `--iterations 20`, and gets the wide interval. [The evidence](../docs/evidence/verdicts.md#drift) tries the four main rules on 57 other projects, where they covered 32, 46, 56 and 56.
 
 ## A second look
 
 That rule then did badly on the two projects that we began with. The closure stopped at 40 iterations, just as it turned round, and covered a long run with 4 vehicle-hours to spare.
-The widening missed by 2. So we set some variants against all 42 long comparisons that we had by then, before reading any result from other networks.
+The widening missed by 2. So we set some variants against all 42 long comparisons that we had by then, before reading any result of the test on other networks.
 
 | the change in one doubling is taken to be | covered | median margin | mean iterations |
 |---|---|---|---|

@@ -12,8 +12,7 @@ where trips end on every street and few end on any one. Where zones are ordinary
 | Limit the flow into every link as well | It needs a clock at each link's upstream end, in the hottest path of the main job |
 | **An arriving vehicle leaves its link like any other** | Chosen. It is a constant of the network's type, so the synthetic city compiles to what it was |
 
-The cut now costs about 13,960 vehicle-hours. By hand, 1,167 vehicles at 50 an hour wait 13,000 between them. The base rose from
-28,390 to about 28,880 vehicle-hours, and other verdicts moved a great deal: closing 33-24 went from a cost of 3,645 to about 2,300.
+The cut now costs about 13,970 vehicle-hours. By hand, 1,167 vehicles at 50 an hour wait 13,000 between them. Other verdicts moved a great deal: closing 33-24 went from a cost of 3,645 to about 2,300.
 
 MATSim charges capacity to the link that a car leaves from, and not to the one that it parks on. Tidewarp does the opposite, and over a
 day of plans each link is charged the same number of times.
