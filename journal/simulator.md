@@ -131,6 +131,8 @@ Nearly every failure was fixed in the system. These were put down to the simulat
 - A run that had lost every disk was submitted again, and refused after its first manifest had been written. The checker took that
   manifest for a survivor of the lost run, and objected to a 404 (`lost-run-is-submitted-again-in-vain`). A manifest of the present
   record now obliges an agent only once that record has entered the run or confirmed a command for it.
+- The simulated operator counted refused submissions as refused resumptions, and so gave up without having tried one
+  (`submission-is-refused-twice`). It now counts only resumptions.
 - For cost, before the first campaign: every worker has the least memory budget, lock-step is drawn only where it needs
   at most 100 rounds for a typical delay, pacing is off only in short runs, and a fixed step is at most two typical
   delays. The reason is under "Seen, and not fixed" in [bugs-found.md](bugs-found.md).

@@ -203,7 +203,7 @@ impl World<'_> {
                     let is_resumed = matches!(command, Command::Resume { .. }) && self.is_running();
                     self.operator.resumed_by =
                         self.checker.saved.as_ref().filter(|_| is_resumed).map(|it| it.id);
-                } else if self.is_settled() {
+                } else if self.is_settled() && matches!(command, Command::Resume { .. }) {
                     self.operator.refusals += 1;
                 }
                 self.give_next_errand();
