@@ -38,6 +38,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [part-boundaries](part-boundaries.md) | Where does a part end, so that it is the same in every history? |
 | [copies](copies.md) | Which machines keep a piece? |
 | [repair](repair.md) | How do two copies stay two, and in two zones? |
+| [late-news](late-news.md) | How is a deletion kept safe from a heartbeat or a write that comes late? |
 | [client](client.md) | How does a client get every row once, and soon? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |

@@ -87,11 +87,16 @@ keeps restarting, so the coordinator now calls one sick that restarts twice with
 If it was the coordinator that kept restarting, it took office again each time before anyone could replace it, and the run stopped
 because four coordinators in a row were lost. The first cure had a restarted coordinator leave the office to the others,
 but it then passed to the next agent that kept restarting. Now, once two coordinators have been lost over a run, any agent that has only
-just started lets the others go first. With no run at work there is no such evidence, so a coordinator that lives for less
-than about two seconds each time can keep the office, and repairs wait.
+just started lets the others go first. With no run at work the record holds no such evidence, and a coordinator that was killed every half second kept the
+office, so that a repair waited for all of the test's 50 s.
+
+The first cure for that had a restarted coordinator leave the office to the others whenever no run was at work. It was eight lines, but it made a single
+restart cost an election of 1.5 s, and the kept case `cut-off-coordinator-ties` could no longer reach its tie. Counting restarts in the record would need a
+new format. So the other agents count them, from the coordinator's heartbeats. After two brief lives in a row, any agent that has itself been up for seven seconds takes
+the office without a challenge, unless a run is at work.
 
 Where the run cannot do without such a machine, it does in the end stop. The simulator's judge of stops knew only dying
-workers as a true cause of repeated failures, and now counts an agent that keeps dying as well. It still demands that the
+workers as a true cause of repeated failures, and now counts an agent that has died twice or more as well. It still demands that the
 sound machines could not have gone on.
 
 ## What it costs
@@ -121,7 +126,5 @@ for three minutes while nothing prevents a repair. Each of these planted bugs is
 Two campaigns of 30,000 fresh seeds each, from 20,000,000 and from 21,000,000, had one failure each. Neither was a breach of the
 rule. Both are mended, and kept as the cases `finished-run-is-lost-during-a-cancel` and `attempt-from-an-earlier-term`.
 
-A third campaign, from 22,000,000 at `97558f2`, had one failure that is **not mended**. In seed 22015993 a deletion was confirmed
-while only one disk had it. A one-way split held back a machine's heartbeats for half a minute, and its disk was wiped meanwhile.
-When the split ended, the coordinator appears to have taken an old heartbeat for news of a living machine. A heartbeat has nothing that shows
-its age, so the cure is probably for a confirmation to wait for heartbeats that echo something said after the command came.
+A third campaign, from 22,000,000 at `97558f2`, had one failure, in a deletion. [late-news.md](late-news.md) tells of it, and of
+a second reading of the tests that this work changed.

@@ -14,9 +14,10 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Address, Lineage};
 
 use crate::coordinator::Coordinator;
+use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
-use crate::{AgentConfig, AgentOutput, LeaderHeartbeat, Record, UnusableRecord, timing};
+use crate::{AgentConfig, AgentOutput, LeaderHeartbeat, Record, Turn, UnusableRecord, timing};
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -28,6 +29,7 @@ pub struct Election {
     config: AgentConfig,
     term: u64,
     leader: Option<Address>,
+    incumbent: Incumbent,
     role: Role,
     pub reach: Reach,
     request: Option<Request>,
@@ -92,6 +94,7 @@ impl Election {
             config,
             term: 0,
             leader: None,
+            incumbent: Incumbent::default(),
             role,
             reach: Reach::default(),
             request: None,
@@ -151,7 +154,10 @@ impl Election {
     pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
         if let Some(coordinator) = self.coordinator_mut() {
             coordinator.tick(now);
-        } else if self.is_suspicious(now) && self.request.is_none() && now >= self.next_request {
+        } else if (self.is_suspicious(now) || self.would_do_better(now))
+            && self.request.is_none()
+            && now >= self.next_request
+        {
             self.next_request = now + timing::HEARTBEAT;
             self.read(outbox);
         }
@@ -203,6 +209,7 @@ impl Election {
         if is_credible {
             self.resign(outbox);
             (self.leader, self.term) = (Some(from.clone()), term);
+            self.incumbent.hear(now, from, heartbeat.sent.incarnation);
             self.role = Role::Follower { heard_at: Some(now) };
             (self.patience, self.deferring_since) = (heartbeat.patience, None);
         }
@@ -254,11 +261,26 @@ impl Election {
         }
     }
 
+    /// An agent that has only just started may keep restarting too.
+    fn would_do_better(&self, now: Duration) -> bool {
+        self.incumbent.keeps_restarting(now)
+            && now >= timing::BRIEF_LIFE
+            && !self.is_feeble
+            && !self.is_outnumbered
+    }
+
     fn take_value(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
         if matches!(self.role, Role::Leader(_)) {
             self.confirm(now, bytes.and_then(|bytes| Record::decode(&bytes).ok()), outbox);
         } else if self.is_suspicious(now) {
             self.contend(now, bytes, outbox);
+        } else if self.would_do_better(now)
+            && let Some(Ok(record)) = bytes.as_deref().map(Record::decode)
+            && record.incarnation == self.incumbent.incarnation
+            // A run at work may be what ends the coordinator, and its attempts deal with that.
+            && record.unfinished().all(|entry| entry.turn == Turn::Queued)
+        {
+            self.write_claim(bytes, record, outbox);
         }
     }
 
@@ -343,9 +365,12 @@ impl Election {
             () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,
         };
-        if self.is_outnumbered || now < *self.deferring_since.get_or_insert(now) + deference {
-            return;
+        if !self.is_outnumbered && now >= *self.deferring_since.get_or_insert(now) + deference {
+            self.write_claim(expected, old, outbox);
         }
+    }
+
+    fn write_claim(&mut self, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
         let claim = Record {
             term: old.term.max(self.term).saturating_add(1),
             coordinator: self.config.address.clone(),

@@ -13,6 +13,7 @@ mod debt;
 mod election;
 #[cfg(test)]
 mod fixtures;
+mod incumbent;
 mod laggard;
 mod message;
 mod model_info;

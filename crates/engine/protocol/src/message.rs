@@ -84,6 +84,17 @@ pub struct AgentHeartbeat {
     /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
+    /// The tombstones that it has been told of and has not yet written. A hung disk can delay them for any time.
+    pub deleting: Vec<Tombstone>,
+    /// From the last heartbeat that it had of the coordinator, and so proof that this one is no older.
+    pub echo: Stamp,
+}
+
+/// A time on the clock of one agent's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub incarnation: u64,
+    pub time: Duration,
 }
 
 /// Why a machine that is alive would be a drag on a run, from the mildest to the worst.
@@ -147,6 +158,7 @@ pub struct HeldManifest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeaderHeartbeat {
     pub term: u64,
+    pub sent: Stamp,
     /// Every epoch up to this one is over, except for the live ones.
     pub latest_epoch: EpochId,
     pub live_epochs: Vec<EpochId>,

@@ -61,8 +61,13 @@ impl World<'_> {
         victims
     }
 
-    pub(super) fn restart_again_and_again(&mut self, id: MachineId, until: Duration) {
+    /// An agent *keeps* restarting only from its second death.
+    pub(super) fn restart_again(&mut self, id: MachineId, until: Duration) {
         self.machines[id].restarts_until = until.max(self.machines[id].restarts_until);
+        self.restart_again_and_again(id, until);
+    }
+
+    pub(super) fn restart_again_and_again(&mut self, id: MachineId, until: Duration) {
         let outage = self.rng.millis(0..2000);
         self.bring_down(id, until.min(self.now + outage), true);
         let period = outage + self.rng.millis(1000..4000);
@@ -111,7 +116,10 @@ impl World<'_> {
         }
         let named = |piece: &PieceRef| piece.holders.iter().map(|holder| machine_at(holder)).collect();
         let pieces = manifest.pieces().map(|piece| (piece.id.to_string(), named(piece)));
-        let files = pieces.chain([(own_name, self.survivors())]);
+        // Any disk's manifest will do for a reader, but the scenario's holders are the ones that are sure to be named.
+        let has_scenario = exists(&manifest.scenario.id.to_string());
+        let keepers = if has_scenario { named(&manifest.scenario) } else { self.survivors() };
+        let files = pieces.chain([(own_name, keepers)]);
         files.filter(|(name, _)| !is_stopped || exists(name)).find_map(|(name, mut holders)| {
             holders.retain(|&id| self.machines[id].disk.holds(&name));
             if holders.len() < manifest.settings.copies as usize {

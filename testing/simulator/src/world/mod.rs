@@ -215,7 +215,7 @@ impl<'a> World<'a> {
             Event::Answer(question) => self.answer(question),
             Event::Strike(number) => self.strike(number),
             Event::Steal(machine, until) => self.steal_time(machine, until),
-            Event::Restart(machine, until) => self.restart_again_and_again(machine, until),
+            Event::Restart(machine, until) => self.restart_again(machine, until),
             Event::Review => self.review(),
         }
     }

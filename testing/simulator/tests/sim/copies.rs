@@ -40,7 +40,12 @@ fn a_zone_whose_workers_die_still_gets_its_copies() {
 #[test]
 fn copies_that_were_made_while_one_zone_was_up_are_spread_again() {
     for (seed, outage) in (1..=10).zip([3, 60].into_iter().cycle()) {
-        let mut plan = three_zones(seed, vec![after(1, Fault::ZoneOutage), after(0, Fault::ZoneOutage)]);
+        let faults = vec![after(1, Fault::ZoneOutage), after(0, Fault::ZoneOutage)];
+        let mut brief = three_zones(seed, faults.clone());
+        brief.cluster.work_time *= 4;
+        finish(brief, &mut Aims(vec![(2, outage), (4, outage)].into_iter()));
+
+        let mut plan = three_zones(seed, faults);
         plan.cluster.latency = Duration::from_millis(15);
         plan.cluster.work_time *= 20;
         let story = finish(plan, &mut Aims(vec![(2, outage), (4, outage)].into_iter()));
@@ -59,6 +64,23 @@ fn copies_that_vanish_under_a_living_agent_are_made_again() {
     }
 }
 
+/// Demands that every run has finished before an agent begins to restart.
+struct AmongFinishedRuns {
+    aims: Aims,
+    has_struck: bool,
+}
+
+impl Script for AmongFinishedRuns {
+    fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
+        self.aims.aim(drawn, coordinator)
+    }
+
+    fn reached(&mut self, mark: Mark) {
+        self.has_struck |= mark == Mark::Struck(Fault::RestartingAgent);
+        assert!(!self.has_struck || mark != Mark::Cut, "a run was still at work");
+    }
+}
+
 #[test]
 fn an_agent_that_keeps_restarting_does_not_hold_up_the_repair_of_forty_runs() {
     let mut faults = vec![after(1, Fault::OtherRun); 40];
@@ -72,7 +94,7 @@ fn an_agent_that_keeps_restarting_does_not_hold_up_the_repair_of_forty_runs() {
     plan.cluster.task_time = Duration::from_millis(30);
     let mut aims = vec![(0, 0); 40];
     aims.extend([(4, 300), (1, 1)]);
-    let story = finish(plan, &mut Aims(aims.into_iter()));
+    let story = finish(plan, &mut AmongFinishedRuns { aims: Aims(aims.into_iter()), has_struck: false });
     assert!(story.marks[&Mark::OtherRunFinished] >= 40 && story.marks[&Mark::Repair] >= 10, "{story:?}");
 }
 
@@ -87,5 +109,45 @@ fn agents_that_keep_restarting_do_not_stop_a_run_that_can_do_without_them() {
         let story = finish(plan, &mut Aims(vec![(5, 120), (6, 120), (7, 120)].into_iter()));
         assert!(story.finished_at > Some(Duration::from_secs(15)), "the run was too short: {story:?}");
         assert!(!story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_))), "{story:?}");
+    }
+}
+
+/// Destroys a machine, and then kills the agent that was coordinating at that time, again and again.
+#[derive(Default)]
+struct BriefLives {
+    first_coordinator: Option<usize>,
+    kills: usize,
+    kills_before_repair: Option<usize>,
+}
+
+impl Script for BriefLives {
+    fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
+        let victim = self.first_coordinator.or(coordinator.map(|it| (it + 1) % 4));
+        self.first_coordinator = self.first_coordinator.or(coordinator);
+        Aim { victim, length: Duration::from_millis(100), ..drawn }
+    }
+
+    fn reached(&mut self, mark: Mark) {
+        match mark {
+            Mark::Struck(Fault::KilledAgent) => self.kills += 1,
+            Mark::Published if self.kills > 0 => _ = self.kills_before_repair.get_or_insert(self.kills),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_that_keeps_restarting_does_not_hold_up_the_repair_of_a_finished_run() {
+    for (seed, life) in (1..=12).zip([500, 1000, 1500, 2000].into_iter().cycle()) {
+        let mut faults = vec![after(30, Fault::DestroyedMachine)];
+        let kill = PlannedFault { delay: Duration::from_millis(life), ..after(0, Fault::KilledAgent) };
+        faults.extend([kill; 100]);
+        let mut plan = Plan { faults, ..quiet_plan(seed) };
+        plan.cluster.machines = 4;
+        let mut script = BriefLives::default();
+        let story = finish(plan, &mut script);
+        assert!(story.finished_at < Some(Duration::from_secs(30)), "the run was too long: {story:?}");
+        let wait = script.kills_before_repair.expect("the run is repaired") as u64 * life;
+        assert!(wait <= 15_000, "with seed {seed} and lives of {life} ms, the repair took {wait} ms");
     }
 }

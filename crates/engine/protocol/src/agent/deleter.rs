@@ -21,6 +21,10 @@ impl Deleter {
         self.waiting.get(&run).or(self.under_way.iter().find(|tombstone| tombstone.run == run)).copied()
     }
 
+    pub fn unwritten(&self) -> Vec<Tombstone> {
+        self.waiting.values().chain(&self.under_way).copied().collect()
+    }
+
     pub fn next_task(&mut self) -> Option<Task> {
         if !self.under_way.is_empty() || self.waiting.is_empty() {
             return None;

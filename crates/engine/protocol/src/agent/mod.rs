@@ -37,7 +37,7 @@ use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceK
 use tidewarp_model::WorkerId;
 
 use crate::election::Election;
-use crate::message::DiskFault;
+use crate::message::{DiskFault, Stamp};
 use crate::outbox::Outbox;
 use crate::task::{Task, TaskOutput};
 use crate::{
@@ -138,6 +138,7 @@ pub struct Agent {
     /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
     addressee: Option<(Address, u64)>,
     holdings_told: u64,
+    echo: Stamp,
     heartbeat: HeartbeatTimer,
     next_tick: Duration,
 }
@@ -161,6 +162,7 @@ impl Agent {
             tidying: Vec::new(),
             addressee: None,
             holdings_told: 0,
+            echo: Stamp::default(),
             heartbeat: HeartbeatTimer::default(),
             next_tick: now,
         }
@@ -352,6 +354,8 @@ impl Agent {
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
+            deleting: self.deleter.unwritten(),
+            echo: self.echo,
         };
         self.heartbeat.note_sent(now, &heartbeat);
         let holdings = self.holdings.since(self.holdings_told);
@@ -399,6 +403,7 @@ impl Agent {
         if !self.election.hear_leader(now, from, &heartbeat, &mut self.outbox) {
             return;
         }
+        self.echo = heartbeat.sent;
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
             self.holdings_told = version;
         }

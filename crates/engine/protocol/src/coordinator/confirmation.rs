@@ -1,13 +1,14 @@
 //! Holds back the answer to a command that needs no epoch, until enough living machines show it on their disks.
 //!
-//! The record alone is not enough, since it may be lost, and the disks that it was written from may be gone by now.
+//! The record alone is not enough, since it may be lost, and the disks that it was written from may be gone by now. Nor is
+//! any heartbeat, since the network may have held it back. It counts only if it echoes one that was sent after the command.
 
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Outcome, RunId};
 
 use super::Coordinator;
-use crate::{Refusal, RunHoldings};
+use crate::{Refusal, RunHoldings, timing};
 
 pub struct Confirmation {
     pub request: u64,
@@ -18,16 +19,21 @@ pub struct Confirmation {
 impl Coordinator {
     pub(super) fn answer_confirmations(&mut self, now: Duration) {
         for confirmation in std::mem::take(&mut self.confirmations) {
-            match self.check_disks(confirmation.run) {
+            // A coordinator that was paused past the deadline must not count what waited for it meanwhile.
+            let since = confirmation.deadline.max(now) - timing::CONFIRMATION;
+            match self.check_disks(confirmation.run, since) {
                 Err(_) if now < confirmation.deadline => self.confirmations.push(confirmation),
                 result => self.answers.push((self.record.revision, confirmation.request, result)),
             }
         }
     }
 
-    fn check_disks(&self, run: RunId) -> Result<(), Refusal> {
+    fn check_disks(&self, run: RunId, since: Duration) -> Result<(), Refusal> {
         let count = |shows: &dyn Fn(&RunHoldings) -> bool| {
-            self.roster.holdings(run).filter(|(_, held)| held.is_some_and(shows)).count()
+            let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| {
+                heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
+            });
+            fresh.filter(|(_, held)| held.is_some_and(shows)).count()
         };
         let (what, disks, copies) = if let Some(tombstone) = self.record.deleted.get(&run) {
             ("the deletion has begun, but", count(&|held| held.tombstone.is_some()), tombstone.copies)

@@ -3,6 +3,8 @@
 //! Every machine gets every tombstone, whether or not it holds the run. So after the record is lost, any one disk that was
 //! there since the deletion overrules all the old ones that still have the run.
 
+use std::time::Duration;
+
 use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstone};
 
 use super::Coordinator;
@@ -35,9 +37,17 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn spread_recorded_deletions(&mut self, recorded: &Record, outbox: &mut Outbox) {
+    pub(super) fn spread_recorded_deletions(
+        &mut self,
+        now: Duration,
+        recorded: &Record,
+        outbox: &mut Outbox,
+    ) {
         if self.unrecorded_deletion.take_if(|revision| *revision <= recorded.revision).is_some() {
-            self.roster.alive().into_iter().for_each(|(machine, _)| self.send_heartbeat(machine, outbox));
+            self.roster
+                .alive()
+                .into_iter()
+                .for_each(|(machine, _)| self.send_heartbeat(now, machine, outbox));
         }
     }
 

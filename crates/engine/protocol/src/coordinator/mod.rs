@@ -47,6 +47,7 @@ use roster::Roster;
 use telemetry::Telemetry;
 use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason};
 
+use crate::message::Stamp;
 use crate::model_info::ModelInfo;
 use crate::outbox::Outbox;
 use crate::{
@@ -113,7 +114,7 @@ impl Coordinator {
             is_review_due: true,
             messages: 0,
         };
-        config.hosts.iter().for_each(|host| coordinator.send_heartbeat(host, outbox));
+        config.hosts.iter().for_each(|host| coordinator.send_heartbeat(now, host, outbox));
         coordinator
     }
 
@@ -178,7 +179,7 @@ impl Coordinator {
         match message {
             Message::AgentHeartbeat(heartbeat, holdings) => {
                 self.hear_agent(now, from, heartbeat, holdings);
-                self.send_heartbeat(from, outbox);
+                self.send_heartbeat(now, from, outbox);
             }
             Message::Probed { probe, unreachable } => {
                 self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
@@ -231,16 +232,17 @@ impl Coordinator {
             self.advance_job(now, run, is_review_due, recorded, outbox);
             next = self.jobs.range((Excluded(run), Unbounded)).next().map(|(&run, _)| run);
         }
-        self.spread_recorded_deletions(recorded, outbox);
+        self.spread_recorded_deletions(now, recorded, outbox);
         self.answer_confirmations(now);
         for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
             outbox.push(AgentOutput::Answer { request, result });
         }
     }
 
-    fn send_heartbeat(&self, to: &Address, outbox: &mut Outbox) {
+    fn send_heartbeat(&self, now: Duration, to: &Address, outbox: &mut Outbox) {
         let heartbeat = LeaderHeartbeat {
             term: self.record.term,
+            sent: Stamp { incarnation: self.record.incarnation, time: now },
             latest_epoch: self.record.epoch,
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
@@ -271,7 +273,8 @@ impl Coordinator {
         }
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
-        holdings.runs.iter().filter_map(|(_, held)| held.tombstone).for_each(|it| self.enter_tombstone(it));
+        let written = holdings.runs.iter().filter_map(|(_, held)| held.tombstone);
+        written.chain(heartbeat.deleting.iter().copied()).for_each(|it| self.enter_tombstone(it));
         self.roster.hear(now, from, heartbeat, holdings);
     }
 

@@ -35,6 +35,8 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
             epochs: Vec::new(),
             disk_fault: None,
             ailment: None,
+            deleting: Vec::new(),
+            echo: Default::default(),
         };
         let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
         let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
