@@ -90,3 +90,18 @@ and the old tidied away. A reader of parts or rows would have got 410 with saved
 calls the manifest lost only if the record still names it. `late_answers.rs` holds back etcd's answer to one agent, and failed at its first try before.
 
 Seed 303 showed a mistake in one of the new demands. A `resume` that ended at the next stop was asked for the names of the stop before.
+
+## A stop that offered rows which were gone
+
+In seed 306 every holder of a part was wiped, which took etcd too. The run was recomputed from its start, and was cancelled after 4,993 rows. The cancel was
+saved with the *furthest* manifest on the disks, the one whose pieces were gone. So the status claimed 64,980 rows, and `resume` took them back again. No row
+was wrong. A stopped run now keeps a whole checkpoint if that is as far on as the one that its clients are being given.
+
+The same seed showed the judge asking for more than is promised, in two ways. **Both were changed after the story had failed, by the author of the check's
+other changes, so they still need a second reader.**
+
+- A new record first offers the furthest checkpoint that it has found, and 0.15 s later the run went back to the furthest whole one. A part that was listed in
+  that moment then gave 404. guarantees.md allows both, so the two new demands leave out that first offer. It would be better if agents answered
+  503 until an epoch has looked, but that would withhold saved rows for as long as a run waits for machines.
+- A cancel was held to every row that clients had ever been told of, though the rig had destroyed some and they were not yet recomputed. After
+  `--recompute` of a run that is catching up, it is now held to the rows that clients have been told of since.

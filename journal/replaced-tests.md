@@ -1,7 +1,7 @@
 # A second reading of replaced tests
 
 A fault test may be replaced only by one as strict, and someone who did not make the change must check that. These are the verdicts on
-every test that was changed or removed after `d2a2f1a`, up to `e227290`. [The black-box check's own changes](black-box-excuses.md) are apart.
+every test that was changed or removed after `d2a2f1a`, up to `4064f5a`. [The black-box check's own changes](black-box-excuses.md) are apart.
 
 ## Made stricter again
 
@@ -31,5 +31,6 @@ every test that was changed or removed after `d2a2f1a`, up to `e227290`. [The bl
 |---|---|---|
 | `can_go_on` | That a run go on without a sick machine when the others would be over three quarters full | The run may stop at four fifths, and tiles take a little more than they claim. Only that margin is lenient |
 | `owed_manifests` (`d7b802a`) | That a list or `--recompute` know of a submission which no record entered and nobody acknowledged | The promise begins with the acknowledgement |
+| The simulated operator (`37ec9f7`) | That a refused submission or cancel count towards giving up | It now gives up only on refused resumptions, so it asks more of the cluster |
 | The stop for repeated failures | That workers crashed, if instead their agent kept restarting | That fault is new, and guarantees.md names it |
 | Tests of version 0 (`d755e6f`) | That its data folders are salvaged and its record is taken up | The feature was removed, and the refusal is tested. That is a loss to users, which formats.md states |

@@ -66,6 +66,16 @@ def runs_known(history):
     return {run: moment for moment, run in sorted(heard, reverse=True)}
 
 
+def first_offers(history):
+    """The spans in which a new record offered the furthest checkpoint found, which may yet have proved incomplete."""
+    spans = []
+    for loss, statuses in zip(history("record lost"), list(between(history("record lost"), answers(history, "status")))[1:]):
+        if statuses and statuses[0].answer["published_gvt"] is None:
+            changed = (entry.ended for entry in statuses if rows_told(entry) != rows_told(statuses[0]))
+            spans.append((loss.ended, next(changed, statuses[-1].ended)))
+    return lambda entry: any(since < entry.began <= until for since, until in spans)
+
+
 def deletions_asked(history):
     """For each run, when someone first asked for a deletion that was not refused. A study deletes its own runs."""
     asked = [(entry.began, entry.run) for entry in history("deletion") if entry.status in (None, 204, 503)]

@@ -11,6 +11,7 @@ from ..knowledge import (
     answers,
     between,
     dooms,
+    first_offers,
     gvt_known,
     gvts_told,
     highest_before,
@@ -72,10 +73,14 @@ def the_gvt_is_withheld_only_while_catching_up(history, oracle):
 
 
 def no_row_is_withdrawn_under_one_record(history, oracle):
-    """This is what is left of the order of GVTs while they are withheld. Only `resume --recompute` may then go back."""
+    """This is what is left of the order of GVTs while they are withheld. Only a new record's first offer, or
+    `resume --recompute`, may then go back.
+    """
     withheld = min((entry.ended for entry, gvt in gvts_told(history) if gvt is None), default=math.inf)
     setbacks = [e for e in history("record lost", "resumed") if e.kind == "record lost" or e.recomputes and e.ended > withheld]
-    for entries, table in product(between(setbacks, answers(history)), oracle.tables):
+    is_first_offer = first_offers(history)
+    settled = [entry for entry in answers(history) if not is_first_offer(entry)]
+    for entries, table in product(between(setbacks, settled), oracle.tables):
         statuses = [entry for entry in entries if table in rows_told(entry)]
         lists = [entry for entry in entries if entry.kind == "parts" and entry.table == table]
         counted = highest_before(statuses, lambda entry: rows_told(entry)[table])
@@ -97,8 +102,12 @@ def an_unsure_agent_says_503(history, oracle):
             yield not finished(entry.began), entry
         elif entry.status:
             yield entry.status == 503, entry
-    for entry in history("list", "failed download"):
+    for entry in history("list"):
         yield entry.status in (None, 200, 503), entry
+    is_first_offer = first_offers(history)
+    lists = {entry.began: entry for entry in answers(history, "parts")}
+    for entry in history("failed download"):
+        yield entry.status in (None, 503) or entry.status == 404 and is_first_offer(lists[entry.listed_at]), entry
     for entry in history("lookup"):
         yield entry.status in (None, 200, 404, 503), entry
     for entry in history("stream"):

@@ -5,7 +5,7 @@ import re
 from bisect import bisect_left
 from collections import defaultdict
 
-from ..knowledge import answers, dooms, gvt_known, stops
+from ..knowledge import answers, dooms, gvt_known, gvt_shown, stops
 
 
 def runs_recover_unless_they_cannot(history, oracle):
@@ -79,11 +79,17 @@ def a_cancel_is_not_forgotten(history, oracle):
 
 
 def a_stop_withholds_no_saved_row(history, oracle):
-    known = gvt_known(history, oracle)
+    """Rows that the rig has destroyed are owed again once a run that is catching up has recomputed them."""
+    known, statuses = gvt_known(history, oracle), answers(history, "status")
     for doom, told in dooms(history):
+        gvt = known(doom.began)
+        for resumed in history("resumed"):
+            since = [entry for entry in statuses if resumed.ended < entry.began and entry.ended < doom.began]
+            if resumed.recomputes and since and since[-1].answer["published_gvt"] is None:
+                gvt = max(gvt_shown(entry, oracle) for entry in since)
         for entry, _ in told:
             if doom.pieces == "kept" and entry.kind in ("stream", "follow"):
-                yield entry.next_row >= oracle.rows_before(entry.table, known(doom.began)), entry
+                yield entry.next_row >= oracle.rows_before(entry.table, gvt), entry
 
 
 def a_slow_machine_breaks_nothing(history, oracle):

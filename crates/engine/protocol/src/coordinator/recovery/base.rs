@@ -120,9 +120,10 @@ impl<'a> Choices<'a> {
     /// For a run with no whole final checkpoint. One that is stopped keeps what it has, even if that is not all.
     fn for_repair(&self, entry: Option<&Entry>) -> Result<(&'a Arc<Manifest>, Outcome), NoBase> {
         let wanted = self.wanted.ok_or(NoBase::MissingManifest)?;
-        match entry.map(|entry| &entry.outcome) {
-            Some(stop @ Outcome::Stopped { .. }) => {
-                Ok((self.best.filter(|best| best.gvt >= wanted.gvt).unwrap_or(wanted), stop.clone()))
+        match entry {
+            Some(Entry { outcome: stop @ Outcome::Stopped { .. }, gvt, .. }) => {
+                let whole = self.best.filter(|best| best.gvt >= wanted.gvt.min(*gvt));
+                Ok((whole.unwrap_or(wanted), stop.clone()))
             }
             _ if wanted.is_final() => Err(self.shortage()),
             _ => Err(NoBase::MissingManifest),

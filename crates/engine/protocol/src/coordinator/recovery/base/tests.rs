@@ -64,7 +64,10 @@ fn a_repair_never_goes_back_and_calls_nothing_finished_that_is_not() {
     let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
     let lost = Entry { outcome: cancelled(), ..entry(&at(FINAL), Current) };
     let finished = entry(&at(FINAL), Current);
-    let cases: [(&Entry, &[Time], &[Time], _); 7] = [
+    let went_back = Entry { outcome: cancelled(), ..entry(&at(30), CatchingUp) };
+    let cases: [(&Entry, &[Time], &[Time], _); 9] = [
+        (&went_back, &[30], &[50], Some((30, cancelled()))),
+        (&went_back, &[20], &[30, 50], Some((50, cancelled()))),
         (&stopped, &[30], &[50], Some((50, cancelled()))),
         (&stopped, &[70], &[50], Some((70, cancelled()))),
         (&stopped, &[30], &[], None),
