@@ -40,3 +40,6 @@ The [rule on copies](repair.md) changed several tests. Someone who had not writt
 | The run in the test of a zone's outage was made longer | It reaches its case now, and asserts so. But the first workload was dropped | Both workloads are run |
 | The wait before the faults in the test of forty runs was cut from 600 s to 150 s | The first test was wrong: the simulator calls any 240 s without progress stuck, and we saw it do so. Nothing showed that 150 s is enough for all forty to finish | The test asserts that it is |
 | A manifest counts on any disk, and not only on the holders of its scenario | Weaker | The holders are demanded again, unless no copy of the scenario is left |
+
+With these changes, 25,000 fresh seeds from 24,000,000 passed at `4064f5a`. The planted bugs `believe-a-late-heartbeat`,
+`hide-an-unwritten-tombstone` and `follow-a-restarting-coordinator` are each caught.
