@@ -4,11 +4,15 @@ use std::io::Write;
 use std::time::Instant;
 
 use indicatif::{HumanBytes, HumanCount};
+use serde::Deserialize;
+use tidewarp_checkpoint::{ByCause, Holdups, MachineHoldup};
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{Folder, SetAside, State, Summary, Writer};
 
 use crate::exit::Exit;
 use crate::progress::{note, short};
+
+const MACHINES_NAMED: usize = 3;
 
 /// Times a run over all the commands that have worked on it.
 pub struct Stopwatch {
@@ -92,10 +96,13 @@ pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> S
         (summary.checkpoints, summary.recoveries, HumanCount(summary.lps_migrated));
     let rows = summary.rows.iter().map(|(table, &rows)| format!("{table} {}", HumanCount(rows)));
     let totals = summary.model.iter().map(|(name, value)| format!("{name} {value}").replace('"', ""));
+    let [causes, machines] = describe_holdups(summary);
     let lines = [
         ("events", events),
         ("workers", format!("{workers}, using {cpu_s:.1} core-seconds, the largest {memory}")),
         ("upkeep", format!("checkpoints {checkpoints}, recoveries {recoveries}, LPs migrated {migrated}")),
+        ("held by", causes),
+        ("mostly on", machines),
         ("rows", rows.collect::<Vec<_>>().join(", ")),
         ("model", totals.collect::<Vec<_>>().join(", ")),
         ("digests", format!("rows {}, events {}", summary.digest, summary.event_digest)),
@@ -104,6 +111,20 @@ pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> S
     let lines = lines
         .iter()
         .filter(|(_, text)| !text.is_empty())
-        .map(|(label, text)| format!("\n  {label:8} {text}"));
+        .map(|(label, text)| format!("\n  {label:9} {text}"));
     heading + &lines.collect::<String>()
+}
+
+/// The critical path, by cause and by machine.
+fn describe_holdups(summary: &Summary) -> [String; 2] {
+    let Holdups { causes_us, machines } =
+        Holdups::deserialize(&summary.statistics["critical_path"]).unwrap_or_default();
+    let seconds = |time_us: u64| format!("{:.2} s", time_us as f64 / 1e6);
+    let ByCause(causes) = causes_us;
+    let causes =
+        causes.into_iter().map(|(cause, time_us)| format!("{} {}", cause.describe(), seconds(time_us)));
+    let machines = machines.iter().take(MACHINES_NAMED).filter_map(|MachineHoldup { machine, causes_us }| {
+        Some(format!("{machine} {} ({})", seconds(causes_us.total()), causes_us.greatest()?.describe()))
+    });
+    [causes.collect::<Vec<_>>().join(", "), machines.collect::<Vec<_>>().join(", ")]
 }

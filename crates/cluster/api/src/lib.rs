@@ -8,4 +8,4 @@ pub use answers::{
     TableStatus,
 };
 pub use requests::{Cancellation, Resumption, Submission};
-pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow};
+pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};

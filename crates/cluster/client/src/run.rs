@@ -8,10 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
     AgentStatus, Cancellation, INCOMPLETE_HEADER, Overview, PartsKept, Resumption, RunStatus, Submission,
-    TimelineRow,
+    TimelineRow, Trace,
 };
 use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
-use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE};
+use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
 use tidewarp_model::Scenario;
 
 use crate::agents::Question;
@@ -22,6 +22,7 @@ const LONG_POLL: Duration = Duration::from_millis(500);
 /// For what is only watched, and can be asked for again later.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
 const COMMAND_NEEDS: Duration = Duration::from_secs(1);
+const TRACE_NEEDS: Duration = Duration::from_secs(10);
 /// A slow link's speed, below which a large scenario is sent to a second agent as well.
 const BYTES_A_SECOND: u64 = 2_000_000;
 
@@ -139,6 +140,12 @@ impl Run {
     pub async fn timeline(&self, from: usize) -> Result<Vec<TimelineRow>, Error> {
         let question = self.get(&format!("/timeline?from={from}&postcard=true"));
         TIMELINE.unpack(&self.agents.ask(&question, BRIEF_PATIENCE).await?).map_err(garbled)
+    }
+
+    /// As far as the present coordinator has it.
+    pub async fn trace(&self) -> Result<Trace, Error> {
+        let question = Question { needs: TRACE_NEEDS, ..self.get("/trace") };
+        TRACE.decode(&self.agents.ask(&question, BRIEF_PATIENCE).await?).map_err(garbled)
     }
 
     fn get(&self, path: &str) -> Question<'static> {

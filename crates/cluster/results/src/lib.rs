@@ -5,6 +5,7 @@ mod ledger;
 mod summary;
 mod tables;
 mod timeline;
+mod trace;
 mod verify;
 
 use std::io;

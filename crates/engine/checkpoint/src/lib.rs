@@ -4,6 +4,7 @@
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
 mod disk;
+mod holdups;
 mod id;
 mod manifest;
 mod outcome;
@@ -15,6 +16,7 @@ mod store;
 mod tombstone;
 
 pub use disk::Disk;
+pub use holdups::{ByCause, Cause, Holdups, MachineHoldup};
 pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
 pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};

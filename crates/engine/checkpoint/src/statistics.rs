@@ -5,6 +5,8 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
+use crate::Holdups;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Statistics {
@@ -30,6 +32,7 @@ pub struct Statistics {
     pub elapsed_ns: u64,
     /// The latest checkpoints, oldest first. A manifest cannot know its own last two times, and has 0 for them.
     pub saves: Vec<SaveTimes>,
+    pub critical_path: Holdups,
 }
 
 /// When each step of a checkpoint was complete on every machine, counted from submission.

@@ -44,9 +44,9 @@ pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, Unusa
 pub use relay::{OVERDUE_BATCH, Origin, Packet, Rank, Relay, RelayGreeting, Transmit, is_batch_ready};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
-pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow};
+pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow, Trace};
 pub use timing::{LONGEST_TRIAL, MACHINE_SILENCE, MEMBER_SILENCE, TRIAL};
-pub use worker::{Assignment, Frame, Host, Notice, Rest, Worker, WorkerCut, WorkerOutput};
+pub use worker::{Assignment, Frame, Host, Notice, Rest, Stamp, Worker, WorkerCut, WorkerOutput};
 
 /// The bytes of anything that goes on a wire.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_balance::{Move, WorkerLoad};
 use tidewarp_checkpoint::Counters;
 use tidewarp_model::Time;
+use tidewarp_telemetry::SpanLog;
 
 use crate::Laggard;
 
@@ -21,6 +22,8 @@ pub struct Poll {
     pub moves: Vec<Move>,
     pub measure: bool,
     pub pace: Pace,
+    /// Since the run was submitted. Workers time their spans by this.
+    pub sent_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ pub struct Measurement {
     pub clock: Time,
     pub memory_bytes: u64,
     pub rss_bytes: u64,
+    pub spans: SpanLog,
 }
 
 impl Report {

@@ -40,6 +40,8 @@ pub struct Settings {
     pub churn: f64,
     /// The least time between two such moves.
     pub churn_interval: Duration,
+    /// Whether the coordinator keeps every worker's spans.
+    pub trace: bool,
 }
 
 impl Default for Settings {
@@ -62,6 +64,7 @@ impl Default for Settings {
             patience: Duration::from_secs(30),
             churn: 0.0,
             churn_interval: Duration::from_secs(2),
+            trace: false,
         }
     }
 }

@@ -1,11 +1,17 @@
 //! What the coordinator shows of a run in progress. None of it is in a checkpoint, or promised.
 
+mod critical_path;
+mod spans;
 mod timeline;
+mod trace;
 
+pub use critical_path::{Leg, critical_path};
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, RunId, Statistics};
+pub use spans::{Activity, Span, SpanLog};
+use tidewarp_checkpoint::{Address, Cause, RunId, Statistics};
 use tidewarp_model::{Time, WorkerId};
 pub use timeline::{TIMELINE_COLUMNS, TimelineRow};
+pub use trace::Trace;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
@@ -19,6 +25,15 @@ pub struct Overview {
     pub statistics: Statistics,
     pub machines: Vec<MachineOverview>,
     pub incidents: Vec<Incident>,
+    pub holder: Option<Holder>,
+}
+
+/// The machine that had the most of the critical path between the last two measurements.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub machine: Address,
+    pub cause: Cause,
+    pub share: f32,
 }
 
 /// Amounts since the epoch began.

@@ -116,6 +116,12 @@ impl RunFollower<'_> {
         if let Err(error) = self.order.folder.write_timeline(&monitor.into_timeline()) {
             note(format_args!("The timeline is lost: {error}"));
         }
+        if self.settings.trace
+            && let Err(error) =
+                async { anyhow::Ok(self.order.folder.write_trace(&self.run.trace().await?)?) }.await
+        {
+            note(format_args!("The trace is lost: {error}"));
+        }
         let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
         let mut manifest = watch.manifest();
         // Only the coordinator knows when the last manifest was kept and published.

@@ -56,6 +56,9 @@ pub struct EngineOptions {
     /// How long the run waits for missing machines or pieces before it stops [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     patience: Option<Duration>,
+    /// Writes every worker's steps, and the critical path, to trace.json, which Perfetto opens
+    #[arg(long)]
+    trace: bool,
     /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
     #[arg(long, value_parser = pacing())]
     pacing: Option<Pacing>,
@@ -96,6 +99,7 @@ impl EngineOptions {
             lead: self.lead.unwrap_or(base.lead),
             churn: self.churn.unwrap_or(base.churn),
             churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
+            trace: self.trace,
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         Ok(settings)

@@ -9,8 +9,8 @@ use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{
-    AgentInput, Assignment, Frame, Host, Notice, Origin, Packet, Poll, Rest, Usage, Worker, WorkerOutput,
-    encode,
+    AgentInput, Assignment, Frame, Host, Notice, Origin, Packet, Poll, Rest, Stamp, Usage, Worker,
+    WorkerOutput, encode,
 };
 
 use super::machine::{Life, MachineId};
@@ -56,6 +56,7 @@ pub struct WorkerProcess {
 /// A worker's view of time, which runs ahead of the world's while the worker is busy.
 struct Clock {
     now: Duration,
+    woken_at: Stamp,
     work_time: Duration,
     cores: u32,
     sampled_at: Duration,
@@ -93,6 +94,14 @@ impl Host for Clock {
     fn now(&mut self) -> Duration {
         self.spend(self.work_time);
         self.now
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        Stamp { wall: self.now, cpu: self.busy_in_all }
+    }
+
+    fn woken_at(&mut self) -> Stamp {
+        self.woken_at
     }
 
     fn sample(&mut self) -> HostSample {
@@ -171,6 +180,7 @@ impl World<'_> {
             round: 0,
             clock: Clock {
                 now,
+                woken_at: Stamp::default(),
                 work_time: machine.work_time,
                 cores: self.plan.cluster.cores,
                 sampled_at: now,
@@ -307,8 +317,8 @@ impl World<'_> {
                 Mark::EarlyTile,
                 (!frame.tiles.is_empty() && frame.colour > self.workers[pid].round).into(),
             );
-            let tiles_shipped = self.drive(pid, |worker, _| {
-                worker.handle_frame(from, &bytes);
+            let tiles_shipped = self.drive(pid, |worker, clock| {
+                worker.handle_frame(from, &bytes, clock);
                 Rest::None
             });
             self.mark_times(Mark::TilePassedOn, tiles_shipped);
@@ -329,7 +339,10 @@ impl World<'_> {
         let WorkerProcess { state: Some(worker), clock, work_at, .. } = &mut self.workers[pid] else {
             return 0;
         };
-        clock.now = clock.now.max(self.now);
+        if clock.now < self.now {
+            clock.now = self.now;
+            clock.woken_at = clock.stamp();
+        }
         let due = match call(worker, clock) {
             Rest::None => clock.now,
             Rest::Until(time) => clock.now.max(time),

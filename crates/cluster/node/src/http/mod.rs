@@ -91,6 +91,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/tables/{table}/parts", get(results::parts))
         .route("/runs/{run}/overview", get(watching::overview))
         .route("/runs/{run}/tiles", get(watching::tiles))
+        .route("/runs/{run}/trace", get(watching::trace))
         .route("/runs/{run}/timeline", get(watching::timeline))
         .route("/pieces/{name}", get(pieces::serve))
         .route("/agent", get(watching::agent))

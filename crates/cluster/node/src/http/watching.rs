@@ -6,7 +6,7 @@ use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
 use tidewarp_api::AgentStatus;
 use tidewarp_checkpoint::RunId;
-use tidewarp_format::TIMELINE;
+use tidewarp_format::{TIMELINE, TRACE};
 use tidewarp_protocol::Agent;
 
 use super::peers::BufferedRequest;
@@ -52,6 +52,14 @@ pub(super) async fn tiles(
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
     api.ask_coordinator(run, &request, Json, move |agent| agent.tile_map(run)).await
+}
+
+pub(super) async fn trace(
+    State(api): Shared,
+    Run(run): Run,
+    request: BufferedRequest,
+) -> Result<Response, Failure> {
+    api.ask_coordinator(run, &request, |trace| TRACE.encode(&trace), move |agent| agent.trace(run)).await
 }
 
 #[derive(Deserialize)]

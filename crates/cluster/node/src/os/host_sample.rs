@@ -6,10 +6,11 @@ use std::os::unix::process::parent_id;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
-use rustix::time::{ClockId, clock_gettime};
 use tidewarp_balance::HostSample;
 use tidewarp_model::hash::mix;
 use tidewarp_protocol::Usage;
+
+use super::clocks::thread_cpu_time;
 
 /// The unit of times in `/proc`, which Linux keeps at a hundredth of a second for all programs.
 const TICK_NS: u64 = 10_000_000;
@@ -76,8 +77,7 @@ fn number(words: &str, index: usize) -> Option<u64> {
 }
 
 pub(crate) fn thread_cpu_ns() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+    thread_cpu_time().as_nanos() as u64
 }
 
 /// The time of all a process's threads, in its own code and in the system's.

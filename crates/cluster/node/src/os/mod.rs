@@ -2,6 +2,7 @@
 
 pub(crate) mod bucket;
 pub(crate) mod build;
+pub(crate) mod clocks;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
 

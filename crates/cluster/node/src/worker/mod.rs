@@ -6,7 +6,8 @@ mod shared_frame;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
@@ -14,9 +15,10 @@ use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::WorkerId;
 use tidewarp_process::Priority;
-use tidewarp_protocol::{Assignment, Host, Origin, Packet, Rest, Worker, WorkerOutput};
+use tidewarp_protocol::{Assignment, Host, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
+use crate::os::clocks::{machine_time, thread_cpu_time};
 use crate::os::host_sample::HostSampler;
 use crate::transport::framing;
 use crate::transport::relay::Batching;
@@ -45,13 +47,12 @@ pub(crate) struct Setup {
 ///
 /// `catalog` is given the agent's URL and the folder of credentials, with which a model can read earlier runs.
 pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
-    let began = Instant::now();
     if crate::agent::stand_trial() {
         return Ok(());
     }
     // Models may panic while speculating, and the kernel catches that. Any other panic is reported below.
     std::panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
-    let serve = std::panic::AssertUnwindSafe(|| Ok(Process::start(catalog, began)?.serve()?));
+    let serve = std::panic::AssertUnwindSafe(|| Ok(Process::start(catalog)?.serve()?));
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
 }
 
@@ -76,7 +77,7 @@ struct Process {
 }
 
 impl Process {
-    fn start(catalog: impl FnOnce(&str, &Path) -> Catalog, began: Instant) -> anyhow::Result<Self> {
+    fn start(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<Self> {
         let mut agent = AgentLink::inherit()?;
         let [frames, bell, memory] = agent.wait_for_descriptors()?;
         let setup: Setup = agent.wait_for()?;
@@ -92,7 +93,7 @@ impl Process {
         let segment = Arc::new(Segment::open(setup.layout, [frames, bell])?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         Ok(Self {
-            host: Machine { began, sampler: HostSampler::new(), buffered_bytes: 0 },
+            host: Machine { woken_at: Stamp::default(), sampler: HostSampler::new(), buffered_bytes: 0 },
             worker: Worker::new(assignment, &catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
             id,
             slot,
@@ -107,7 +108,8 @@ impl Process {
         loop {
             let signals = self.segment.bell(self.slot).take();
             // Frames come first, so that a report counts them.
-            self.endpoint.receive(|packet| self.worker.handle_frame(packet.origin.from, packet.frame));
+            self.endpoint
+                .receive(|packet| self.worker.handle_frame(packet.origin.from, packet.frame, &mut self.host));
             if signals.has(Signal::Orders) {
                 self.agent.receive(&mut buffer, |frame| {
                     self.worker.handle_poll(&framing::decode(frame)?, &mut self.host);
@@ -122,7 +124,7 @@ impl Process {
             Batching(&self.segment).wake_relay_if_ready();
             match rest {
                 Rest::None => {}
-                Rest::Until(time) => self.sleep(Some(time.saturating_sub(self.host.began.elapsed()))),
+                Rest::Until(time) => self.sleep(Some(time.saturating_sub(machine_time()))),
                 Rest::UntilInput => self.sleep(None),
             }
         }
@@ -145,11 +147,10 @@ impl Process {
         self.agent.flush()
     }
 
-    fn sleep(&self, timeout: Option<Duration>) {
-        let bell = self.segment.bell(self.slot);
+    fn sleep(&mut self, timeout: Option<Duration>) {
+        let (bell, began) = (self.segment.bell(self.slot), machine_time());
         if !self.segment.layout.is_crowded {
-            let began = Instant::now();
-            while !bell.is_raised() && !self.endpoint.has_frames() && began.elapsed() < SPIN {
+            while !bell.is_raised() && !self.endpoint.has_frames() && machine_time() < began + SPIN {
                 std::hint::spin_loop();
             }
         }
@@ -158,18 +159,33 @@ impl Process {
             let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
             bell.sleep(timeout.into_iter().chain(retry).min());
         }
+        let now = self.host.stamp();
+        let since_waking =
+            (now.wall.as_micros() as u32).wrapping_sub(self.segment.woken_at(self.slot).load(Relaxed));
+        // A time from before this sleep shows that nobody had to wake it.
+        let woken_at =
+            now.wall.checked_sub(Duration::from_micros(since_waking.into())).filter(|&time| time >= began);
+        self.host.woken_at = Stamp { wall: woken_at.unwrap_or(now.wall), ..now };
     }
 }
 
 struct Machine {
-    began: Instant,
+    woken_at: Stamp,
     sampler: HostSampler,
     buffered_bytes: usize,
 }
 
 impl Host for Machine {
     fn now(&mut self) -> Duration {
-        self.began.elapsed()
+        machine_time()
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        Stamp { wall: machine_time(), cpu: thread_cpu_time() }
+    }
+
+    fn woken_at(&mut self) -> Stamp {
+        self.woken_at
     }
 
     fn sample(&mut self) -> HostSample {

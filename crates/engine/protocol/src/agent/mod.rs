@@ -43,7 +43,7 @@ use crate::task::{Task, TaskOutput};
 use crate::{
     AgentConfig, AgentHeartbeat, AgentOutput, Ailment, Broadcast, Census, Command, Entry, LeaderHeartbeat,
     Message, NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
-    ToCoordinator, UnusableRecord, timing, validation,
+    ToCoordinator, Trace, UnusableRecord, timing, validation,
 };
 
 #[derive(Clone)]
@@ -291,6 +291,10 @@ impl Agent {
 
     pub fn tile_map(&self, run: RunId) -> Option<TileMap> {
         self.election.coordinator()?.telemetry(run)?.tile_map()
+    }
+
+    pub fn trace(&self, run: RunId) -> Option<Trace> {
+        self.election.coordinator()?.telemetry(run)?.trace()
     }
 
     pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {

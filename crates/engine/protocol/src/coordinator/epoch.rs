@@ -243,7 +243,7 @@ impl Epoch {
         }
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
-        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.tree.children(None).len());
+        let poll = rounds.poll(context, gvt, cut, !is_due, self.members.tree.children(None).len());
         self.members.poll(poll, context);
         Ok(())
     }

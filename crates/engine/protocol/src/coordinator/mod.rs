@@ -18,6 +18,7 @@ mod cut_schedule;
 mod deletion;
 mod epoch;
 mod gvt;
+mod holdups;
 mod job;
 mod lateness;
 mod members;

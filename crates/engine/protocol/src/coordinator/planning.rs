@@ -35,14 +35,13 @@ pub(crate) struct Plan {
 }
 
 impl PlanRequest {
-    pub fn perform(mut self) -> Plan {
+    pub fn perform(self) -> Plan {
         let mut balancer = match self.planner {
             Planner::Unbuilt { map, workers_per_machine, settings } => {
                 Box::new(Balancer::new(&map, &workers_per_machine, &self.owners, &settings))
             }
             Planner::Built(balancer) => balancer,
         };
-        self.loads.sort_unstable_by_key(|load| load.worker);
         let moves = balancer.plan(&self.owners, &self.loads);
         Plan { planner: Planner::Built(balancer), moves }
     }

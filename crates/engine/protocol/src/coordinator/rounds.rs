@@ -107,12 +107,13 @@ impl Rounds {
 
     pub fn poll(
         &mut self,
-        now: Duration,
+        context: &JobContext,
         gvt: Time,
         cut: Option<u32>,
         may_move: bool,
         children: usize,
     ) -> Poll {
+        let now = context.now;
         self.round += 1;
         // Workers may retreat to the GVT that they are told, so a later one that was held back no longer stands.
         self.gvt.time = self.gvt.time.min(gvt);
@@ -133,7 +134,15 @@ impl Rounds {
             self.measured_at = now;
         }
         moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
-        Poll { round: self.round, gvt, cut, moves, measure, pace: self.pace.pace() }
+        Poll {
+            round: self.round,
+            gvt,
+            cut,
+            moves,
+            measure,
+            pace: self.pace.pace(),
+            sent_us: context.telemetry.elapsed_us(now),
+        }
     }
 
     pub fn take_report(&mut self, report: Report) {
@@ -149,7 +158,8 @@ impl Rounds {
     /// Ends the round, if everyone has reported.
     pub fn conclude(&mut self, epoch: EpochId, context: &mut JobContext) -> Result<(), EpochEnd> {
         self.adopt_plan(context)?;
-        let Some(report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
+        let Some(mut report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
+        report.measurements.sort_unstable_by_key(|measurement| measurement.load.worker);
         self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
         let (before, pace) = (self.gvt(), self.pace.pace());
         self.gvt.advance(context.now, &report);
@@ -179,7 +189,8 @@ impl Rounds {
 
     fn check(&self, measurements: &[Measurement]) -> Verdict {
         let loads = || measurements.iter().map(|measurement| &measurement.load);
-        require(loads().all(|load| load.worker < self.workers), "a report came from no worker")?;
+        let is_complete = loads().map(|load| load.worker).eq(0..self.workers);
+        require(measurements.is_empty() || is_complete, "a report has not one measurement from each worker")?;
         let mut tiles = loads().flat_map(|load| &load.tiles);
         require(
             tiles.all(|load| (load.tile as usize) < self.owners.len()),

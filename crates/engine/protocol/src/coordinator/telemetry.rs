@@ -6,9 +6,10 @@ use std::time::Duration;
 use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
 use tidewarp_model::{TileGeometry, Time, WorkerId};
 
+use super::holdups::HoldupMeter;
 use crate::tree::Tree;
 use crate::worker::nanoseconds;
-use crate::{Incident, MachineOverview, Measurement, Overview, TileMap, TimelineRow, Work};
+use crate::{Incident, MachineOverview, Measurement, Overview, TileMap, TimelineRow, Trace, Work};
 
 /// Past these, a very long run's notes stop growing.
 const MOST_TIMELINE_ROWS: usize = 2_000_000;
@@ -42,6 +43,8 @@ struct Notes {
     lps_of_tile: Vec<u32>,
     tiles: TileMap,
     timeline: Vec<TimelineRow>,
+    holdups: HoldupMeter,
+    is_traced: bool,
     machine_of_worker: Vec<u32>,
     /// A moment, and how long the run had then been going.
     clock: (Duration, Duration),
@@ -58,6 +61,14 @@ impl Telemetry {
 
     pub fn timeline(&self, from_row: usize) -> &[TimelineRow] {
         self.notes.as_ref().and_then(|notes| notes.timeline.get(from_row..)).unwrap_or_default()
+    }
+
+    pub fn trace(&self) -> Option<Trace> {
+        Some(self.notes.as_ref().filter(|notes| notes.is_traced)?.holdups.trace.clone())
+    }
+
+    pub fn elapsed_us(&self, now: Duration) -> u64 {
+        self.notes.as_ref().map_or(0, |notes| notes.elapsed(now).as_micros() as u64)
     }
 
     /// When the run was taken up, if it has had workers since.
@@ -101,15 +112,17 @@ impl Telemetry {
     ) {
         // This coordinator's own notes go further than the manifest's: they include work that was lost.
         let earlier = self.notes.take();
-        let (mut statistics, incidents, timeline, clock) = match earlier {
-            Some(Notes { overview, timeline, clock, .. }) => {
-                (overview.statistics, overview.incidents, timeline, clock)
+        let (mut statistics, incidents, timeline, mut holdups, clock) = match earlier {
+            Some(Notes { overview, timeline, holdups, clock, .. }) => {
+                (overview.statistics, overview.incidents, timeline, holdups, clock)
             }
             None => {
                 let clock = (self.taken_up_at, Duration::from_nanos(manifest.statistics.elapsed_ns));
-                (manifest.statistics.clone(), Vec::new(), Vec::new(), clock)
+                let holdups = HoldupMeter::resuming(manifest.statistics.critical_path.clone());
+                (manifest.statistics.clone(), Vec::new(), Vec::new(), holdups, clock)
             }
         };
+        holdups.begin_epoch();
         statistics.recoveries = statistics.recoveries.saturating_add(is_recovery.into());
         (statistics.workers, statistics.machines) = (
             work.workers_per_machine.iter().sum(),
@@ -138,6 +151,7 @@ impl Telemetry {
             statistics,
             machines: machines.map(machine).collect(),
             incidents,
+            holder: None,
         };
         let tiles = TileMap {
             positions: map.positions.clone(),
@@ -148,9 +162,17 @@ impl Telemetry {
             .zip(&work.workers_per_machine)
             .flat_map(|(rank, &count)| vec![rank; count as usize])
             .collect();
-        let lps_of_tile = map.sizes.clone();
-        let notes =
-            self.notes.insert(Notes { overview, lps_of_tile, tiles, timeline, machine_of_worker, clock });
+        let (lps_of_tile, is_traced) = (map.sizes.clone(), work.settings.trace);
+        let notes = self.notes.insert(Notes {
+            overview,
+            lps_of_tile,
+            tiles,
+            timeline,
+            holdups,
+            is_traced,
+            machine_of_worker,
+            clock,
+        });
         notes.add_incident(now, text);
         if notes.overview.statistics.planned_ns == 0 {
             notes.overview.statistics.planned_ns = nanoseconds(notes.elapsed(now));
@@ -210,10 +232,16 @@ impl Telemetry {
     pub fn note_measurements(&mut self, now: Duration, measurements: &[Measurement], owners: &[WorkerId]) {
         let Some(notes) = &mut self.notes else { return };
         let wall_ms = notes.elapsed(now).as_millis() as u64;
-        let Notes { overview, lps_of_tile, tiles, timeline, machine_of_worker, .. } = notes;
+        let Notes { overview, lps_of_tile, tiles, timeline, holdups, is_traced, machine_of_worker, .. } =
+            notes;
+        let machine_of =
+            |worker: WorkerId| &overview.machines[machine_of_worker[worker as usize] as usize].address;
+        let round_us = overview.statistics.gvt_round_ns / overview.statistics.gvt_rounds.max(1) / 1000;
+        overview.holder = holdups.follow(measurements, machine_of, round_us, *is_traced);
+        overview.statistics.critical_path = holdups.holdups();
         tiles.owners.copy_from_slice(owners);
         overview.machines.iter_mut().for_each(|machine| machine.tiles = 0);
-        for Measurement { load, events_undone, clock, memory_bytes, rss_bytes } in measurements {
+        for Measurement { load, events_undone, clock, memory_bytes, rss_bytes, .. } in measurements {
             let row = TimelineRow {
                 wall_ms,
                 epoch: overview.epoch,

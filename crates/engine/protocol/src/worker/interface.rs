@@ -81,9 +81,19 @@ pub enum Rest {
     UntilInput,
 }
 
+/// A moment, by [`Host::now`] and by the processor time that the worker has had.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    pub wall: Duration,
+    pub cpu: Duration,
+}
+
 /// What a worker needs to know of its process and machine.
 pub trait Host {
     fn now(&mut self) -> Duration;
+    fn stamp(&mut self) -> Stamp;
+    /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
+    fn woken_at(&mut self) -> Stamp;
     /// Amounts since the previous call.
     fn sample(&mut self) -> HostSample;
     /// At present, and at the peak.

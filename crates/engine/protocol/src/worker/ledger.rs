@@ -27,6 +27,8 @@ pub struct Frame<'a> {
     pub colour: u64,
     /// The time of the sender's next event, or `Time::MAX` if it is not to be waited for.
     pub clock: Time,
+    /// By the coordinator's clock.
+    pub sent_us: u64,
     #[serde(serialize_with = "as_bytes")]
     pub events: &'a [u8],
     #[serde(borrow, serialize_with = "as_list_of_bytes")]
@@ -76,6 +78,8 @@ pub struct FrameLedger {
     account: Report,
     /// Whether a tile has come from a worker that was a round ahead.
     early_tiles: bool,
+    /// For the frames that are sent next.
+    pub now_us: u64,
     /// Frames that have overtaken others, by sender and sequence. Until they are accepted, they count as in flight.
     waiting: BTreeMap<(WorkerId, u64), Vec<u8>>,
 }
@@ -89,6 +93,7 @@ impl FrameLedger {
             heard: Vec::new(),
             account: Report::empty(1),
             early_tiles: false,
+            now_us: 0,
             waiting: BTreeMap::new(),
         }
     }
@@ -209,6 +214,7 @@ impl FrameLedger {
             sequence: channel.frames_sent,
             colour,
             clock: channel.clock_told,
+            sent_us: self.now_us,
             events,
             tiles,
         });

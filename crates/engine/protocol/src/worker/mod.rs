@@ -4,21 +4,24 @@ mod budget;
 mod interface;
 mod ledger;
 mod pacer;
+mod recorder;
 mod throttle;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use budget::Budget;
-pub use interface::{Assignment, Host, Notice, Rest, WorkerCut, WorkerOutput};
+pub use interface::{Assignment, Host, Notice, Rest, Stamp, WorkerCut, WorkerOutput};
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
+use recorder::Recorder;
 use throttle::Throttle;
 use tidewarp_balance::WorkerLoad;
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
 use tidewarp_model::{ModelSpec, Time, WorkerId};
+use tidewarp_telemetry::Activity;
 
 use crate::{Measurement, Poll};
 
@@ -42,6 +45,7 @@ pub struct Worker {
     is_watchful: bool,
     /// What it is waiting for, and since when.
     waiting: Option<(Hold, Duration)>,
+    recorder: Recorder,
     counters: Counters,
     /// The GVT at the last measurement, and the events undone since.
     measured_at: Time,
@@ -82,6 +86,7 @@ impl Worker {
             pacer: Pacer::new(&settings, gvt, spec.end),
             throttle: Throttle::new(&settings, &spec),
             budget: Budget::new(&settings, &scenario),
+            recorder: Recorder::new(machine_of_worker.len()),
             spec,
             machine_of_worker,
             sweep: None,
@@ -112,10 +117,10 @@ impl Worker {
         }
     }
 
-    pub fn handle_frame(&mut self, from: WorkerId, bytes: &[u8]) {
-        let mut result = self.take_in(from, bytes);
+    pub fn handle_frame(&mut self, from: WorkerId, bytes: &[u8], host: &mut impl Host) {
+        let mut result = self.take_in(from, bytes, host);
         while let Some(bytes) = self.ledger.take_waiting(from).filter(|_| result.is_ok()) {
-            result = self.take_in(from, &bytes);
+            result = self.take_in(from, &bytes, host);
         }
         if let Err(reason) = result {
             self.fail(format!("a frame from worker {from} {reason}"));
@@ -132,16 +137,23 @@ impl Worker {
         let buffered = host.buffered_bytes();
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
         let own_limit = (memory_limit, Hold::Memory).min((self.throttle.limit(self.pacer.gvt), Hold::Gvt));
+        let is_new = self.sweep.is_none();
         let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= own_limit.0) {
             Some(sweep) => sweep,
             None => match self.pacer.decide(&*self.kernel, &self.ledger, own_limit, began) {
                 Decision::Run(sweep) => sweep,
                 Decision::Wait { hold, until } => {
                     self.waiting = Some((hold, began));
+                    self.record_wait(host);
                     return until.map_or(Rest::UntilInput, Rest::Until);
                 }
             },
         };
+        if !self.recorder.is_working() {
+            self.recorder.begin_work(host.woken_at());
+        } else if is_new {
+            self.recorder.begin_work(host.stamp());
+        }
         let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
         let finished = if is_correction {
             self.kernel.correct(sweep, began + SLICE, &mut || host.now());
@@ -155,18 +167,30 @@ impl Worker {
         self.pacer.note_work(took, finished);
         if finished || (is_correction && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
+            self.recorder.clock = clock.min(self.spec.end);
+            self.ledger.now_us = self.recorder.common_time_us(began + took);
             self.ledger.flush(batches, clock, sweep, &mut self.outputs);
         }
         self.sweep = (!finished).then_some(sweep);
         Rest::None
     }
 
-    fn take_in(&mut self, from: WorkerId, bytes: &[u8]) -> Result<(), &'static str> {
+    fn take_in(&mut self, from: WorkerId, bytes: &[u8], host: &mut impl Host) -> Result<(), &'static str> {
+        let is_awaited = self.awaited() == Some(from);
         let Some(frame) = self.ledger.accept(from, bytes)? else { return Ok(()) };
+        if is_awaited {
+            self.recorder.note_release(frame.sent_us);
+        }
+        if !frame.tiles.is_empty() {
+            self.recording(Activity::Moving, host, |worker, _| worker.adopt_tiles(&frame))?;
+        }
+        self.kernel.receive(frame.events).map_err(|_| "has garbled events")
+    }
+
+    fn adopt_tiles(&mut self, frame: &Frame) -> Result<(), &'static str> {
         frame.tiles.iter().try_for_each(|tile| self.kernel.adopt(tile)).map_err(|_| "has a garbled tile")?;
-        self.kernel.receive(frame.events).map_err(|_| "has garbled events")?;
         // A sender that is a round ahead knows the owners better, and the next poll will settle the matter.
-        if !frame.tiles.is_empty() && frame.colour <= self.ledger.round() {
+        if frame.colour <= self.ledger.round() {
             self.ship_tiles();
         }
         Ok(())
@@ -174,11 +198,12 @@ impl Worker {
 
     fn answer(&mut self, poll: &Poll, host: &mut impl Host) {
         let began = host.now();
+        self.recorder.note_poll(Stamp { wall: began, ..host.woken_at() }, poll.sent_us);
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
         self.budget.trim(self.kernel.footprint(), began, host);
         if poll.cut.is_some() {
-            self.cut(poll.gvt, host);
+            self.recording(Activity::Saving, host, |worker, host| worker.cut(poll.gvt, host));
         }
         self.kernel.commit(poll.gvt);
         self.pacer.follow(poll);
@@ -192,7 +217,7 @@ impl Worker {
         let measured_at = host.now();
         poll.moves.iter().for_each(|shift| self.kernel.assign(shift.tile, shift.to));
         if !poll.moves.is_empty() || self.ledger.take_early_tiles() {
-            self.ship_tiles();
+            self.recording(Activity::Moving, host, |worker, _| worker.ship_tiles());
         }
         self.counters.migrating_ns += nanoseconds(host.now() - measured_at);
         self.count_activity();
@@ -244,6 +269,7 @@ impl Worker {
             clock: self.kernel.next_time().min(self.spec.end),
             memory_bytes: self.kernel.footprint().total as u64 + host.buffered_bytes(),
             rss_bytes,
+            spans: self.recorder.take_log(host.stamp()),
         }
     }
 
@@ -259,6 +285,26 @@ impl Worker {
             forwarded_messages: activity.forwarded_messages,
             ..Counters::default()
         };
+    }
+
+    fn record_wait(&mut self, host: &mut impl Host) {
+        let awaiting = |worker| Activity::AwaitingNeighbour { worker, sent_us: None };
+        let wait = self.awaited().map_or(Activity::AwaitingGvt, awaiting);
+        if self.recorder.activity() != wait {
+            self.recorder.begin(wait, host.stamp());
+        }
+    }
+
+    fn recording<H: Host, T>(
+        &mut self,
+        activity: Activity,
+        host: &mut H,
+        act: impl FnOnce(&mut Self, &mut H) -> T,
+    ) -> T {
+        self.recorder.begin(activity, host.stamp());
+        let result = act(self, host);
+        self.recorder.begin_work(host.stamp());
+        result
     }
 
     fn stop_waiting(&mut self, now: Duration) {

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use tidewarp_protocol::{OVERDUE_BATCH, is_batch_ready};
 
+use crate::os::clocks::machine_time;
 use crate::transport::shared::{Segment, Signal};
 
 #[derive(Clone, Copy)]
@@ -14,7 +14,7 @@ pub(crate) struct Batching<'a>(pub &'a Segment);
 impl Batching<'_> {
     pub(crate) fn note_posted(self, worker: usize) {
         self.0.has_posted(worker).store(1, SeqCst);
-        self.0.unrelayed_since().compare_exchange(0, now_ns(), SeqCst, SeqCst).ok();
+        self.0.unrelayed_since().compare_exchange(0, machine_time().as_nanos() as u64, SeqCst, SeqCst).ok();
     }
 
     pub(crate) fn wake_relay_if_ready(self) {
@@ -37,12 +37,6 @@ impl Batching<'_> {
 
     fn age(self) -> Option<Duration> {
         let since = Some(self.0.unrelayed_since().load(SeqCst)).filter(|&since| since != 0)?;
-        Some(Duration::from_nanos(now_ns().saturating_sub(since)))
+        Some(machine_time().saturating_sub(Duration::from_nanos(since)))
     }
-}
-
-/// The same in every process.
-fn now_ns() -> u64 {
-    let time = clock_gettime(ClockId::Monotonic);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }

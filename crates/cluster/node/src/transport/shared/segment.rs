@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use memmap2::{MmapOptions, MmapRaw};
@@ -12,6 +13,7 @@ use tidewarp_model::WorkerId;
 
 use super::bell::{Bell, Signal};
 use super::ring::{CONTROL_WORDS, Ring};
+use crate::os::clocks::machine_time;
 
 /// Each bell has a cache line to itself.
 const BELL_WORDS: usize = 16;
@@ -106,8 +108,16 @@ impl Segment {
             true if endpoint == self.layout.relay() => {
                 _ = rustix::io::write(&self.relay_waker, &1u64.to_ne_bytes())
             }
-            true => bell.wake(),
+            true => {
+                self.woken_at(endpoint).store(machine_time().as_micros() as u32, Relaxed);
+                bell.wake();
+            }
         }
+    }
+
+    /// The low bits of the machine's clock, in microseconds, when a worker was last woken.
+    pub(crate) fn woken_at(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 3]
     }
 
     /// Whether a worker has given the relay frames that it has not yet sent.
