@@ -64,6 +64,7 @@ def test_a_local_run_is_watched_through_a_failure(page, tmp_path):
         expect(page.locator("#state")).to_have_text("Running")
         expect(figure(page, "Published GVT")).not_to_have_text("07:00:00")
         expect(figure(page, "Time left")).to_have_text(re.compile(r"\d"))
+        expect(figure(page, "Held back by")).to_have_text(re.compile(r"127\.0\.0\.1:\d+"))
         assert len(colours(page.locator("#owner"))) == 3
         assert len(colours(page.locator("#load"))) > 5
         assert (

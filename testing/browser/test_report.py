@@ -182,6 +182,7 @@ def test_another_model_gets_the_story_of_its_run(page, tmp_path):
     show(page, tmp_path / "3")
     expect(page.locator("#traffic")).to_be_hidden()
     expect(figure(page, "Workers").locator("..")).to_have_text("Workers3baseline 2")
+    expect(card(page, "What held the run back")).to_contain_text("127.0.0.1")
     expect(card(page, "Results")).to_contain_text(
         json.loads((tmp_path / "3/summary.json").read_text())["event_digest"]
     )

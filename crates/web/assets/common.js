@@ -50,6 +50,16 @@ function freshContext(canvas) {
   return context;
 }
 
+/** Why a run can be held back, by the names that the engine gives. */
+const CAUSES = {
+  work: "work",
+  core: "waiting for a core",
+  saving: "saving",
+  moving: "moving",
+  network: "the network",
+  gvt: "GVT",
+};
+
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
 const format = {

@@ -22,6 +22,9 @@ pub enum Mark {
     ManifestSent,
     Published,
     Migration,
+    /// Where machines can form a grid: one poll moved most of the tiles, and a later one fewer.
+    NewGrid,
+    WallsMoved,
     /// The record said that the run had finished.
     Finish,
 
@@ -38,6 +41,8 @@ pub enum Mark {
     /// A frame came for a sleeping worker, and did not wake it.
     FrameLeftInInbox,
     FrameOvertook,
+    /// A worker left its core to siblings that were further behind.
+    GaveWay,
     /// A relay passed a frame on towards a third machine.
     SecondHop,
     /// It was given the frame before it knew where the other relays listen.

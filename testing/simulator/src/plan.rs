@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::{Metric, Placement, Planner};
+use tidewarp_balance::{Metric, Placement};
 use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_model::ModelSpec;
 
@@ -179,7 +179,7 @@ impl Plan {
         if seed.is_multiple_of(FULL_SIZE_EVERY) {
             return plan;
         }
-        if rng.one_in(100) {
+        if rng.one_in(50) {
             plan.crowd(rng);
         }
         if rng.one_in(4) {
@@ -217,6 +217,13 @@ impl Plan {
             plan.faults.insert(rng.below(plan.faults.len() + 1), planned);
         }
         plan
+    }
+
+    pub fn has_grid(&self) -> bool {
+        self.cluster.machines >= 9
+            && self.subject.truth.spec.lps >= 400
+            && self.settings.churn == 0.0
+            && self.subject.simulation.map().positions.is_some()
     }
 
     /// Neighbours in the list share one, and so do all the machines that join later.
@@ -277,16 +284,16 @@ impl Plan {
         Self { seed, subject, settings, cluster, faults, earlier_runs: 0, awaits_other_runs: true, zones: 0 }
     }
 
-    /// The default planner has ways of its own on a map, among many machines whose workers share cores.
+    /// Many machines on a map form a grid, and workers that share cores take turns.
     fn crowd(&mut self, rng: &mut Rng) {
-        (self.cluster.machines, self.cluster.cores) = (rng.within(8..=12) as usize, 1);
+        (self.cluster.machines, self.cluster.cores) = (rng.within(9..=13) as usize, 1);
         // The planner acts only once each worker has committed some tens of milliseconds of work, several times over.
         self.cluster.work_time = Duration::from_millis(5);
         self.subject = Subject::draw_map(rng);
         self.settings = Settings {
             workers: Some(2 * self.cluster.machines as u32),
-            planner: Planner::default(),
             balancer: Metric::Committed,
+            churn: 0.0,
             pacing: Pacing::Adaptive,
             step: None,
             ..self.settings.clone()
@@ -316,9 +323,8 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
     Settings {
         workers: (is_small && rng.one_in(3)).then(|| rng.within(1..=9) as u32),
         balancer: rng.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
-        planner: rng.pick(&[Planner::Walls, Planner::Diffusion]),
+        cell: rng.pick(&[None, Some(2)]),
         placement: rng.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
-        tuning: Default::default(),
         memory: TIGHT_MEMORY,
         copies: if cluster.machines > 2 && rng.one_in(4) { 3 } else { 2 },
         pacing: match rng.below(10) {

@@ -3,6 +3,7 @@
 mod bad_input;
 mod cluster;
 mod comparing;
+mod critical_path;
 mod equality;
 mod following;
 mod formats;

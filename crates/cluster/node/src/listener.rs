@@ -9,6 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::agent::{Lane, Links};
 use crate::http::Server;
+use crate::transport::net;
 use crate::transport::unauthenticated::{Admission, Unauthenticated};
 
 pub(crate) async fn accept_all(listener: TcpListener, links: Arc<Links>, server: Arc<Server>) {
@@ -40,6 +41,7 @@ async fn route(
     socket.peek(&mut first).await?;
     match Lane::announced_by(first[0]) {
         Some(lane) => {
+            net::retransmit_soon(&socket);
             socket.read_u8().await?;
             links.accept(lane, socket, admission.clone()).await
         }

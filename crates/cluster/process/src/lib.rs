@@ -2,8 +2,10 @@
 
 use std::fs::read_to_string;
 use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 
@@ -70,6 +72,20 @@ pub fn reuse_large_blocks(cores: usize) {
     ] {
         // SAFETY: it takes two integers, and holds the allocator's lock. A value that it refuses changes nothing.
         unsafe { libc::mallopt(setting, value) };
+    }
+}
+
+/// Lets TCP send a lost packet again after this long, and not only after its usual 200 ms. Linux knows the option from 6.15.
+#[expect(unsafe_code, reason = "there is no safe binding, and journal/critical-path.md has the gain")]
+pub fn set_least_retransmission_time(socket: BorrowedFd, time: Duration) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    const TCP_DELACK_MAX_US: libc::c_int = 46;
+    // An acknowledgement that is held back must not be taken for lost.
+    for (option, time) in [(TCP_RTO_MIN_US, time), (TCP_DELACK_MAX_US, time / 2)] {
+        let value = time.as_micros() as libc::c_int;
+        let (pointer, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the call only reads `size` bytes of `value`. A refusal changes nothing.
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, size) };
     }
 }
 

@@ -54,7 +54,9 @@ fn decode(bytes: Vec<u8>) -> Fallible<Vec<TimelineRow>> {
         let (batch, before) = (batch?, rows.len());
         rows.resize(before + batch.num_rows(), TimelineRow::default());
         for (index, name) in TIMELINE_COLUMNS.iter().enumerate() {
-            let column = batch.column_by_name(name).and_then(|column| column.as_primitive_opt::<Int64Type>());
+            // An earlier build wrote fewer columns.
+            let Some(column) = batch.column_by_name(name) else { continue };
+            let column = column.as_primitive_opt::<Int64Type>();
             let values = column.ok_or_else(|| format!("no integer column `{name}`"))?.values();
             rows[before..]
                 .iter_mut()

@@ -1,4 +1,4 @@
-//! Every placement and planner under the cost model: `cargo run --release -p tidewarp-balance --example cost_model`.
+//! Every placement and the balancer under the cost model: `cargo run --release -p tidewarp-balance --example cost_model`.
 //!
 //! A cell gives the run's seconds, then the tiles moved and a machine's neighbours.
 
@@ -6,21 +6,17 @@
 mod cost_model;
 
 use cost_model::{CostModel, LoadPattern};
-use tidewarp_settings::{Metric, Placement, Planner, Settings, Tuning};
+use tidewarp_settings::{Metric, Placement, Settings};
 
 fn policies() -> Vec<(&'static str, Settings)> {
     let usual = Settings::default;
     let fixed = |placement| Settings { placement, balancer: Metric::None, ..usual() };
-    let of_three = Tuning { cell: Some([3, 3]), ..Tuning::default() };
     vec![
         ("fixed compact", fixed(Placement::Compact)),
         ("fixed scatter", fixed(Placement::Scatter)),
-        ("fixed bricks", fixed(Placement::Bricks)),
-        ("diffusion", usual()),
-        ("diffusion, cells of 3", Settings { tuning: of_three, ..usual() }),
-        ("diffusion from scatter", Settings { placement: Placement::Scatter, ..usual() }),
-        ("diffusion from compact", Settings { placement: Placement::Compact, ..usual() }),
-        ("walls", Settings { planner: Planner::Walls, ..usual() }),
+        ("default", usual()),
+        ("with cells of 3", Settings { cell: Some(3), ..usual() }),
+        ("from compact", Settings { placement: Placement::Compact, ..usual() }),
     ]
 }
 
@@ -40,10 +36,7 @@ fn main() {
             ("the same, a tenth slowed", CostModel { slowed: true, ..unequal }),
         ];
         for (name, case) in cases {
-            let cell = |(_, settings): &(_, Settings)| {
-                let outcome = case.run(settings);
-                format!("{:.2} s, {}, {:.1}", outcome.seconds, outcome.moves, outcome.neighbours)
-            };
+            let cell = |(_, settings): &(_, Settings)| case.run(settings).summary();
             println!("| {place}: {name} | {} |", policies().iter().map(cell).collect::<Vec<_>>().join(" | "));
         }
     }

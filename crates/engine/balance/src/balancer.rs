@@ -2,29 +2,32 @@
 
 use std::sync::Arc;
 
-use tidewarp_model::{TileGeometry, TileId, WorkerId};
+use tidewarp_model::{TileGeometry, TileId, Time, WorkerId};
 use tidewarp_settings::Settings;
 
-use crate::measure::capacity::{Capacity, CapacityMeter, Yardstick};
+use crate::measure::capacity::{Capacity, CapacityMeter, SpeedTest};
 use crate::measure::demand::DemandMeter;
 use crate::measure::noise::Noise;
-use crate::placement::deal;
-use crate::placement::graph::{Knowledge, TileGraph};
+use crate::placement::graph::TileGraph;
 use crate::placement::topology::Topology;
-use crate::placement::torus::{Bond, Torus};
 use crate::planner::draft::{Draft, Limits};
+use crate::planner::grid::{GridPlanner, Outlook};
 use crate::planner::links::Links;
-use crate::planner::walls::Ring;
 use crate::planner::{diffusion, memory, workers};
-use crate::{Metric, Move, NoRoom, Planner, Tuning, WorkerLoad};
+use crate::{Metric, Move, NoRoom, WorkerLoad};
 
 /// A period lasts until some worker has done this much work that counts, or less if workers share cores. While
 /// GVT creeps, single reports hold a few bursts and nothing else, and moves would only slow it further.
 const PERIOD_NS: f64 = 50e6;
-/// With fewer machines, a hot spot is never many hops from room, and a compact start needs no fresh deal.
-const FEWEST_MACHINES_TO_DEAL: usize = 8;
-/// A fresh deal is spread over this many periods at least.
-const DEALING_PERIODS: usize = 3;
+/// Diffusion leaves an overload alone if it is under the least tolerance plus a multiple of the noise, but never one that
+/// is over the greatest.
+const LEAST_TOLERANCE: f64 = 0.05;
+const TOLERANCE_FOR_NOISE: f64 = 4.0;
+const GREATEST_TOLERANCE: f64 = 0.25;
+/// The most that a worker spends on diffusion's moves, as a part of its time. It bounds the dip that they cause.
+const MOVING_SHARE: f64 = 0.3;
+/// A smoothed estimate is out by about this many times its usual change in a period.
+const ERROR_FOR_NOISE: f64 = 2.0;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
 #[derive(Clone)]
@@ -39,18 +42,14 @@ pub struct Balancer {
     last_estimates: Option<Arc<Estimates>>,
     machine_noise: Noise,
     worker_noise: Noise,
-    stage: Stage,
+    planner: Planner,
 }
 
-/// How load is being shared between machines.
+/// How load is shared between machines.
 #[derive(Clone)]
-enum Stage {
-    /// The start was compact, and no machine has been overloaded yet. These would be the owners in a torus.
-    Compact(Vec<WorkerId>),
-    /// Tiles are on their way to those owners, a part in each period.
-    Dealing(Vec<WorkerId>),
-    Diffusing(Links),
-    Sliding(Ring),
+enum Planner {
+    Grid(GridPlanner),
+    Diffusion(Links),
 }
 
 /// Sums over the reports since the last plan.
@@ -80,31 +79,36 @@ impl Balancer {
         settings: &Settings,
     ) -> Self {
         let (graph, topology) = (TileGraph::new(map), Topology::new(workers_per_machine));
-        let yardstick =
-            if graph.knowledge == Knowledge::Map { Yardstick::Events } else { Yardstick::TimedLoop };
+        let speed_test = if graph.has_map() { SpeedTest::Events } else { SpeedTest::TimedLoop };
+        let diffusion = || Planner::Diffusion(Links::allowed(&graph, &topology, owners));
         Self {
             settings: settings.clone(),
             demand: DemandMeter::new(graph.tiles(), settings.balancer),
-            capacity: CapacityMeter::new(&topology, yardstick),
+            capacity: CapacityMeter::new(&topology, speed_test),
             bytes: vec![0; graph.tiles()],
             period: Period::new(&topology),
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            stage: Stage::first(&graph, &topology, owners, settings),
+            planner: GridPlanner::new(&graph, &topology, settings.cell).map_or_else(diffusion, Planner::Grid),
             graph: Arc::new(graph),
             topology,
         }
     }
 
-    /// Takes a report from every worker, and gives the moves worth making.
-    pub fn plan(&mut self, owners: &[WorkerId], loads: &[WorkerLoad]) -> Result<Vec<Move>, NoRoom> {
+    /// Takes a report from every worker, in order, and the virtual time that is left. Gives the moves worth making.
+    pub fn plan(
+        &mut self,
+        owners: &[WorkerId],
+        loads: &[WorkerLoad],
+        left: Time,
+    ) -> Result<Vec<Move>, NoRoom> {
         for tile in loads.iter().flat_map(|load| &load.tiles) {
             self.bytes[tile.tile as usize] = tile.bytes;
         }
         let mut planned = owners.to_vec();
         if self.settings.balancer != Metric::None && self.measure(loads) {
-            planned = self.end_period(planned);
+            planned = self.end_period(planned, left);
         }
         let equal = Capacity::of_workers(&self.topology, &vec![1.0; self.topology.workers()]);
         let limits = Limits { bytes: &self.bytes, ..Limits::none(&self.topology) };
@@ -117,7 +121,7 @@ impl Balancer {
 
     /// Says whether the period is over.
     fn measure(&mut self, loads: &[WorkerLoad]) -> bool {
-        let speeds = self.capacity.absorb(&self.topology, loads, &self.settings.tuning);
+        let speeds = self.capacity.absorb(&self.topology, loads);
         for load in loads {
             let worker = load.worker as usize;
             self.period.work_ns[worker] += self.demand.absorb(load, speeds[self.topology.machine_of[worker]]);
@@ -128,12 +132,12 @@ impl Balancer {
         self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= enough)
     }
 
-    fn end_period(&mut self, owners: Vec<WorkerId>) -> Vec<WorkerId> {
-        let (graph, topology, tuning) = (&*self.graph, &self.topology, &self.settings.tuning);
+    fn end_period(&mut self, owners: Vec<WorkerId>, left: Time) -> Vec<WorkerId> {
+        let (graph, topology) = (&*self.graph, &self.topology);
         let period = std::mem::replace(&mut self.period, Period::new(topology));
         let estimates = Arc::new(Estimates {
-            demand: self.demand.end_period(period.virtual_span, tuning),
-            capacity: self.capacity.end_period(topology, tuning),
+            demand: self.demand.end_period(period.virtual_span),
+            capacity: self.capacity.end_period(topology),
         });
         let Some(last) = self.last_estimates.replace(estimates.clone()) else { return owners };
         let [before, mut draft] = [&last, &estimates].map(|estimates| {
@@ -141,80 +145,46 @@ impl Balancer {
             let limits = Limits { bytes: &self.bytes, most_bytes, ..Limits::none(topology) };
             Draft::new(graph, topology, owners.clone(), &estimates.demand, &estimates.capacity, limits)
         });
-        let tolerance =
-            |noise: f64| (tuning.least_tolerance + tuning.noise_tolerance * noise).min(tuning.most_tolerance);
-        let (machine_times, worker_times) = (draft.machine_times(), draft.worker_times());
-        let for_machines = tolerance(self.machine_noise.observe(&before.machine_times(), &machine_times));
-        let for_workers = tolerance(self.worker_noise.observe(&before.worker_times(), &worker_times));
-
-        // Moves may take no more time than the overload that they are to mend is costing.
-        let slowest = machine_times.iter().copied().fold(0.0, f64::max) / draft.ideal_time();
-        let slowest_worker = worker_times.iter().copied().fold(0.0, f64::max) / draft.ideal_time();
-        let overload = slowest.max(slowest_worker * (1.0 + tuning.fixed_cost)) - 1.0;
-        let share = if matches!(self.stage, Stage::Dealing(_)) { 1.0 } else { overload.max(0.0) };
-        let wall_ns = period.wall_ns.max(PERIOD_NS) * self.capacity.cores_each(topology);
-        draft.limits.moving_ns.fill(share.min(tuning.moving_share) * wall_ns);
-
-        if self.stage.share_out(&mut draft, slowest - 1.0, for_machines, tuning) {
-            workers::even_out(&mut draft, for_workers);
+        let machine_noise = self.machine_noise.observe(&before.machine_times(), &draft.machine_times());
+        let period_ns = period.wall_ns.max(PERIOD_NS);
+        match &mut self.planner {
+            Planner::Grid(planner) => {
+                let left_ns = period_ns * left as f64 / period.virtual_span;
+                let outlook = Outlook {
+                    period_ns,
+                    left_ns,
+                    trial: self.settings.trial[4] > 0.0
+                        && self.capacity.cores_each(topology) > 0.0
+                        && left > 19_500_000,
+                    error: ERROR_FOR_NOISE * machine_noise,
+                };
+                planner.plan(&before, &draft, outlook).unwrap_or(owners)
+            }
+            Planner::Diffusion(links) => {
+                let worker_noise = self.worker_noise.observe(&before.worker_times(), &draft.worker_times());
+                let time_each_ns = period_ns * self.capacity.cores_each(topology);
+                diffuse(&mut draft, links, [machine_noise, worker_noise], time_each_ns);
+                draft.owners
+            }
         }
-        draft.owners
     }
 }
 
-impl Stage {
-    fn first(graph: &TileGraph, topology: &Topology, owners: &[WorkerId], settings: &Settings) -> Self {
-        let tuning = &settings.tuning;
-        if settings.planner == Planner::Walls {
-            return Self::Sliding(Ring::new(graph, &Torus::new(graph, topology, Bond::Offset, tuning)));
-        }
-        let crossings = |owners: &[WorkerId]| {
-            let machine = |tile: usize| topology.machine_of[owners[tile] as usize];
-            let of_tile = |tile| graph.beside(tile).filter(|&other| machine(other) != machine(tile)).count();
-            (0..graph.tiles()).map(of_tile).sum::<usize>()
-        };
-        let may_deal =
-            graph.knowledge == Knowledge::Map && topology.machines.len() >= FEWEST_MACHINES_TO_DEAL;
-        match may_deal.then(|| deal(graph, topology, Some(Bond::Offset), tuning)) {
-            Some(torus) if 2 * crossings(owners) < crossings(&torus) => Self::Compact(torus),
-            _ => Self::Diffusing(Links::between(graph, topology, owners)),
-        }
-    }
+/// Evens out the machines, and then the workers of each.
+fn diffuse(draft: &mut Draft, links: &mut Links, noises: [f64; 2], time_each_ns: f64) {
+    let [for_machines, for_workers] =
+        noises.map(|noise| (LEAST_TOLERANCE + TOLERANCE_FOR_NOISE * noise).min(GREATEST_TOLERANCE));
+    // Moves may take no more time than the overload that they are to mend is costing.
+    let worker_times = draft.worker_times().into_iter().map(|time| time * (1.0 + draft.capacity.fixed_cost));
+    let slowest = draft.machine_times().into_iter().chain(worker_times).fold(0.0, f64::max);
+    let overload = slowest / draft.ideal_time() - 1.0;
+    draft.limits.moving_ns.fill(overload.clamp(0.0, MOVING_SHARE) * time_each_ns);
 
-    /// Moves tiles between machines. Says whether they are now settled enough for workers to be evened out.
-    fn share_out(&mut self, draft: &mut Draft, overload: f64, tolerance: f64, tuning: &Tuning) -> bool {
-        // If no overloaded machine is short of time then the run is waiting for messages, and moves would add some.
-        let limit = draft.ideal_time() * (1.0 + tolerance);
-        let mut machines = draft.machine_times().into_iter().zip(&draft.capacity.is_saturated);
-        let is_held_up = machines.any(|(time, &is_saturated)| time > limit && is_saturated);
-        match self {
-            Self::Compact(_) | Self::Diffusing(_) | Self::Sliding(_) if !is_held_up => {}
-            Self::Compact(_) if overload <= tuning.most_tolerance => {}
-            Self::Compact(torus) => {
-                *self = Self::Dealing(std::mem::take(torus));
-                return self.share_out(draft, overload, tolerance, tuning);
-            }
-            Self::Dealing(torus) => {
-                let before = draft.owners.clone();
-                // Every worker gives up a part at once, so that all share the work of moving.
-                let most_each = torus.len().div_ceil(DEALING_PERIODS * draft.topology.workers()) + 1;
-                let mut quotas = vec![most_each; draft.topology.workers()];
-                for (tile, &owner) in torus.iter().enumerate() {
-                    let quota = &mut quotas[draft.owner(tile)];
-                    if before[tile] != owner && *quota > 0 && draft.may_give(tile, owner as usize) {
-                        *quota -= 1;
-                        draft.give(tile, owner as usize);
-                    }
-                }
-                // Tiles for which there is no memory stay where they are.
-                if draft.owners == *torus || draft.owners == before {
-                    *self = Self::Diffusing(Links::between(draft.graph, draft.topology, &draft.owners));
-                }
-                return false;
-            }
-            Self::Diffusing(links) => diffusion::spread(draft, links, tolerance, tuning.linking_overload),
-            Self::Sliding(ring) => ring.slide_walls(draft),
-        }
-        true
+    // If no overloaded machine is short of time then the run is waiting for messages, and moves would add some.
+    let limit = draft.ideal_time() * (1.0 + for_machines);
+    let mut machines = draft.machine_times().into_iter().zip(&draft.capacity.is_saturated);
+    if machines.any(|(time, &is_saturated)| time > limit && is_saturated) {
+        diffusion::spread(draft, links, for_machines, diffusion::LINKING_OVERLOAD);
     }
+    workers::even_out(draft, for_workers);
 }

@@ -3,7 +3,7 @@
 //!
 //! [`place`] deals the tiles out, and [`inherit`] mends the result when workers come or go. During a run
 //! a [`Balancer`] estimates each tile's *demand* and each machine's *capacity* apart from each other, and
-//! a [`Planner`] lowers the largest demand / capacity. `docs/reference/balancing.md` gives the reasons.
+//! a planner lowers the largest demand / capacity. `docs/reference/balancing.md` gives the reasons.
 
 mod balancer;
 mod measure;
@@ -15,7 +15,7 @@ pub use measure::load::{HostSample, WorkerLoad};
 pub use placement::{inherit, place};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{TileId, WorkerId};
-pub use tidewarp_settings::{Metric, Placement, Planner, Tuning};
+pub use tidewarp_settings::{Metric, Placement};
 
 /// An order to hand a tile to another worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,5 +29,5 @@ pub const WORKER_GREETING: Format = Format::new("worker-greeting", 2..=2);
 pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 1..=1);
 
 pub const SUBMISSION: Format = Format::new("submission", 1..=1);
-pub const TIMELINE: Format = Format::new("timeline", 1..=1);
+pub const TIMELINE: Format = Format::new("timeline", 2..=2);
 pub const TRACE: Format = Format::new("trace", 1..=1);

@@ -46,7 +46,9 @@ pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow, Trace};
 pub use timing::{LONGEST_TRIAL, MACHINE_SILENCE, MEMBER_SILENCE, TRIAL};
-pub use worker::{Assignment, Frame, Host, Notice, Rest, Stamp, Worker, WorkerCut, WorkerOutput};
+pub use worker::{
+    Assignment, Frame, Host, Notice, Rest, Stamp, Worker, WorkerCut, WorkerOutput, is_contended, last_turn,
+};
 
 /// The bytes of anything that goes on a wire.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -39,6 +39,8 @@ pub struct Report {
     pub round: u64,
     /// The earliest time among events that are waiting, unsent or held.
     pub earliest: Time,
+    /// The greatest horizon that any worker has run to.
+    pub furthest: Time,
     /// Frames of the previous round's colour, and the earliest time that any of them holds GVT to.
     pub sent: u64,
     pub earliest_sent: Time,
@@ -72,6 +74,7 @@ impl Report {
         Self {
             round,
             earliest: Time::MAX,
+            furthest: 0,
             sent: 0,
             earliest_sent: Time::MAX,
             received: Vec::new(),
@@ -95,6 +98,7 @@ impl Report {
 impl AddAssign for Report {
     fn add_assign(&mut self, other: Self) {
         self.earliest = self.earliest.min(other.earliest);
+        self.furthest = self.furthest.max(other.furthest);
         self.sent += other.sent;
         self.earliest_sent = self.earliest_sent.min(other.earliest_sent);
         other.received.into_iter().for_each(|(colour, frames)| self.count_received(colour, frames));

@@ -114,13 +114,7 @@ fn check_report(report: &Report) -> Verdict {
             bits | work | tile.bytes
         });
         let host = load.host;
-        of_tiles
-            | events_undone
-            | host.wall_ns
-            | host.cpu_ns
-            | host.agent_ns
-            | host.machine_stolen_ns
-            | host.run_queue_ns
+        of_tiles | events_undone | host.wall_ns | host.cpu_ns | host.busy_ns
     };
     require(report.laggard.is_none_or(|it| it.margin <= LONGEST_WORKER_TIMEOUT), "a delay is too long")?;
     let frames = report.received.iter().map(|&(_, frames)| frames).chain([report.sent]);

@@ -4,7 +4,7 @@ mod balancing;
 
 use std::time::Duration;
 
-pub use balancing::{Metric, Placement, Planner, Tuning};
+pub use balancing::{Metric, Placement};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
@@ -18,9 +18,9 @@ pub struct Settings {
     /// The run waits in the queue while this many others of about its size are running.
     pub runs_at_once: u32,
     pub balancer: Metric,
-    pub planner: Planner,
     pub placement: Placement,
-    pub tuning: Tuning,
+    /// The side of a machine's cell, in tiles. With `None` the pattern of machines repeats about ten times across the map.
+    pub cell: Option<u32>,
     /// Each worker's budget in bytes.
     pub memory: u64,
     /// Machines that hold each piece.
@@ -42,6 +42,7 @@ pub struct Settings {
     pub churn_interval: Duration,
     /// Whether the coordinator keeps every worker's spans.
     pub trace: bool,
+    pub trial: [f64; 8],
 }
 
 impl Default for Settings {
@@ -51,9 +52,8 @@ impl Default for Settings {
             machines: None,
             runs_at_once: 2,
             balancer: Metric::Committed,
-            planner: Planner::default(),
             placement: Placement::Auto,
-            tuning: Tuning::default(),
+            cell: None,
             memory: 512 << 20,
             copies: 2,
             pacing: Pacing::Adaptive,
@@ -65,6 +65,7 @@ impl Default for Settings {
             churn: 0.0,
             churn_interval: Duration::from_secs(2),
             trace: false,
+            trial: [0.0; 8],
         }
     }
 }
@@ -89,7 +90,7 @@ impl Settings {
             (self.lead >= 1, "lead must be at least 1"),
             (durations.iter().all(|&duration| duration <= day), "no interval or timeout may pass a day"),
             ((0.0..=1.0).contains(&self.churn), "churn must be 0 to 1"),
-            (self.tuning.is_sound(), "a number of the tuning is out of range"),
+            (self.cell.is_none_or(|side| (1..=1000).contains(&side)), "a cell must be 1 to 1000 tiles wide"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }

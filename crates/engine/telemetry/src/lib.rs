@@ -7,7 +7,7 @@ mod trace;
 
 pub use critical_path::{Leg, critical_path};
 use serde::{Deserialize, Serialize};
-pub use spans::{Activity, Span, SpanLog};
+pub use spans::{Activity, Span, SpanLog, share_within_cores};
 use tidewarp_checkpoint::{Address, Cause, RunId, Statistics};
 use tidewarp_model::{Time, WorkerId};
 pub use timeline::{TIMELINE_COLUMNS, TimelineRow};

@@ -42,3 +42,18 @@ impl SpanLog {
         })
     }
 }
+
+/// The part of these workers' working time that is left if, at each moment, no more of them count than there are cores.
+pub fn share_within_cores<'a>(logs: impl Iterator<Item = &'a SpanLog>, cores: u32) -> f64 {
+    let working =
+        logs.flat_map(SpanLog::timed).filter(|(.., activity)| matches!(activity, Activity::Working { .. }));
+    let mut changes: Vec<(u64, i64)> = working.flat_map(|(start, end, _)| [(start, 1), (end, -1)]).collect();
+    changes.sort_unstable();
+    let (mut workers, mut all, mut within) = (0, 0.0, 0.0);
+    for pair in changes.windows(2) {
+        workers += pair[0].1;
+        let time = (pair[1].0 - pair[0].0) as f64;
+        (all, within) = (all + time * workers as f64, within + time * workers.min(cores.into()) as f64);
+    }
+    if all > 0.0 { within / all } else { 1.0 }
+}

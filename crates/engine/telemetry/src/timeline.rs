@@ -32,6 +32,8 @@ timeline_row! {
     events_committed,
     events_undone,
     committed_ns,
+    /// Its part of the time for which the machine's cores had work to do, whether or not the workers got them.
+    busy_ns,
     /// The virtual time that the worker had reached.
     clock,
     /// What counts against its budget.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
 use tidewarp_checkpoint::{Pacing, Settings};
-use tidewarp_settings::{Metric, Placement, Planner, Tuning};
+use tidewarp_settings::{Metric, Placement};
 
 use super::duration;
 use crate::exit::Exit;
@@ -35,9 +35,6 @@ pub struct EngineOptions {
     /// What the balancer evens out [default: committed]
     #[arg(long, value_parser = one_of::<Metric>())]
     balancer: Option<Metric>,
-    /// How the balancer chooses its moves [default: diffusion]
-    #[arg(long, value_parser = one_of::<Planner>())]
-    planner: Option<Planner>,
     /// The starting placement [default: auto]
     #[arg(long, value_parser = one_of::<Placement>())]
     placement: Option<Placement>,
@@ -59,6 +56,8 @@ pub struct EngineOptions {
     /// Writes every worker's steps, and the critical path, to trace.json, which Perfetto opens
     #[arg(long)]
     trace: bool,
+    #[arg(long, value_delimiter = ',')]
+    trial: Vec<f64>,
     /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
     #[arg(long, value_parser = pacing())]
     pacing: Option<Pacing>,
@@ -74,9 +73,9 @@ pub struct EngineOptions {
     /// For experiments: the least time between two such moves
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     churn_interval: Option<Duration>,
-    /// For experiments: numbers for placement and balancing, such as cell=[3,2],fixed_cost=0.3
-    #[arg(long, value_name = "KEY=VALUE,...", value_parser = tuning)]
-    tuning: Option<Tuning>,
+    /// For experiments: the side of a machine's cell on the map, in tiles
+    #[arg(long, value_name = "TILES")]
+    cell: Option<u32>,
 }
 
 impl EngineOptions {
@@ -86,9 +85,8 @@ impl EngineOptions {
             machines: base.machines,
             runs_at_once: self.runs_at_once.unwrap_or(base.runs_at_once),
             balancer: self.balancer.unwrap_or(base.balancer),
-            planner: self.planner.unwrap_or(base.planner),
             placement: self.placement.unwrap_or(base.placement),
-            tuning: self.tuning.unwrap_or(base.tuning),
+            cell: self.cell.or(base.cell),
             memory: self.memory.map_or(base.memory, |size| size.as_u64()),
             copies: self.copies.unwrap_or(base.copies),
             checkpoint_interval: self.checkpoint_interval.or(base.checkpoint_interval),
@@ -100,6 +98,7 @@ impl EngineOptions {
             churn: self.churn.unwrap_or(base.churn),
             churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
             trace: self.trace,
+            trial: std::array::from_fn(|index| self.trial.get(index).copied().unwrap_or(0.0)),
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         Ok(settings)
@@ -141,10 +140,6 @@ where
     T: VariantNames + FromStr<Err = strum::ParseError> + Clone + Send + Sync + 'static,
 {
     PossibleValuesParser::new(T::VARIANTS).try_map(|name| name.parse::<T>())
-}
-
-fn tuning(keys: &str) -> Result<Tuning, toml::de::Error> {
-    serde::Deserialize::deserialize(toml::de::ValueDeserializer::parse(&format!("{{{keys}}}"))?)
 }
 
 fn pacing() -> impl TypedValueParser<Value = Pacing> {

@@ -96,6 +96,11 @@ class Dashboard {
       ),
       figure("Published GVT", status.catching_up ? "catching up" : time(status.published_gvt), `${format.short(rows)} rows saved`),
     ];
+    if (overview?.holder && status.state === "running") {
+      const { machine, cause, share } = overview.holder;
+      figures.push(figure("Held back by", machine, `${CAUSES[cause]}, ${format.percent(share)} of the time`));
+      figures.at(-1).classList.add("long");
+    }
     byId("figures").replaceChildren(...figures, ...(overview ? this.engineFigures(overview, pace) : []));
     if (!overview) return;
     this.showIncidents(overview);

@@ -71,6 +71,21 @@ function showEngineCharts(runs) {
   machinesChart(card(byId("engine"), "Committed against undone work", note), String)(engine.machines);
 }
 
+function showCriticalPath([{ summary }]) {
+  const { causes_us, machines } = summary?.statistics?.critical_path ?? {};
+  if (!machines?.length) return;
+  const causes = Object.keys(CAUSES).filter((cause) => causes_us[cause]);
+  const seconds = (us) => element("td", us ? (us / 1e6).toFixed(2) : "");
+  const line = (name, times) =>
+    element("tr", element("td", name), seconds(sum(Object.values(times))), ...causes.map((cause) => seconds(times[cause])));
+  const headings = ["machine", "in all", ...causes.map((cause) => CAUSES[cause])].map((text) => element("th", text));
+  const lines = [line("all machines", causes_us), ...machines.map((holdup) => line(holdup.machine, holdup.causes_us))];
+  const note = "Seconds of the critical path, by cause, and on the machines that had most of it";
+  const holder = card(byId("engine"), "What held the run back", note);
+  holder.classList.add("whole-row");
+  holder.append(element("div.scroll", element("table", element("tr", ...headings), ...lines)));
+}
+
 function showResults(runs) {
   const [{ summary }, baseline] = runs;
   if (!summary) return;

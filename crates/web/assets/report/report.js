@@ -34,3 +34,4 @@ byId("engine-title").hidden = !hasSection || !runs[0].summary;
 showEngineFigures(runs);
 showEngineCharts(runs);
 showResults(runs);
+showCriticalPath(runs);

@@ -47,9 +47,9 @@ impl Subject {
         }
     }
 
-    /// One whose tiles lie in many rows and columns.
+    /// One whose tiles lie in enough rows and columns for a grid of a dozen machines.
     pub(crate) fn draw_map(rng: &mut Rng) -> Self {
-        traffic(rng, 64..=144)
+        traffic(rng, 400..=700)
     }
 
     pub(crate) fn draw(rng: &mut Rng, workers: u64) -> Self {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::EpochId;
-use tidewarp_model::WorkerId;
+use tidewarp_model::{Time, WorkerId};
 use tidewarp_protocol::{
     AgentInput, Assignment, Frame, Host, Notice, Origin, Packet, Poll, Rest, Stamp, Usage, Worker,
-    WorkerOutput, encode,
+    WorkerOutput, encode, last_turn,
 };
 
 use super::machine::{Life, MachineId};
@@ -51,12 +51,16 @@ pub struct WorkerProcess {
     round: u64,
     clock: Clock,
     work_at: Duration,
+    gives_way: bool,
 }
 
 /// A worker's view of time, which runs ahead of the world's while the worker is busy.
 struct Clock {
     now: Duration,
     woken_at: Stamp,
+    position: Time,
+    /// As its siblings stood when it was called.
+    last_turn: Time,
     work_time: Duration,
     cores: u32,
     sampled_at: Duration,
@@ -102,6 +106,11 @@ impl Host for Clock {
 
     fn woken_at(&mut self) -> Stamp {
         self.woken_at
+    }
+
+    fn take_turn(&mut self, position: Time) -> bool {
+        self.position = position;
+        position <= self.last_turn
     }
 
     fn sample(&mut self) -> HostSample {
@@ -181,6 +190,8 @@ impl World<'_> {
             clock: Clock {
                 now,
                 woken_at: Stamp::default(),
+                position: 0,
+                last_turn: Time::MAX,
                 work_time: machine.work_time,
                 cores: self.plan.cluster.cores,
                 sampled_at: now,
@@ -188,6 +199,7 @@ impl World<'_> {
                 busy_in_all: Duration::ZERO,
             },
             work_at: Duration::MAX,
+            gives_way: false,
         });
         self.drive(pid, |_, _| Rest::None);
         if self.now < self.machines[agent.machine].workers_crash_until {
@@ -225,12 +237,21 @@ impl World<'_> {
         for (slot, pid) in pids.into_iter().enumerate() {
             if slot == 0 {
                 self.check_gvt(epoch, &poll);
+                self.mark_plan(&poll);
                 poll = self.with_scripted_moves(epoch, &poll);
             }
             let due = self.now + self.latency(machine, machine);
             if self.workers.orders.push(pid, due, self.network.carry(poll.clone())) {
                 self.calendar.add(due, Event::Orders(pid));
             }
+        }
+    }
+
+    fn mark_plan(&mut self, poll: &Poll) {
+        if poll.moves.len() > self.plan.subject.truth.spec.tiles() as usize / 2 && self.plan.has_grid() {
+            self.mark(Mark::NewGrid);
+        } else if !poll.moves.is_empty() && self.story.marks.contains_key(&Mark::NewGrid) {
+            self.mark(Mark::WallsMoved);
         }
     }
 
@@ -296,10 +317,13 @@ impl World<'_> {
     }
 
     fn admit_frame(&mut self, pid: Pid, origin: Origin, frame: Vec<u8>) {
-        let WorkerProcess { state: Some(worker), inbox, last_frames, .. } = &mut self.workers[pid] else {
+        let WorkerProcess { state: Some(worker), id, inbox, last_frames, gives_way, .. } =
+            &mut self.workers[pid]
+        else {
             return;
         };
-        let (sequence, wakes) = (open(&frame).sequence, origin.wakes(worker.awaited()));
+        let (sequence, wakes) =
+            (open(&frame).sequence, origin.wakes(gives_way.then_some(*id).or(worker.awaited())));
         let was_overtaken = last_frames.insert(origin.from, sequence) > Some(sequence);
         inbox.push((origin.from, frame));
         self.mark_times(Mark::FrameOvertook, was_overtaken.into());
@@ -329,8 +353,37 @@ impl World<'_> {
         if self.workers[pid].work_at <= self.now {
             self.read_inbox(pid);
             self.workers[pid].work_at = Duration::MAX;
-            self.drive(pid, |worker, clock| worker.work(clock));
+            let mut gives_way = false;
+            self.workers[pid].clock.last_turn = self.last_turn_beside(pid);
+            self.drive(pid, |worker, clock| {
+                let rest = worker.work(clock);
+                (gives_way, clock.position) = (rest == Rest::UntilTurn, worker.position());
+                rest
+            });
+            self.workers[pid].gives_way = gives_way;
+            self.mark_times(Mark::GaveWay, gives_way.into());
+            self.pass_on_turn(pid);
             self.wake_relay_if_ready(self.workers[pid].relay);
+        }
+    }
+
+    fn last_turn_beside(&self, pid: Pid) -> Time {
+        let siblings = self.workers_on(self.workers[pid].machine, Some(self.workers[pid].epoch));
+        let others = siblings.into_iter().filter(|&other| other != pid).map(|other| &self.workers[other]);
+        let ready = others.filter(|other| other.gives_way || !other.is_asleep());
+        last_turn(
+            &mut Vec::from_iter(ready.map(|other| other.clock.position)),
+            self.plan.cluster.cores as usize,
+        )
+    }
+
+    fn pass_on_turn(&mut self, pid: Pid) {
+        for other in self.workers_on(self.workers[pid].machine, Some(self.workers[pid].epoch)) {
+            if self.workers[other].gives_way
+                && self.workers[other].clock.position <= self.last_turn_beside(other)
+            {
+                self.drive(other, |_, _| Rest::None);
+            }
         }
     }
 
@@ -346,7 +399,7 @@ impl World<'_> {
         let due = match call(worker, clock) {
             Rest::None => clock.now,
             Rest::Until(time) => clock.now.max(time),
-            Rest::UntilInput => Duration::MAX,
+            Rest::UntilInput | Rest::UntilTurn => Duration::MAX,
         };
         if due < *work_at {
             *work_at = due;

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::hint::black_box;
-use std::os::unix::process::parent_id;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -16,7 +15,6 @@ use super::clocks::thread_cpu_time;
 const TICK_NS: u64 = 10_000_000;
 /// Columns of `/proc/stat`. A core is idle with or without a disk to wait for.
 const IDLE: &[usize] = &[3, 4];
-const STOLEN: &[usize] = &[7];
 
 /// Samples the thread that made it, and must stay on that thread.
 pub struct HostSampler {
@@ -36,14 +34,11 @@ impl HostSampler {
 
     /// The amounts since the previous sample. What the system does not tell counts as nothing.
     pub fn sample(&mut self) -> HostSample {
-        let (machine, agent) = (read("/proc/stat"), read(&format!("/proc/{}/stat", parent_id())));
         let now = HostSample {
             wall_ns: self.started.elapsed().as_nanos() as u64,
             cpu_ns: thread_cpu_ns(),
-            agent_ns: process_ticks(&agent).unwrap_or(0) * TICK_NS,
-            run_queue_ns: number(&read("/proc/thread-self/schedstat"), 1).unwrap_or(0),
-            machine_idle_ns: core_ticks(&machine, &self.cores, IDLE) * TICK_NS,
-            machine_stolen_ns: core_ticks(&machine, &self.cores, STOLEN) * TICK_NS,
+            busy_ns: 0,
+            machine_idle_ns: idle_ticks(&read("/proc/stat"), &self.cores) * TICK_NS,
             cores: self.cores.count(),
             speed: speed(),
         };
@@ -51,9 +46,6 @@ impl HostSampler {
         HostSample {
             wall_ns: now.wall_ns - before.wall_ns,
             cpu_ns: now.cpu_ns - before.cpu_ns,
-            agent_ns: now.agent_ns.saturating_sub(before.agent_ns),
-            machine_stolen_ns: now.machine_stolen_ns.saturating_sub(before.machine_stolen_ns),
-            run_queue_ns: now.run_queue_ns.saturating_sub(before.run_queue_ns),
             machine_idle_ns: now.machine_idle_ns.saturating_sub(before.machine_idle_ns),
             ..now
         }
@@ -80,19 +72,12 @@ pub(crate) fn thread_cpu_ns() -> u64 {
     thread_cpu_time().as_nanos() as u64
 }
 
-/// The time of all a process's threads, in its own code and in the system's.
-fn process_ticks(stat: &str) -> Option<u64> {
-    // Its name comes first, in brackets, and may hold anything.
-    let fields = stat.rsplit_once(')')?.1;
-    Some(number(fields, 11)? + number(fields, 12)?)
-}
-
-/// Some columns of `/proc/stat`, summed over some cores.
-fn core_ticks(stat: &str, cores: &CpuSet, columns: &[usize]) -> u64 {
+/// From `/proc/stat`, summed over some cores.
+fn idle_ticks(stat: &str, cores: &CpuSet) -> u64 {
     let of_core = |line: &str| {
         let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
         core.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
-        columns.iter().map(|&column| number(times, column)).sum::<Option<u64>>()
+        IDLE.iter().map(|&column| number(times, column)).sum::<Option<u64>>()
     };
     stat.lines().filter_map(of_core).sum()
 }
@@ -124,11 +109,10 @@ mod tests {
 
     #[test]
     fn reads_the_right_fields() {
-        assert_eq!(process_ticks("7 (a) b) R 1 7 7 0 -1 4 90 0 0 0 11 22 0 0 20"), Some(33));
         let mut cores = CpuSet::new();
         cores.set(1);
         let stat = "cpu  1 1 1 900 90 0 0 7\ncpu0 1 1 1 800 80 0 0 4\ncpu1 1 1 1 100 10 0 0 3\nintr 5";
-        assert_eq!([IDLE, STOLEN].map(|columns| core_ticks(stat, &cores, columns)), [110, 3]);
+        assert_eq!(idle_ticks(stat, &cores), 110);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Frames over TLS over a socket that never blocks.
 
 use std::io::{self, BufRead, IoSlice, Write};
+use std::net::Shutdown;
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -48,6 +49,11 @@ impl Connection {
 
     pub(super) fn unsent_bytes(&self) -> usize {
         self.unsent_bytes
+    }
+
+    /// Says whether it did. The next read then fails.
+    pub(super) fn abort_unless_connected(&self) -> bool {
+        self.socket.peer_addr().is_err() && self.socket.shutdown(Shutdown::Both).is_ok()
     }
 
     /// Header and frame share a TLS record, and so a packet.

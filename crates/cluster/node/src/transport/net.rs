@@ -9,6 +9,8 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 /// Hundreds of peers may dial at the same moment. The system lowers this to its own limit.
 const BACKLOG: i32 = 4096;
+/// The whole run waits for a lost packet. On a slower network, TCP's own measure of the round trip prevails.
+const LEAST_RETRANSMISSION_TIME: Duration = Duration::from_millis(20);
 
 /// A listener that does not block.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -23,9 +25,15 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Sends each write at once, and breaks the connection when one goes unacknowledged for `patience`. That finds a
 /// dead peer at no cost in packets.
 pub(crate) fn tune(socket: &impl AsFd, patience: Duration) -> io::Result<()> {
+    retransmit_soon(socket);
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_user_timeout(Some(patience))
+}
+
+/// For both ends of a connection between agents.
+pub(crate) fn retransmit_soon(socket: &impl AsFd) {
+    tidewarp_process::set_least_retransmission_time(socket.as_fd(), LEAST_RETRANSMISSION_TIME);
 }
 
 /// Looks up `host:port`, and may block. Every machine prefers IPv4, so that diallers and listeners agree.

@@ -2,6 +2,7 @@
 
 mod agent_link;
 mod shared_frame;
+mod turns;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,11 +14,12 @@ use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
-use tidewarp_model::WorkerId;
+use tidewarp_model::{Time, WorkerId};
 use tidewarp_process::Priority;
 use tidewarp_protocol::{Assignment, Host, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
+use self::turns::Turns;
 use crate::os::clocks::{machine_time, thread_cpu_time};
 use crate::os::host_sample::HostSampler;
 use crate::transport::framing;
@@ -93,7 +95,12 @@ impl Process {
         let segment = Arc::new(Segment::open(setup.layout, [frames, bell])?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         Ok(Self {
-            host: Machine { woken_at: Stamp::default(), sampler: HostSampler::new(), buffered_bytes: 0 },
+            host: Machine {
+                woken_at: Stamp::default(),
+                turns: Turns::new(segment.clone(), slot),
+                sampler: HostSampler::new(),
+                buffered_bytes: 0,
+            },
             worker: Worker::new(assignment, &catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
             id,
             slot,
@@ -126,6 +133,11 @@ impl Process {
                 Rest::None => {}
                 Rest::Until(time) => self.sleep(Some(time.saturating_sub(machine_time()))),
                 Rest::UntilInput => self.sleep(None),
+                // No frame comes from the worker itself.
+                Rest::UntilTurn if self.endpoint.prepare_to_sleep(Some(self.id)) => {
+                    self.wait_for_signal(None)
+                }
+                Rest::UntilTurn => {}
             }
         }
     }
@@ -147,6 +159,12 @@ impl Process {
         self.agent.flush()
     }
 
+    fn wait_for_signal(&self, timeout: Option<Duration>) {
+        Batching(&self.segment).wake_relay_if_ready();
+        let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
+        self.segment.bell(self.slot).sleep(timeout.into_iter().chain(retry).min());
+    }
+
     fn sleep(&mut self, timeout: Option<Duration>) {
         let (bell, began) = (self.segment.bell(self.slot), machine_time());
         if !self.segment.layout.is_crowded {
@@ -155,9 +173,8 @@ impl Process {
             }
         }
         if self.endpoint.prepare_to_sleep(self.worker.awaited()) {
-            Batching(&self.segment).wake_relay_if_ready();
-            let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
-            bell.sleep(timeout.into_iter().chain(retry).min());
+            self.host.turns.give_up(self.worker.position());
+            self.wait_for_signal(timeout);
         }
         let now = self.host.stamp();
         let since_waking =
@@ -171,6 +188,7 @@ impl Process {
 
 struct Machine {
     woken_at: Stamp,
+    turns: Turns,
     sampler: HostSampler,
     buffered_bytes: usize,
 }
@@ -189,7 +207,13 @@ impl Host for Machine {
     }
 
     fn sample(&mut self) -> HostSample {
-        self.sampler.sample()
+        let sample = self.sampler.sample();
+        self.turns.note_sample(&sample);
+        sample
+    }
+
+    fn take_turn(&mut self, position: Time) -> bool {
+        self.turns.take(position)
     }
 
     fn resident_bytes(&mut self) -> (u64, u64) {

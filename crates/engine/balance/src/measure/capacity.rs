@@ -1,26 +1,35 @@
 //! How much work each worker and machine could do, were it never short of work.
 //!
-//! Nothing here counts events in a second, so neither waiting for others nor undone work lowers a capacity.
+//! It is the work that was done over the time that it took. Waiting is no part of that time, and work that was later undone
+//! is part of that work, so neither lowers a capacity. Whatever else takes a core while it is wanted does.
 
-use tidewarp_settings::Tuning;
-
+use crate::measure::TIMING_MEMORY;
 use crate::measure::median::{Recent, median};
 use crate::measure::ratio::Ratio;
 use crate::placement::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
-/// Queueing for this part of the time shows that something else wants the core.
-const TELLING_QUEUE: f64 = 0.25;
 /// Nobody is written off, or it would get no work by which to show that it has recovered.
 const LEAST_SHARE: f64 = 0.05;
+/// A worker's share of its core is the median of this many reports, since saving takes cores in bursts.
+const WORKER_REPORTS: usize = 9;
+/// A worker that is busy for less of the time than this shows only how long it takes to wake.
+const TELLING_LOAD: f64 = 0.25;
+/// How far above an equal part of a shared machine one worker can go, by running while the others wait.
+const BORROWING: f64 = 3.0;
+/// A machine that is busy for this part of the time may be what the run waits for.
+const SATURATION: f64 = 0.85;
+
+/// What a machine spends on frames, packets and polls whatever it holds, over the mean machine's demand.
+const FIXED_COST: f64 = 0.4;
 
 /// Capacities, in cores of the usual speed.
 pub struct Capacity {
     pub workers: Vec<f64>,
     pub machines: Vec<f64>,
-    /// The demand that each machine must meet besides its tiles', as a part of the mean machine's.
+    /// The demand that a machine must meet besides its tiles', as a part of the mean machine's.
     pub fixed_cost: f64,
-    /// For each machine, whether it has hardly any idle time. One with a core for each worker always counts.
+    /// For each machine, whether it has hardly any time to spare. One with a core for each worker always counts.
     pub is_saturated: Vec<bool>,
 }
 
@@ -37,17 +46,16 @@ impl Capacity {
 
 /// How the speeds of machines are compared.
 #[derive(Clone, Copy)]
-pub enum Yardstick {
+pub enum SpeedTest {
     /// By the time of an event. It is the truer, since it meets the same caches and memory, but it needs every
     /// machine to have much the same mix of events.
     Events,
     TimedLoop,
 }
 
-/// Estimates capacities from what the operating system reports.
 #[derive(Clone)]
 pub struct CapacityMeter {
-    yardstick: Yardstick,
+    speed_test: SpeedTest,
     /// For each worker, the part of a core that it gets when it wants one.
     shares: Vec<Recent>,
     machines: Vec<Machine>,
@@ -56,60 +64,48 @@ pub struct CapacityMeter {
 #[derive(Clone, Default)]
 struct Machine {
     cores: f64,
-    /// The cores that its workers could get between them.
-    attainable: Recent,
-    /// The part of its cores' time.
-    idle: Recent,
     /// Over the median of all machines.
     speed: Ratio,
+    /// What its events would have taken at the usual speed, and the fixed cost, over its workers' processor time.
+    efficiency: Ratio,
+    /// That processor time, over the time for which they wanted cores.
+    share: Ratio,
+    /// That time, over all the time of its cores.
+    load: Ratio,
 }
 
 impl CapacityMeter {
-    pub fn new(topology: &Topology, yardstick: Yardstick) -> Self {
+    pub fn new(topology: &Topology, speed_test: SpeedTest) -> Self {
         Self {
-            yardstick,
+            speed_test,
             shares: vec![Recent::default(); topology.workers()],
             machines: vec![Machine::default(); topology.machines.len()],
         }
     }
 
-    /// Gives each machine's speed during these reports, over the median of all.
-    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad], tuning: &Tuning) -> Vec<f64> {
-        let mut samples = vec![Vec::new(); self.machines.len()];
-        let mut speeds = vec![Ratio::default(); self.machines.len()];
-        for load in loads {
-            let machine = topology.machine_of[load.worker as usize];
-            if load.host.wall_ns > 0 && load.host.cores > 0 {
-                self.shares[load.worker as usize]
-                    .add(share(&load.host) * not_stolen(&load.host), tuning.worker_reports.into());
-                samples[machine].push(load.host);
-            }
-            match self.yardstick {
-                Yardstick::TimedLoop => speeds[machine].add(load.host.speed.into(), 1.0),
-                Yardstick::Events => (load.tiles.iter()).for_each(|tile| {
-                    speeds[machine].add(tile.committed_events as f64, tile.committed_ns as f64)
-                }),
-            }
+    /// Takes a report from every worker, in order. Gives each machine's speed during them, over the median of all.
+    pub fn absorb(&mut self, topology: &Topology, loads: &[WorkerLoad]) -> Vec<f64> {
+        for (shares, load) in self.shares.iter_mut().zip(loads).filter(|(_, load)| load.host.wall_ns > 0) {
+            shares.add(share_of_a_core(&load.host), WORKER_REPORTS);
         }
-        let speeds = || speeds.iter().map(|speed| speed.value().filter(|speed| speed.is_normal()));
-        let usual = median(speeds().flatten().collect()).unwrap_or(1.0);
+        let by_machine =
+            || topology.machines.iter().map(|workers| loads.get(workers.clone()).unwrap_or_default());
+        let speeds: Vec<_> = by_machine().map(|loads| self.speed_of(loads)).collect();
+        let usual_speed = median(speeds.iter().flatten().copied().collect()).unwrap_or(1.0);
+        let usual_share = self.usual(|machine| machine.share);
         // A report counts for as much as was done in it.
         let weight =
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.committed_events as f64).sum::<f64>();
-        let note = |((machine, samples), speed): ((&mut Machine, Vec<HostSample>), Option<f64>)| {
-            if let Some(cores) = samples.iter().map(|host| host.cores).max() {
-                machine.cores = cores.into();
-                let idle = samples[0].machine_idle_ns as f64 / samples[0].wall_ns as f64 / machine.cores;
-                machine.idle.add(idle, tuning.machine_reports.into());
-                machine
-                    .attainable
-                    .add(attainable_cores(&samples, machine.cores), tuning.machine_reports.into());
-            }
-            let speed = speed.map_or(machine.speed(), |speed| speed / usual);
+        let executed_ns =
+            loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.executed_ns as f64).sum::<f64>();
+        let fixed_ns = FIXED_COST * executed_ns / self.machines.len() as f64;
+        let note = |((machine, loads), speed): ((&mut Machine, &[WorkerLoad]), Option<f64>)| {
+            let speed = speed.map_or(machine.speed(), |speed| speed / usual_speed);
             machine.speed.add(speed * weight, weight);
+            machine.absorb(loads, speed, fixed_ns, usual_share);
             speed
         };
-        self.machines.iter_mut().zip(samples).zip(speeds()).map(note).collect()
+        self.machines.iter_mut().zip(by_machine()).zip(speeds).map(note).collect()
     }
 
     /// The part of a core that there is for each worker. It is 1 if there are enough, or nothing is known.
@@ -119,33 +115,55 @@ impl CapacityMeter {
     }
 
     /// Gives the capacities, and lets the past fade.
-    pub fn end_period(&mut self, topology: &Topology, tuning: &Tuning) -> Capacity {
+    pub fn end_period(&mut self, topology: &Topology) -> Capacity {
         let mut capacity = Capacity {
             workers: Vec::new(),
             machines: Vec::new(),
-            fixed_cost: tuning.fixed_cost,
+            fixed_cost: FIXED_COST,
             is_saturated: Vec::new(),
         };
+        let usual_efficiency = self.usual(|machine| machine.efficiency);
         for (workers, machine) in topology.machines.iter().zip(&mut self.machines) {
-            let (count, speed) = (workers.len() as f64, machine.speed());
-            machine.speed.fade(tuning.timing_memory);
+            let count = workers.len() as f64;
             if machine.cores == 0.0 || count <= machine.cores {
                 let shares = self.shares[workers.clone()].iter().map(|share| share.median().unwrap_or(1.0));
-                capacity.workers.extend(shares.map(|share| share * speed));
+                capacity.workers.extend(shares.map(|share| share * machine.speed()));
                 capacity.machines.push(capacity.workers[workers.clone()].iter().sum());
                 capacity.is_saturated.push(true);
             } else {
                 // Workers that share cores queue behind each other, so only the machine's total means much.
-                let attainable = machine.attainable.median().unwrap_or(machine.cores);
-                let each = (tuning.borrowing * attainable / count).min(attainable / machine.cores);
-                capacity.workers.resize(workers.end, each * speed);
-                capacity.machines.push(attainable * speed);
+                let efficiency = machine.efficiency.value().unwrap_or(usual_efficiency);
+                let of_a_core =
+                    (efficiency * machine.share.value().unwrap_or(1.0)).max(LEAST_SHARE * usual_efficiency);
                 capacity
-                    .is_saturated
-                    .push(machine.idle.median().is_some_and(|idle| idle <= tuning.most_idle));
+                    .workers
+                    .resize(workers.end, of_a_core * (BORROWING * machine.cores / count).min(1.0));
+                capacity.machines.push(of_a_core * machine.cores);
+                capacity.is_saturated.push(machine.load.value().is_some_and(|load| load >= SATURATION));
             }
+            let Machine { speed, efficiency, share, load, .. } = machine;
+            [speed, efficiency, share, load].into_iter().for_each(|ratio| ratio.fade(TIMING_MEMORY));
         }
         capacity
+    }
+
+    fn speed_of(&self, loads: &[WorkerLoad]) -> Option<f64> {
+        let mut speed = Ratio::default();
+        for load in loads {
+            match self.speed_test {
+                SpeedTest::TimedLoop => speed.add(load.host.speed.into(), 1.0),
+                SpeedTest::Events => load
+                    .tiles
+                    .iter()
+                    .for_each(|tile| speed.add(tile.committed_events as f64, tile.committed_ns as f64)),
+            }
+        }
+        speed.value().filter(|speed| speed.is_normal())
+    }
+
+    fn usual(&self, ratio: fn(&Machine) -> Ratio) -> f64 {
+        let values = self.machines.iter().filter_map(|machine| ratio(machine).value());
+        median(values.collect()).filter(|usual| usual.is_normal()).unwrap_or(1.0)
     }
 }
 
@@ -153,34 +171,29 @@ impl Machine {
     fn speed(&self) -> f64 {
         self.speed.value().unwrap_or(1.0)
     }
+
+    fn absorb(&mut self, loads: &[WorkerLoad], speed: f64, fixed_ns: f64, usual_share: f64) {
+        let Some(first) = loads.first().map(|load| load.host).filter(|host| host.cores > 0) else { return };
+        let sum = |ns: fn(&HostSample) -> u64| loads.iter().map(|load| ns(&load.host) as f64).sum::<f64>();
+        let (cpu_ns, busy_ns) = (sum(|host| host.cpu_ns), sum(|host| host.busy_ns));
+        self.cores = first.cores.into();
+        let all_ns = self.cores * first.wall_ns as f64;
+        let executed_ns: f64 =
+            loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.executed_ns as f64).sum();
+        self.load.add(busy_ns, all_ns);
+        if executed_ns > 0.0 {
+            self.efficiency.add(executed_ns * speed + fixed_ns, cpu_ns);
+            self.share.add(cpu_ns.min(busy_ns), busy_ns);
+        } else {
+            // With no work, a machine keeps its efficiency, and only its idle time shows what other programs would leave.
+            let idle = first.machine_idle_ns as f64;
+            self.share.add((usual_share * all_ns).min(idle), all_ns);
+        }
+    }
 }
 
-/// Running time over runnable time is the exact share, but for a worker that seldom queues it measures only how
-/// long waking takes. Such a worker is credited with all the time that it was not kept from a core.
-fn share(host: &HostSample) -> f64 {
-    let queueing = host.run_queue_ns as f64 / host.wall_ns as f64;
-    let exact = host.cpu_ns as f64 / (host.cpu_ns + host.run_queue_ns).max(1) as f64;
-    let trust = (queueing / TELLING_QUEUE).min(1.0).powi(2);
-    (trust * exact + (1.0 - trust) * (1.0 - queueing)).max(LEAST_SHARE)
-}
-
-fn attainable_cores(workers: &[HostSample], cores: f64) -> f64 {
-    let rates =
-        |ns: fn(&HostSample) -> u64| workers.iter().map(move |host| ns(host) as f64 / host.wall_ns as f64);
-    let mean = |ns| rates(ns).sum::<f64>() / workers.len() as f64;
-    let idle = mean(|host| host.machine_idle_ns);
-    // The agent saves in bursts, and on different machines each time. Moving tiles cannot help with that.
-    let ours = rates(|host| host.cpu_ns).sum::<f64>() + mean(|host| host.agent_ns);
-    // Other programs take all that we leave, so some of their time would be ours if we asked: about as much as we
-    // get while we are asking. Without this, relieving such a machine would lower its capacity, down to nothing.
-    let awake = rates(|host| host.cpu_ns + host.run_queue_ns).fold(0.0, f64::max).clamp(LEAST_SHARE, 1.0);
-    let attainable = ours + idle + (1.0 - awake) * (ours / awake).min(cores - ours - idle);
-    attainable.min(cores * not_stolen(&workers[0])).max(LEAST_SHARE * cores)
-}
-
-/// The part of the time that a core runs when it has work. A thread's own clock may count stolen time as running.
-fn not_stolen(host: &HostSample) -> f64 {
-    let wanted_ns = f64::from(host.cores) * host.wall_ns as f64 - host.machine_idle_ns as f64;
-    // The system counts in coarse ticks, which say little about a machine that is nearly idle.
-    (1.0 - host.machine_stolen_ns as f64 / wanted_ns.max(host.wall_ns as f64)).max(LEAST_SHARE)
+fn share_of_a_core(host: &HostSample) -> f64 {
+    let trust = (host.busy_ns as f64 / host.wall_ns as f64 / TELLING_LOAD).min(1.0).powi(2);
+    let share = (host.cpu_ns as f64 / host.busy_ns.max(1) as f64).min(1.0);
+    (trust * share + (1.0 - trust)).max(LEAST_SHARE)
 }

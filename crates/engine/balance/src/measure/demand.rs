@@ -3,8 +3,12 @@
 //! This is events for each tick, times the cost of one. The count is exact and follows the hot spots, so it
 //! is averaged briefly. The timing is noisy and changes slowly, so it is averaged for longer.
 
+use crate::measure::TIMING_MEMORY;
 use crate::measure::ratio::Ratio;
-use crate::{Metric, Tuning, WorkerLoad};
+use crate::{Metric, WorkerLoad};
+
+/// The weight that a tile's past count of events keeps from one period to the next.
+const COUNT_MEMORY: f64 = 0.3;
 
 #[derive(Clone, Copy, Default)]
 struct History {
@@ -42,11 +46,11 @@ impl DemandMeter {
     }
 
     /// Gives what each tile will cost over a span of virtual time, and lets the past fade.
-    pub fn end_period(&mut self, virtual_span: f64, tuning: &Tuning) -> Vec<f64> {
+    pub fn end_period(&mut self, virtual_span: f64) -> Vec<f64> {
         let end = |History { events_per_tick, ns_per_event }: &mut History| {
             let ns_per_tick = events_per_tick.value().unwrap_or(0.0) * ns_per_event.value().unwrap_or(0.0);
-            events_per_tick.fade(tuning.count_memory);
-            ns_per_event.fade(tuning.timing_memory);
+            events_per_tick.fade(COUNT_MEMORY);
+            ns_per_event.fade(TIMING_MEMORY);
             ns_per_tick * virtual_span
         };
         self.histories.iter_mut().map(end).collect()

@@ -19,14 +19,11 @@ pub struct HostSample {
     pub wall_ns: u64,
     /// Time on a core.
     pub cpu_ns: u64,
-    /// Time spent ready to run, waiting for a core.
-    pub run_queue_ns: u64,
+    /// Time for which it had work to do, whether or not it had a core. While more of a machine's workers had work than it
+    /// has cores, they share those cores' time between them.
+    pub busy_ns: u64,
     /// Idle time, summed over the machine's cores.
     pub machine_idle_ns: u64,
-    /// Time for which a hypervisor withheld cores that had work to do, likewise summed.
-    pub machine_stolen_ns: u64,
-    /// The time that the worker's agent had on cores.
-    pub agent_ns: u64,
     /// The machine's cores.
     pub cores: u32,
     /// How fast a core runs a fixed loop, in any unit that all machines share.

@@ -6,3 +6,6 @@ pub mod load;
 pub mod median;
 pub mod noise;
 mod ratio;
+
+/// The weight that timings keep from one period to the next. They are noisy, and what they measure changes slowly.
+const TIMING_MEMORY: f64 = 0.8;

@@ -20,6 +20,8 @@ pub struct TileGraph {
 /// What the model has told of its tiles.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Knowledge {
+    /// Where they lie, which is in columns and rows, and that only those side by side have a border.
+    Lattice,
     /// Where they lie, and perhaps their borders.
     Map,
     Borders,
@@ -38,7 +40,7 @@ pub struct Side {
 impl TileGraph {
     pub fn new(map: &TileGeometry) -> Self {
         let tiles = map.tiles();
-        let (knowledge, points) = match &map.positions {
+        let (mut knowledge, points) = match &map.positions {
             Some(positions) => (Knowledge::Map, points_of(positions)),
             None => {
                 let knowledge = if map.borders.is_empty() { Knowledge::Nothing } else { Knowledge::Borders };
@@ -52,6 +54,12 @@ impl TileGraph {
             .iter()
             .map(|border| (border.tiles, border.traffic / border.least_delay.max(1) as f32));
         let borders: Vec<_> = if map.borders.is_empty() { side_by_side(&points) } else { given.collect() };
+        let steps_apart = |[one, other]: [u32; 2]| {
+            (0..2).map(|axis| points[one as usize][axis].abs_diff(points[other as usize][axis])).sum::<u32>()
+        };
+        if knowledge == Knowledge::Map && borders.iter().all(|&(pair, _)| steps_apart(pair) == 1) {
+            knowledge = Knowledge::Lattice;
+        }
         let mean = borders.iter().map(|&(_, weight)| f64::from(weight)).sum::<f64>() / borders.len() as f64;
         let mut starts = vec![0; tiles + 1];
         borders.iter().flat_map(|(pair, _)| pair).for_each(|&tile| starts[tile as usize] += 1);
@@ -67,6 +75,10 @@ impl TileGraph {
         let size = [0, 1].map(|axis| points.iter().map(|point| point[axis] + 1).max().unwrap_or(1));
         let sizes = map.sizes.iter().map(|&lps| lps.into()).collect();
         Self { knowledge, points, size, sizes, starts, sides }
+    }
+
+    pub fn has_map(&self) -> bool {
+        matches!(self.knowledge, Knowledge::Lattice | Knowledge::Map)
     }
 
     pub fn tiles(&self) -> usize {

@@ -23,7 +23,10 @@ pub fn inherit(
     if 2 * previous.iter().flatten().count() < previous.len() {
         return place(map, workers_per_machine, settings);
     }
-    let (graph, topology) = (TileGraph::new(map), Topology::new(workers_per_machine));
+    let (graph, (topology, numbers)) =
+        (TileGraph::new(map), Topology::new(workers_per_machine).without_spares());
+    let renumber = |owner: &Option<WorkerId>| Some(numbers.binary_search(owner.as_ref()?).ok()? as WorkerId);
+    let previous: &[_] = &previous.iter().map(renumber).collect::<Vec<_>>();
     // The survivors keep their proportions, which hold what the balancer had learnt of their speeds.
     let mut shares = vec![0.0; topology.workers()];
     for (owner, lps) in previous.iter().zip(&graph.sizes) {
@@ -34,7 +37,7 @@ pub fn inherit(
 
     let mut owners = flood(&graph, previous);
     employ_new_machines(&graph, &topology, &mut owners);
-    even_out(&graph, &topology, owners, &shares, 0)
+    even_out(&graph, &topology, owners, &shares, 0).into_iter().map(|owner| numbers[owner as usize]).collect()
 }
 
 /// Gives each orphan to the owner of the nearest tile that has one.

@@ -9,12 +9,13 @@ pub mod torus;
 use graph::TileGraph;
 pub use inheritance::inherit;
 use tidewarp_model::{TileGeometry, WorkerId};
-use tidewarp_settings::{Metric, Placement, Settings, Tuning};
+use tidewarp_settings::{Metric, Placement, Settings};
 use topology::Topology;
-use torus::{Bond, Torus};
+use torus::Torus;
 
 use crate::measure::capacity::Capacity;
 use crate::planner::draft::{Draft, Limits};
+use crate::planner::grid::GridPlanner;
 use crate::planner::links::Links;
 use crate::planner::{diffusion, workers};
 
@@ -22,45 +23,42 @@ use crate::planner::{diffusion, workers};
 const FEWEST_TILES_TO_SCATTER: usize = 16;
 /// How uneven the numbers of LPs may be at the start.
 const TOLERANCE: f64 = 0.08;
-const MOST_TOLERANCE: f64 = 0.2;
+const MOST_TOLERANCE: f64 = 0.12;
 
 /// The owner of each tile at the start of a run.
 pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Settings) -> Vec<WorkerId> {
-    let bond = match settings.placement {
-        Placement::Auto if map.positions.is_none() => None,
-        Placement::Compact => None,
-        Placement::Auto if settings.balancer == Metric::None => Some(Bond::Stacked),
-        Placement::Scatter => Some(Bond::Stacked),
-        Placement::Auto | Placement::Bricks => Some(Bond::Offset),
+    let (graph, (topology, numbers)) =
+        (TileGraph::new(map), Topology::new(workers_per_machine).without_spares());
+    let is_wanted = match settings.placement {
+        Placement::Auto => graph.has_map(),
+        Placement::Compact => false,
+        Placement::Scatter => true,
     };
-    deal(&TileGraph::new(map), &Topology::new(workers_per_machine), bond, &settings.tuning)
-}
-
-/// Round a torus with this bond, or with none in compact parts.
-pub(crate) fn deal(
-    graph: &TileGraph,
-    topology: &Topology,
-    bond: Option<Bond>,
-    tuning: &Tuning,
-) -> Vec<WorkerId> {
     let has_enough =
         graph.tiles() >= topology.workers().max(FEWEST_TILES_TO_SCATTER * topology.machines.len());
     let is_spread_out = 4 * graph.size[0] as usize * graph.size[1] as usize >= graph.tiles();
-    match bond.filter(|_| has_enough && is_spread_out) {
-        Some(bond) => {
-            let torus = Torus::new(graph, topology, bond, tuning);
-            // Splitting cells to even out the workers would give them more neighbours, for little gain.
-            let spare_tiles = 2 * torus.whole_cell().unwrap_or(0);
-            even_out(
-                graph,
-                topology,
-                torus.deal(graph, topology),
-                &vec![1.0; topology.workers()],
-                spare_tiles,
-            )
-        }
-        None => bisection::cut(graph, topology),
-    }
+    // From a grid, most of a machine's tiles go to one other when the balancer sorts the machines.
+    let may_move = settings.placement == Placement::Auto
+        && settings.balancer != Metric::None
+        && settings.trial[3] == 0.0;
+    let planner = GridPlanner::new(&graph, &topology, settings.cell).filter(|_| may_move);
+    let owners = if let Some(owners) = planner.and_then(|planner| planner.owners(&graph, &topology)) {
+        owners
+    } else if is_wanted && has_enough && is_spread_out {
+        let torus = Torus::new(&graph, &topology, settings.cell);
+        // Splitting cells to even out the workers would give them more neighbours, for little gain.
+        let spare_tiles = 2 * torus.whole_cell().unwrap_or(0);
+        even_out(
+            &graph,
+            &topology,
+            torus.deal(&graph, &topology),
+            &vec![1.0; topology.workers()],
+            spare_tiles,
+        )
+    } else {
+        bisection::cut(&graph, &topology)
+    };
+    owners.into_iter().map(|owner| numbers[owner as usize]).collect()
 }
 
 /// Brings each worker's number of LPs near to its share, give or take some tiles, and adds no link between machines.

@@ -4,6 +4,10 @@ use std::ops::{AddAssign, Range};
 
 use tidewarp_model::WorkerId;
 
+/// With fewer, leaving one worker of a machine without tiles could waste much of the machine.
+const FEWEST_WORKERS_TO_SPARE_ONE: usize = 4;
+const FEWEST_MACHINES_TO_SPARE_ONE: usize = 9;
+
 /// The workers of a run, by machine. Machines without workers are left out.
 #[derive(Clone)]
 pub struct Topology {
@@ -25,6 +29,28 @@ impl Topology {
 
     pub fn workers(&self) -> usize {
         self.machine_of.len()
+    }
+
+    /// How many workers every machine is to use, if they have about equally many. Workers have as few neighbours as their
+    /// machines only if all use the same number, so those that are left over from an uneven division stay empty.
+    pub fn workers_each(&self) -> Option<usize> {
+        let counts = || self.machines.iter().map(Range::len);
+        let (fewest, most) = (counts().min()?, counts().max()?);
+        let may_spare =
+            fewest >= FEWEST_WORKERS_TO_SPARE_ONE && self.machines.len() >= FEWEST_MACHINES_TO_SPARE_ONE;
+        (most <= fewest + usize::from(may_spare)).then_some(fewest)
+    }
+
+    /// The topology of the workers that are used, and the number that each has in this one.
+    pub fn without_spares(&self) -> (Self, Vec<WorkerId>) {
+        let count = |workers: &Range<usize>| self.workers_each().unwrap_or(workers.len());
+        let counts: Vec<u32> = self.machines.iter().map(|workers| count(workers) as u32).collect();
+        let used = self
+            .machines
+            .iter()
+            .zip(&counts)
+            .flat_map(|(workers, &count)| (workers.start as WorkerId..).take(count as usize));
+        (Self::new(&counts), used.collect())
     }
 
     /// Adds up an amount for each tile, by worker.

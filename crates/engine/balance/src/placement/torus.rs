@@ -1,11 +1,10 @@
 //! Small cells dealt round a twisted torus of machines.
 //!
 //! The machines form a ring. The ring is rolled along each band of the map, and every band starts further
-//! round than the last. So a machine has the same few neighbours everywhere, for any number of machines, primes
+//! round than the last. So a machine has the same four neighbours everywhere, for any number of machines, primes
 //! included, and a share of every hot spot wider than the pattern.
 
 use tidewarp_model::WorkerId;
-use tidewarp_settings::Tuning;
 
 use super::graph::{TileGraph, along_curve};
 use super::topology::Topology;
@@ -13,14 +12,8 @@ use super::topology::Topology;
 /// Multiples of this are spread as evenly round a circle as any can be.
 const GOLDEN_FRACTION: f64 = 0.618_033_988_749_895;
 
-/// How each band's cells lie on those of the last.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Bond {
-    /// A machine has four neighbours. No tile can change machine without making a fifth.
-    Stacked,
-    /// By half a cell. A machine has six neighbours, and they are neighbours of each other in turn.
-    Offset,
-}
+/// How many times the torus repeats across the map, if the tiles are small enough.
+const REPEATS: f64 = 10.0;
 
 #[derive(Clone)]
 pub struct Torus {
@@ -33,19 +26,16 @@ pub struct Torus {
 }
 
 impl Torus {
-    pub fn new(graph: &TileGraph, topology: &Topology, bond: Bond, tuning: &Tuning) -> Self {
-        let is_a_row = graph.size[1] == 1;
-        let side_for = |owners: usize| {
-            let tiles_each = graph.tiles() as f64 / owners as f64;
-            (if is_a_row { tiles_each } else { tiles_each.sqrt() }) / tuning.repeats
-        };
-        let machines = topology.machines.len();
-        let block = side_for(topology.workers()).round().max(1.0);
-        let side = ((side_for(machines) / block).round().max(1.0) * block) as u32;
-        let mut cell = tuning.cell.unwrap_or([side; 2]);
-        if bond == Bond::Offset {
-            cell[0] = cell[0].max(2);
-        }
+    /// The side of a machine's cell in tiles, unless one is given. It holds whole blocks.
+    pub fn cell_side(graph: &TileGraph, topology: &Topology, given: Option<u32>) -> u32 {
+        let block = block_side(graph, topology);
+        given
+            .unwrap_or(((ideal_side(graph, topology.machines.len()) / block).round().max(1.0) * block) as u32)
+    }
+
+    pub fn new(graph: &TileGraph, topology: &Topology, cell_side: Option<u32>) -> Self {
+        let (machines, block) = (topology.machines.len(), block_side(graph, topology));
+        let cell = [Self::cell_side(graph, topology, cell_side); 2];
         // Events that cross between workers cause most rollbacks, so a small cell is not divided.
         let tiles_each = graph.tiles() / topology.workers();
         let is_whole = cell[0] <= 3 && tiles_each >= 4 * (cell[0] * cell[1]) as usize;
@@ -53,18 +43,17 @@ impl Torus {
 
         let (width, height) = (u64::from(cell[0]), u64::from(cell[1]));
         let length = machines as u64 * width;
-        let offset = if bond == Bond::Offset { width / 2 } else { 0 };
         // Where cells are whole, each lap of the ring goes to a machine's next worker. So the workers form a torus too,
         // with a longer ring, and each has as few neighbours as its machine has.
         let laps = if is_whole { topology.workers().div_ceil(machines) as u64 } else { 1 };
         // A twist with a large factor in common with the ring would keep each column of the map to a few machines.
-        let twists = (0..length).step_by(width as usize).map(|twist| twist + offset);
+        let twists = (0..length).step_by(width as usize);
         let twists = twists.filter(|&twist| gcd(twist, length) <= width);
         let twists = well_spread(twists, length, height, 0.75)
             .flat_map(|twist| (0..laps).map(move |lap| twist + lap * length));
         let twists = well_spread(twists, laps * length, height, 0.4);
         let twist =
-            twists.min_by_key(|&twist| most_laid(graph.size, cell, laps * length, twist)).unwrap_or(offset);
+            twists.min_by_key(|&twist| most_laid(graph.size, cell, laps * length, twist)).unwrap_or(0);
         Self { cell, block, length, twist }
     }
 
@@ -74,7 +63,7 @@ impl Torus {
     }
 
     /// How far round the ring a point lies, from 0 to 1.
-    pub fn phase(&self, [x, y]: [u32; 2]) -> f64 {
+    fn phase(&self, [x, y]: [u32; 2]) -> f64 {
         let band = u64::from(y / self.cell[1]);
         // A wall that falls inside a tile has it on one side in some bands, and on the other in the rest.
         let within_tile = (0.5 + band as f64 * GOLDEN_FRACTION).fract();
@@ -123,6 +112,15 @@ impl Torus {
         let offset = u64::from(y / self.cell[1]) * self.twist % u64::from(self.block[0]);
         [(x + offset as u32) / self.block[0], y / self.block[1]]
     }
+}
+
+fn ideal_side(graph: &TileGraph, owners: usize) -> f64 {
+    let (tiles_each, is_a_row) = (graph.tiles() as f64 / owners as f64, graph.size[1] == 1);
+    (if is_a_row { tiles_each } else { tiles_each.sqrt() }) / REPEATS
+}
+
+fn block_side(graph: &TileGraph, topology: &Topology) -> f64 {
+    ideal_side(graph, topology.workers()).round().max(1.0)
 }
 
 /// The twists that spread an owner's cells at least this well, against the best of them.

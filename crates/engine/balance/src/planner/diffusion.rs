@@ -10,6 +10,8 @@ use super::draft::Holder::Machine;
 use super::links::Links;
 use super::transfer::Transfer;
 
+/// A machine gets new links only if it is still overloaded by this much after using those that it has.
+pub const LINKING_OVERLOAD: f64 = 0.4;
 /// A bound on the work of one plan. Whatever is left over waits for the next.
 const MOST_PATHS_PER_MACHINE: usize = 20;
 

@@ -8,9 +8,13 @@ use crate::measure::capacity::Capacity;
 use crate::placement::graph::TileGraph;
 use crate::placement::topology::Topology;
 
+const MOVE_NS: f64 = 100_000.0;
+const MOVE_NS_PER_BYTE: f64 = 2.0;
+
 /// The processor time that moving a tile takes, at each end.
-const MOVE_NS: f64 = 200_000.0;
-const MOVE_NS_PER_BYTE: f64 = 4.0;
+pub fn moving_ns(bytes: u64) -> f64 {
+    MOVE_NS + MOVE_NS_PER_BYTE * bytes as f64
+}
 
 /// Something that holds tiles.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +54,8 @@ pub struct Draft<'a> {
     pub holdings: Vec<Vec<usize>>,
     pub held_bytes: Vec<u64>,
     worker_loads: Vec<f64>,
-    /// With the fixed cost.
+    /// What each machine must do whatever it holds, which is part of its load.
+    pub fixed: f64,
     machine_loads: Vec<f64>,
 }
 
@@ -79,6 +84,7 @@ impl<'a> Draft<'a> {
             holdings,
             held_bytes,
             worker_loads,
+            fixed,
             machine_loads,
         }
     }
@@ -135,6 +141,12 @@ impl<'a> Draft<'a> {
         self.machine_loads.iter().sum::<f64>() / self.capacity.machines.iter().sum::<f64>()
     }
 
+    /// Whether no worker would come to hold more than it may, or than it does.
+    pub fn has_memory_for(&self, owners: &[WorkerId]) -> bool {
+        let held = self.topology.by_worker(owners, self.limits.bytes);
+        held.iter().zip(&self.held_bytes).all(|(&then, &now)| then <= now.max(self.limits.most_bytes))
+    }
+
     /// Whether the limits allow this move.
     pub fn may_give(&self, tile: usize, to: usize) -> bool {
         let Limits { most_bytes, moving_ns, .. } = &self.limits;
@@ -152,7 +164,7 @@ impl<'a> Draft<'a> {
         for (worker, change) in [(from, -demand), (to, demand)] {
             self.worker_loads[worker] += change;
             self.machine_loads[self.topology.machine_of[worker]] += change;
-            self.limits.moving_ns[worker] -= MOVE_NS + MOVE_NS_PER_BYTE * bytes as f64;
+            self.limits.moving_ns[worker] -= moving_ns(bytes);
         }
     }
 

@@ -6,17 +6,30 @@ use super::draft::Draft;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 
+const MOST_MACHINES_FOR_ALL_LINKS: usize = 8;
+
 /// Each machine's neighbours, in order.
 #[derive(Clone)]
 pub struct Links(Vec<Vec<usize>>);
 
 impl Links {
+    /// Those that these owners need, or all if the machines are few or any tile may send to any other.
+    pub fn allowed(graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Self {
+        let machines = topology.machines.len();
+        if machines > MOST_MACHINES_FOR_ALL_LINKS {
+            return Self::between(graph, topology, owners);
+        }
+        Self::all(machines)
+    }
+
+    fn all(machines: usize) -> Self {
+        Self((0..machines).map(|one| (0..machines).filter(|&other| other != one).collect()).collect())
+    }
+
     pub fn between(graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Self {
         let machines = topology.machines.len();
         if graph.knowledge == Knowledge::Nothing {
-            return Self(
-                (0..machines).map(|one| (0..machines).filter(|&other| other != one).collect()).collect(),
-            );
+            return Self::all(machines);
         }
         let mut links = Self(vec![Vec::new(); machines]);
         links.note(graph, topology, owners);

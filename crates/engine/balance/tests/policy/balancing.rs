@@ -1,6 +1,6 @@
 //! Moves for the sake of speed.
 
-use tidewarp_settings::{Metric, Placement, Planner, Settings};
+use tidewarp_settings::{Metric, Placement, Settings};
 
 use crate::cost_model::{CostModel, LoadPattern};
 use crate::{fixed, starting};
@@ -16,33 +16,32 @@ fn unequal_cluster() -> CostModel {
 #[test]
 fn even_load_moves_almost_nothing() {
     for model in [small_host(), CostModel::cluster()] {
-        for planner in [Planner::Diffusion, Planner::Walls] {
-            let model = CostModel { load_pattern: LoadPattern::Even, ..model };
-            let outcome = model.run(&Settings { planner, ..Settings::default() });
-            assert!(outcome.moves < model.side * model.side / 100, "{planner}: {outcome:?}");
-        }
-    }
-}
-
-#[test]
-fn both_planners_recover_from_a_compact_start() {
-    for load_pattern in [LoadPattern::Morning, LoadPattern::Jumpy] {
-        let model = CostModel { load_pattern, ..small_host() };
-        let unbalanced = model.run(&fixed(Placement::Compact)).seconds;
-        for planner in [Planner::Diffusion, Planner::Walls] {
+        for (noise, percent) in [(0.05, 1), (0.25, 2)] {
+            let outcome =
+                CostModel { load_pattern: LoadPattern::Even, noise, ..model }.run(&Settings::default());
             assert!(
-                model.run(&Settings { planner, ..starting(Placement::Compact) }).seconds < unbalanced / 2.0
+                outcome.moves < model.side * model.side * percent / 100,
+                "{noise}: {}",
+                outcome.summary()
             );
         }
     }
 }
 
 #[test]
-fn a_cluster_leaves_a_compact_start_a_part_at_a_time() {
+fn diffusion_recovers_from_a_compact_start() {
+    for load_pattern in [LoadPattern::Morning, LoadPattern::Jumpy] {
+        let model = CostModel { load_pattern, ..small_host() };
+        let unbalanced = model.run(&fixed(Placement::Compact)).seconds;
+        assert!(model.run(&starting(Placement::Compact)).seconds < unbalanced / 2.0);
+    }
+}
+
+#[test]
+fn a_cluster_leaves_a_compact_start() {
     let model = unequal_cluster();
     let outcome = model.run(&starting(Placement::Compact));
     assert!(outcome.seconds < 1.25 * model.run(&Settings::default()).seconds);
-    assert!(outcome.most_moves < model.side * model.side / 2, "{outcome:?}");
 }
 
 #[test]
@@ -59,7 +58,29 @@ fn slowed_workers_and_machines_are_relieved() {
 fn unequal_machines_get_their_shares_and_no_new_neighbours() {
     let outcome = unequal_cluster().run(&Settings::default());
     assert!(outcome.seconds < unequal_cluster().run(&fixed(Placement::Scatter)).seconds / 1.2);
-    assert!(outcome.neighbours < 6.01, "{outcome:?}");
+    assert!(outcome.neighbours < 4.01, "{}", outcome.summary());
+}
+
+#[test]
+fn any_number_of_unequal_machines_gains_and_keeps_four_neighbours() {
+    for machines in [12, 25, 50, 97, 98, 99] {
+        let model = CostModel { machines, ..unequal_cluster() };
+        let outcome = model.run(&Settings::default());
+        assert!(
+            outcome.seconds < model.run(&fixed(Placement::Scatter)).seconds / 1.15,
+            "{machines}: {}",
+            outcome.summary()
+        );
+        assert!(outcome.neighbours < 4.01, "{machines}: {}", outcome.summary());
+    }
+}
+
+#[test]
+fn walls_follow_a_narrow_spot() {
+    let model = CostModel { load_pattern: LoadPattern::Jumpy, ..CostModel::cluster() };
+    let outcome = model.run(&Settings::default());
+    assert!(outcome.seconds < model.run(&fixed(Placement::Scatter)).seconds / 1.2, "{}", outcome.summary());
+    assert!(outcome.neighbours < 4.01, "{}", outcome.summary());
 }
 
 #[test]

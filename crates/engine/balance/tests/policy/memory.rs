@@ -21,10 +21,10 @@ fn plan_for_memory(metric: Metric, first: u64, others: u64) -> Result<[u64; 4], 
         WorkerLoad { worker, tiles: tiles.collect(), ..WorkerLoad::default() }
     };
     let mut balancer = Balancer::new(&map, &[2, 2], &owners, &settings);
-    for order in balancer.plan(&owners, &[0, 1, 2, 3].map(report))? {
+    for order in balancer.plan(&owners, &[0, 1, 2, 3].map(report), 0)? {
         owners[order.tile as usize] = order.to;
     }
-    assert_eq!(balancer.plan(&owners, &[]), Ok(Vec::new()), "a second look changes nothing");
+    assert_eq!(balancer.plan(&owners, &[], 0), Ok(Vec::new()), "a second look changes nothing");
     let mut held = [0; 4];
     (0..400).for_each(|tile| held[owners[tile as usize] as usize] += bytes(tile));
     Ok(held)

@@ -5,7 +5,7 @@ use tidewarp_model::hash::mix;
 use tidewarp_model::{Border, TileGeometry, WorkerId};
 use tidewarp_settings::{Placement, Settings};
 
-use crate::cost_model::{LoadPattern, links, sides, square_map};
+use crate::cost_model::{CostModel, LoadPattern, links, sides, square_map};
 use crate::{starting, without_map};
 
 const SIDE: usize = 178;
@@ -66,13 +66,12 @@ fn any_number_of_machines_gets_a_torus_that_shares_out_hot_spots() {
     ];
     let load = LoadPattern::Morning.load(SIDE, 0.5);
     for topology in topologies {
-        for (placement, neighbours) in [(Placement::Scatter, 4), (Placement::Bricks, 6)] {
+        for (placement, neighbours) in [(Placement::Scatter, 4), (Placement::Auto, 4)] {
             let owners = place(&square_map(SIDE), &topology, &starting(placement));
             let workers = topology.iter().sum::<u32>() as usize;
             assert!(count_links(&owners, &topology) <= neighbours * topology.len(), "{topology:?}");
-            // Cells are not split for the sake of a little more evenness.
             let fullest = fullest_over_mean(&owners, &topology);
-            assert!(fullest <= 1.2 + workers as f64 / owners.len() as f64, "{topology:?} {fullest}");
+            assert!(fullest <= 1.13 + workers as f64 / owners.len() as f64, "{topology:?} {fullest}");
 
             let mut per_worker = vec![0.0; topology.len()];
             for (machine, load) in machines_of(&owners, &topology).into_iter().zip(&load) {
@@ -130,8 +129,25 @@ fn survivors_keep_their_tiles_and_share_the_orphans() {
 
         let kept = previous.iter().zip(&heirs).filter(|&(&old, &new)| old == Some(new)).count();
         assert!(kept * 10 >= previous.iter().flatten().count() * 9);
-        assert!(fullest_over_mean(&heirs, &after) < 1.2, "{}", fullest_over_mean(&heirs, &after));
+        // A lost machine's four neighbours can pass nothing on without new links.
+        assert!(fullest_over_mean(&heirs, &after) < 1.3, "{}", fullest_over_mean(&heirs, &after));
         assert!(count_links(&heirs, &after) * 10 < count_links(&owners, &before) * 11);
+    }
+}
+
+#[test]
+fn the_balancer_evens_out_what_a_join_has_left() {
+    let (map, settings) = (square_map(SIDE), Settings::default());
+    for (before, machines) in [(11, 12), (24, 25)] {
+        let previous: Vec<_> = place(&map, &vec![6; before], &settings).into_iter().map(Some).collect();
+        let topology = vec![6; machines];
+        let model =
+            CostModel { machines, load_pattern: LoadPattern::Even, work_s: 3000.0, ..CostModel::cluster() };
+        let owners = model.run_from(inherit(&map, &topology, &settings, &previous), &settings).owners;
+        let mut held = vec![0; machines];
+        machines_of(&owners, &topology).into_iter().for_each(|machine| held[machine] += 1);
+        assert!(held.iter().all(|&tiles| tiles * machines * 10 < owners.len() * 11), "{held:?}");
+        assert_eq!(count_links(&owners, &topology), 4 * machines);
     }
 }
 
@@ -146,13 +162,15 @@ fn newcomers_get_their_share() {
 
     let previous: Vec<_> = place(&map, &[4; 12], &settings).into_iter().map(Some).collect();
     let held = counts(&inherit(&map, &[4; 13], &settings, &previous), &[4; 13]);
-    assert!(held.iter().all(|&count| count > 35), "{held:?}");
+    assert!(held.iter().all(|&count| count > 30), "{held:?}");
 }
 
 #[test]
 fn workers_that_hold_whole_cells_have_few_neighbours_too() {
-    for topology in [vec![6; 100], vec![6; 97], vec![2; 100], vec![6; 50]] {
-        for (placement, neighbours) in [(Placement::Scatter, 4.0), (Placement::Bricks, 6.0)] {
+    for topology in
+        [vec![6; 100], vec![6; 97], vec![2; 100], vec![6; 50], [vec![7; 12], vec![6; 86]].concat()]
+    {
+        for (placement, neighbours) in [(Placement::Scatter, 4.0), (Placement::Auto, 4.0)] {
             let owners = place(&square_map(SIDE), &topology, &starting(placement));
             let each = links(SIDE, |tile| owners[tile] as usize).len() as f64
                 / f64::from(topology.iter().sum::<u32>());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewarp_checkpoint::{Address, EpochId, PieceId};
 use tidewarp_model::{Scenario, TileId, WorkerId};
+use tidewarp_telemetry::share_within_cores;
 
 use super::vigil::{Concern, Usage, Vigil};
 use crate::outbox::Outbox;
@@ -15,7 +16,7 @@ use crate::task::Task;
 use crate::timing::{PATIENT_WORKER_TIMEOUT, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
-use crate::{AgentOutput, Assignment, Poll, ToAgent, Work, WorkerCut};
+use crate::{AgentOutput, Assignment, Measurement, Poll, ToAgent, Work, WorkerCut};
 
 pub struct LocalWorkers {
     epoch: EpochId,
@@ -197,6 +198,15 @@ impl LocalWorkers {
 
     pub fn take_cut(&mut self, worker: WorkerId, cut: WorkerCut) {
         self.cuts.as_mut().map(|cuts| cuts.insert(worker, cut));
+    }
+
+    /// Workers that queue for cores have each counted that time as busy, though the machine could work no harder.
+    pub fn share_busy_time(&self, measurements: &mut [Measurement]) {
+        let mut own: Vec<_> =
+            measurements.iter_mut().filter(|it| self.workers.contains(&it.load.worker)).collect();
+        let Some(cores) = own.first().map(|measurement| measurement.load.host.cores) else { return };
+        let share = share_within_cores(own.iter().map(|measurement| &measurement.spans), cores);
+        own.iter_mut().for_each(|it| it.load.host.busy_ns = (it.load.host.busy_ns as f64 * share) as u64);
     }
 
     /// Every worker's port, once.

@@ -15,7 +15,7 @@ use super::publication::{Copies, Publication};
 use super::recovery::EpochPlan;
 use super::rounds::Rounds;
 use super::telemetry::SaveStep;
-use crate::{Broadcast, Standing, ToCoordinator, timing};
+use crate::{Broadcast, Poll, Standing, ToCoordinator, timing};
 
 pub struct Epoch {
     pub members: Members,
@@ -243,8 +243,8 @@ impl Epoch {
         }
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
-        let poll = rounds.poll(context, gvt, cut, !is_due, self.members.tree.children(None).len());
-        self.members.poll(poll, context);
+        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.tree.children(None).len());
+        self.members.poll(Poll { sent_us: context.telemetry.elapsed_us(now), ..poll }, context);
         Ok(())
     }
 

@@ -22,6 +22,7 @@ mod holdups;
 mod job;
 mod lateness;
 mod members;
+mod moving;
 mod pace;
 mod part_orders;
 pub(crate) mod planning;

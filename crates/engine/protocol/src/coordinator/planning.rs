@@ -2,7 +2,7 @@
 
 use tidewarp_balance::{Balancer, Move, NoRoom, WorkerLoad};
 use tidewarp_checkpoint::Settings;
-use tidewarp_model::{TileGeometry, WorkerId};
+use tidewarp_model::{TileGeometry, Time, WorkerId};
 
 pub(super) enum Planning {
     Idle(Planner),
@@ -26,6 +26,8 @@ pub(crate) struct PlanRequest {
     pub planner: Planner,
     pub owners: Vec<WorkerId>,
     pub loads: Vec<WorkerLoad>,
+    /// From GVT to the end.
+    pub left: Time,
 }
 
 #[derive(Clone)]
@@ -42,7 +44,7 @@ impl PlanRequest {
             }
             Planner::Built(balancer) => balancer,
         };
-        let moves = balancer.plan(&self.owners, &self.loads);
+        let moves = balancer.plan(&self.owners, &self.loads, self.left);
         Plan { planner: Planner::Built(balancer), moves }
     }
 }

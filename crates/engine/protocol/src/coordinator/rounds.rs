@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tidewarp_balance::Move;
-use tidewarp_checkpoint::{EpochId, Settings};
+use tidewarp_checkpoint::{EpochId, Pacing, Settings};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
+use super::moving::Moving;
 use super::pace::PaceController;
 use super::planning::{Plan, PlanRequest, Planner, Planning};
 use crate::round::Tally;
@@ -26,6 +27,8 @@ const HURRY: u32 = 8;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(150);
 const MEASURE_INTERVAL_PER_TILE: Duration = Duration::from_micros(2);
 const MEASURE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(30);
+/// If more of the tiles than this are to move, it pays to let their history go first.
+const SHARE_WORTH_DRAINING: f64 = 0.03;
 
 pub struct Rounds {
     round: u64,
@@ -46,7 +49,9 @@ pub struct Rounds {
     workers: u32,
     owners: Vec<WorkerId>,
     planning: Planning,
-    moves: Vec<Move>,
+    moving: Moving,
+    /// The greatest horizon of any worker, as of the last round.
+    furthest: Time,
     measured_at: Duration,
     churned_at: Duration,
 }
@@ -75,7 +80,8 @@ impl Rounds {
                 workers_per_machine: work.workers_per_machine.clone(),
                 settings: Box::new(settings.clone()),
             }),
-            moves: Vec::new(),
+            moving: Moving::Idle,
+            furthest: work.gvt,
             measured_at: now,
             churned_at: now,
         }
@@ -107,13 +113,12 @@ impl Rounds {
 
     pub fn poll(
         &mut self,
-        context: &JobContext,
+        now: Duration,
         gvt: Time,
         cut: Option<u32>,
         may_move: bool,
         children: usize,
     ) -> Poll {
-        let now = context.now;
         self.round += 1;
         // Workers may retreat to the GVT that they are told, so a later one that was held back no longer stands.
         self.gvt.time = self.gvt.time.min(gvt);
@@ -124,8 +129,9 @@ impl Rounds {
         );
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
         let may_move = may_move && self.still_rounds < 2;
-        let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };
-        let is_settled = self.moves.is_empty()
+        let pace = self.pace.pace();
+        let moves = if may_move && gvt <= self.end { self.moving.take_if_due(gvt) } else { Vec::new() };
+        let is_settled = self.moving.is_idle()
             && moves.is_empty()
             && self.is_everyone_home
             && matches!(self.planning, Planning::Idle(_));
@@ -134,15 +140,7 @@ impl Rounds {
             self.measured_at = now;
         }
         moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
-        Poll {
-            round: self.round,
-            gvt,
-            cut,
-            moves,
-            measure,
-            pace: self.pace.pace(),
-            sent_us: context.telemetry.elapsed_us(now),
-        }
+        Poll { round: self.round, gvt, cut, moves, measure, pace: self.moving.hold(gvt, pace), sent_us: 0 }
     }
 
     pub fn take_report(&mut self, report: Report) {
@@ -168,6 +166,10 @@ impl Rounds {
         self.pace.observe(context.now, report.counters, span);
         self.wants_cut = report.wants_cut;
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
+        if self.is_everyone_home {
+            self.moving.note_everyone_home();
+        }
+        self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
         let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers).min(GREATEST_INTERVAL);
@@ -202,7 +204,8 @@ impl Rounds {
         match std::mem::replace(&mut self.planning, Planning::Busy) {
             Planning::Idle(planner) if !self.is_closed => {
                 let loads = measurements.into_iter().map(|measurement| measurement.load).collect();
-                let request = PlanRequest { planner, owners: self.owners.clone(), loads };
+                let left = self.end.saturating_sub(self.gvt());
+                let request = PlanRequest { planner, owners: self.owners.clone(), loads, left };
                 context.outbox.push(Task::Plan(request).for_epoch(epoch));
             }
             planning => self.planning = planning,
@@ -218,8 +221,20 @@ impl Rounds {
         match moves.filter(|_| !self.is_closed) {
             None => {}
             // Moves that are waiting now are churn, which takes the place of a rebalance.
-            Some(Ok(_)) if !self.moves.is_empty() => {}
-            Some(Ok(moves)) => self.moves = moves,
+            Some(Ok(moves)) if moves.is_empty() || !self.moving.is_idle() => {}
+            Some(Ok(moves))
+                if moves.len() as f64
+                    > self.owners.len() as f64
+                        * (if self.settings.trial[2] > 0.0 {
+                            self.settings.trial[2]
+                        } else {
+                            SHARE_WORTH_DRAINING
+                        })
+                    && self.settings.pacing != Pacing::Off =>
+            {
+                self.moving = Moving::Draining { moves, until: self.furthest }
+            }
+            Some(Ok(moves)) => self.moving = Moving::Due(moves),
             Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string(), self.machines, context.roster)),
         }
         Ok(())
@@ -231,9 +246,8 @@ impl Rounds {
         let shift = 1 + (draw >> 32) as u32 % (self.workers - 1).max(1);
         let chosen = (0..(tiles as f64 * self.settings.churn).ceil() as u64)
             .map(|offset| (draw % tiles + offset) % tiles);
-        self.moves = chosen
-            .map(|tile| Move { tile: tile as u32, to: (self.owners[tile as usize] + shift) % self.workers })
-            .collect();
+        let to = |tile: u64| (self.owners[tile as usize] + shift) % self.workers;
+        self.moving = Moving::Due(chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect());
     }
 }
 

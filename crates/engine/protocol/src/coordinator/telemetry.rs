@@ -252,6 +252,7 @@ impl Telemetry {
                 events_committed: load.tiles.iter().map(|tile| tile.committed_events).sum(),
                 events_undone: *events_undone,
                 committed_ns: load.tiles.iter().map(|tile| tile.committed_ns).sum(),
+                busy_ns: load.host.busy_ns,
                 clock: *clock,
                 memory_bytes: *memory_bytes,
                 rss_bytes: *rss_bytes,

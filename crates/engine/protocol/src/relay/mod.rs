@@ -23,6 +23,9 @@ use crate::Assignment;
 /// Frames that only pass through wait this long for others to join them.
 const FORWARDING_DELAY: Duration = Duration::from_millis(1);
 
+/// A second hop saves packets and links, but costs the bytes twice. So moving tiles usually go straight to their machine.
+const BYTES_WORTH_A_LINK: usize = 48 << 10;
+
 /// A machine's position among the members of an epoch.
 pub type Rank = u32;
 
@@ -60,6 +63,7 @@ pub struct Relay {
     outgoing: BTreeMap<Rank, Vec<u8>>,
     send_at: Option<Duration>,
     most_bytes: usize,
+    worth: usize,
     backlog: Backlog,
 }
 
@@ -89,6 +93,7 @@ impl Relay {
             outgoing: BTreeMap::new(),
             send_at: None,
             most_bytes,
+            worth: if assignment.settings.trial[5] > 0.0 { usize::MAX } else { BYTES_WORTH_A_LINK },
             backlog: Backlog::default(),
         }
     }
@@ -111,10 +116,11 @@ impl Relay {
     }
 
     pub fn end_batch(&mut self, now: Duration) {
-        self.routes.note_batch(self.posted.keys().copied());
+        let small = self.posted.iter().filter(|(_, bytes)| bytes.len() < self.worth);
+        self.routes.note_batch(small.map(|(&machine, _)| machine));
         while let Some((machine, mut bytes)) = self.posted.pop_first() {
-            let link = self.outgoing.entry(self.routes.first_hop(machine));
-            link.and_modify(|waiting| waiting.append(&mut bytes)).or_insert(bytes);
+            let hop = if bytes.len() < self.worth { self.routes.first_hop(machine) } else { machine };
+            self.outgoing.entry(hop).and_modify(|waiting| waiting.append(&mut bytes)).or_insert(bytes);
             self.send_at = Some(now);
         }
     }

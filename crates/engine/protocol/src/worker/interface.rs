@@ -79,6 +79,8 @@ pub enum Rest {
     None,
     Until(Duration),
     UntilInput,
+    /// It has work, but gives way to its siblings. Only polls and urgent frames need wake it meanwhile.
+    UntilTurn,
 }
 
 /// A moment, by [`Host::now`] and by the processor time that the worker has had.
@@ -94,6 +96,8 @@ pub trait Host {
     fn stamp(&mut self) -> Stamp;
     /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
     fn woken_at(&mut self) -> Stamp;
+    /// Whether a worker at this position may run now, by [`crate::last_turn`].
+    fn take_turn(&mut self, position: Time) -> bool;
     /// Amounts since the previous call.
     fn sample(&mut self) -> HostSample;
     /// At present, and at the peak.

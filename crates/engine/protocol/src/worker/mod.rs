@@ -6,6 +6,7 @@ mod ledger;
 mod pacer;
 mod recorder;
 mod throttle;
+mod turns;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,11 +18,12 @@ use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
 use recorder::Recorder;
 use throttle::Throttle;
-use tidewarp_balance::WorkerLoad;
+use tidewarp_balance::{HostSample, WorkerLoad};
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
 use tidewarp_model::{ModelSpec, Time, WorkerId};
 use tidewarp_telemetry::Activity;
+pub use turns::{is_contended, last_turn};
 
 use crate::{Measurement, Poll};
 
@@ -51,6 +53,7 @@ pub struct Worker {
     measured_at: Time,
     undone: u64,
     failed: bool,
+    trial: [f64; 8],
     outputs: VecDeque<WorkerOutput>,
 }
 
@@ -96,6 +99,7 @@ impl Worker {
             measured_at: gvt,
             undone: 0,
             failed: false,
+            trial: settings.trial,
             outputs: [WorkerOutput::Notice(Notice::Ready { port })].into(),
         })
     }
@@ -104,6 +108,11 @@ impl Worker {
     /// frames need wake it only if they are urgent.
     pub fn awaited(&self) -> Option<WorkerId> {
         self.ledger.slowest_neighbour().filter(|_| matches!(self.waiting, Some((Hold::Neighbours, _))))
+    }
+
+    /// The start of the step of its earliest event that is yet to be executed or sent.
+    pub fn position(&self) -> Time {
+        self.pacer.start_of_step(self.kernel.next_time().min(self.kernel.earliest_unsent()))
     }
 
     pub fn poll_output(&mut self) -> Option<WorkerOutput> {
@@ -153,6 +162,10 @@ impl Worker {
             self.recorder.begin_work(host.woken_at());
         } else if is_new {
             self.recorder.begin_work(host.stamp());
+        }
+        if self.trial[0] == 0.0 && !host.take_turn(self.position()) && self.position() > self.pacer.gvt {
+            self.sweep = Some(sweep);
+            return Rest::UntilTurn;
         }
         let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
         let finished = if is_correction {
@@ -224,7 +237,7 @@ impl Worker {
         let ahead = self.pacer.furthest.saturating_sub(poll.gvt);
         self.throttle.observe(self.counters.events_executed, self.counters.events_undone, ahead);
 
-        report.earliest = earliest;
+        (report.earliest, report.furthest) = (earliest, self.pacer.furthest);
         report.tiles_at_home = self.kernel.tiles() as u32;
         report.busy = busy;
         report.wants_cut = self.budget.wants_cut(self.kernel.footprint());
@@ -262,6 +275,10 @@ impl Worker {
         self.is_watchful = workers_here <= sample.cores as usize;
         self.counters.worker_cpu_ns += sample.cpu_ns;
         self.counters.peak_worker_rss_bytes = peak_rss_bytes;
+        let (spans, worked) =
+            (self.recorder.take_log(host.stamp()), std::mem::take(&mut self.recorder.worked));
+        let sample =
+            HostSample { cpu_ns: nanoseconds(worked.cpu), busy_ns: nanoseconds(worked.wall), ..sample };
         let virtual_span = gvt - std::mem::replace(&mut self.measured_at, gvt);
         Measurement {
             load: WorkerLoad { worker: self.id, virtual_span, host: sample, tiles: self.kernel.take_loads() },
@@ -269,7 +286,7 @@ impl Worker {
             clock: self.kernel.next_time().min(self.spec.end),
             memory_bytes: self.kernel.footprint().total as u64 + host.buffered_bytes(),
             rss_bytes,
-            spans: self.recorder.take_log(host.stamp()),
+            spans,
         }
     }
 

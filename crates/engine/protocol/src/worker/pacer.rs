@@ -123,6 +123,10 @@ impl Pacer {
         end.min(neighbours).min(window).min(own_limit)
     }
 
+    pub fn start_of_step(&self, time: Time) -> Time {
+        self.steps_after(time, 0)
+    }
+
     /// Counts from the start of the step that holds `time`.
     fn steps_after(&self, time: Time, steps: Time) -> Time {
         (time / self.pace.step).saturating_add(steps).saturating_mul(self.pace.step)

@@ -24,6 +24,8 @@ pub struct Recorder {
     /// From the worker's clock to the coordinator's. The quickest poll so far shows it best.
     offset_us: Option<i64>,
     pub clock: Time,
+    /// Spent working since it was last taken, by the clock and on a core.
+    pub worked: Stamp,
 }
 
 impl Recorder {
@@ -35,6 +37,7 @@ impl Recorder {
             since: Stamp::default(),
             offset_us: None,
             clock: Time::MAX,
+            worked: Stamp::default(),
         }
     }
 
@@ -72,6 +75,8 @@ impl Recorder {
         let now = Stamp { wall: now.wall.max(self.since.wall), cpu: now.cpu.max(self.since.cpu) };
         let activity = match std::mem::replace(&mut self.activity, next) {
             Activity::Working { .. } => {
+                self.worked.wall += now.wall - self.since.wall;
+                self.worked.cpu += now.cpu - self.since.cpu;
                 Activity::Working { cpu_us: microseconds(now.cpu, self.since.cpu), clock: self.clock }
             }
             other => other,

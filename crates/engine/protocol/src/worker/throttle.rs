@@ -26,7 +26,7 @@ pub struct Throttle(State);
 
 impl Throttle {
     pub fn new(settings: &Settings, spec: &ModelSpec) -> Self {
-        let is_fixed = settings.step.is_some() || settings.lead > Settings::default().lead;
+        let is_fixed = settings.step.is_some() || settings.lead > 6;
         Self(if is_fixed { State::Starting(spec.typical_delay.max(1)) } else { State::Off })
     }
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
@@ -27,6 +28,8 @@ const LISTENER: Token = Token(usize::MAX - 2);
 const MOST_STRANGERS: usize = 512;
 /// A relay whose connection is closed by a flood of strangers dials again.
 const MOST_DIALS: u32 = 8;
+/// The system would wait a second to repeat a first packet that was lost. This doubles with each dial.
+const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(30);
 
 pub(crate) enum Arrival<'a> {
     Batch { from: Rank, bytes: &'a [u8] },
@@ -45,6 +48,7 @@ enum Channel {
         slot: usize,
         address: SocketAddr,
         dials: u32,
+        dialled_at: Instant,
         held: Vec<Vec<u8>>,
     },
     Open {
@@ -142,6 +146,17 @@ impl PeerSockets {
             let closed = event.is_read_closed() || event.is_error() || has_failed;
             if event.is_readable() || closed {
                 *self.unread.entry(slot).or_default() |= closed;
+            }
+        }
+    }
+
+    pub(crate) fn dial_again_if_unanswered(&mut self) {
+        for channel in self.channels.values() {
+            if let Channel::Dialling { slot, dials: dials @ ..MOST_DIALS, dialled_at, .. } = *channel
+                && dialled_at.elapsed() > FIRST_DIAL_PATIENCE * (1 << (dials - 1))
+                && self.connections[slot].1.abort_unless_connected()
+            {
+                self.unread.insert(slot, true);
             }
         }
     }
@@ -262,7 +277,8 @@ impl PeerSockets {
         let tls = tls.map_err(io::Error::other)?.into();
         let slot = self.enrol(Role::Dialling(peer), TcpStream::connect(address)?, tls)?;
         self.greet(slot, peer).inspect_err(|_| self.close(slot))?;
-        self.channels.insert(peer, Channel::Dialling { slot, address, dials, held });
+        self.channels
+            .insert(peer, Channel::Dialling { slot, address, dials, dialled_at: Instant::now(), held });
         Ok(())
     }
 

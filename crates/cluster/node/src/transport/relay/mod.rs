@@ -89,6 +89,7 @@ impl RelayThread {
                 batching.begin_next();
                 self.take_batch()?;
             }
+            self.sockets.dial_again_if_unanswered();
             let may_read_on = self.read_links(&mut buffer)?;
             self.endpoint.flush();
             self.send()?;

@@ -46,11 +46,12 @@ impl Layout {
         (self.workers + 1) * BELL_WORDS * size_of::<u32>()
     }
 
-    /// Where an endpoint's inbox begins, in words. The first line holds [`Segment::unrelayed_since`].
+    /// Where an endpoint's inbox begins, in words. Before them are [`Segment::unrelayed_since`] and the positions.
     fn inbox_start(self, endpoint: usize) -> usize {
         let words = |bytes| CONTROL_WORDS + bytes / size_of::<u64>();
         let of_worker = words(if self.is_crowded { CROWDED_INBOX_BYTES } else { INBOX_BYTES });
-        8 + of_worker * endpoint.min(self.workers)
+        (1 + self.workers).next_multiple_of(8)
+            + of_worker * endpoint.min(self.workers)
             + words(RELAY_INBOX_BYTES) * endpoint.saturating_sub(self.workers)
     }
 
@@ -130,7 +131,21 @@ impl Segment {
         &self.atomics().0[worker * BELL_WORDS + 2]
     }
 
-    /// When the oldest of those frames was posted, in nanoseconds on the machine's clock, or 0.
+    /// Whether a worker has work, and is waiting for its turn on a core.
+    pub(crate) fn gives_way(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 4]
+    }
+
+    pub(crate) fn millicores_used(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 5]
+    }
+
+    /// How far a worker has come in virtual time.
+    pub(crate) fn position(&self, worker: usize) -> &AtomicU64 {
+        &self.atomics().1[1 + worker]
+    }
+
+    /// When the oldest frame that the relay has yet to send was posted, in nanoseconds on the machine's clock, or 0.
     pub(crate) fn unrelayed_since(&self) -> &AtomicU64 {
         &self.atomics().1[0]
     }

@@ -15,6 +15,7 @@ use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 use tidewarp_settings::Settings;
 
 const PERIOD_NS: f64 = 150e6;
+const TICKS: f64 = 21_600_000.0;
 const EVENT_NS: f64 = 300.0;
 const MOVE_NS: f64 = 400e3;
 const TILE_BYTES: u64 = 50_000;
@@ -50,7 +51,7 @@ pub struct CostModel {
     pub noise: f64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Outcome {
     pub seconds: f64,
     pub moves: usize,
@@ -60,6 +61,15 @@ pub struct Outcome {
     /// For a machine, averaged over the run.
     pub neighbours: f64,
     pub planning: Duration,
+    /// At the end.
+    #[allow(dead_code, reason = "the example shares this file, and has no use for them")]
+    pub owners: Vec<WorkerId>,
+}
+
+impl Outcome {
+    pub fn summary(&self) -> String {
+        format!("{:.2} s, {}, {:.1}", self.seconds, self.moves, self.neighbours)
+    }
 }
 
 pub fn square_map(side: usize) -> TileGeometry {
@@ -113,8 +123,12 @@ impl CostModel {
     }
 
     pub fn run(&self, settings: &Settings) -> Outcome {
+        let topology = vec![self.workers_each as u32; self.machines];
+        self.run_from(place(&square_map(self.side), &topology, settings), settings)
+    }
+
+    pub fn run_from(&self, mut owners: Vec<WorkerId>, settings: &Settings) -> Outcome {
         let (map, topology) = (square_map(self.side), vec![self.workers_each as u32; self.machines]);
-        let mut owners = place(&map, &topology, settings);
         let mut balancer = Balancer::new(&map, &topology, &owners, settings);
         let mut moved = vec![0.0; self.workers()];
         let (mut outcome, mut now) = (Outcome::default(), 0.0);
@@ -127,7 +141,9 @@ impl CostModel {
             let loads = self.reports(now, span, wall_ns, &owners, &rates);
 
             let started = Instant::now();
-            let moves = balancer.plan(&owners, &loads).expect("there is memory enough");
+            let moves = balancer
+                .plan(&owners, &loads, ((1.0 - now - span) * TICKS) as u64)
+                .expect("there is memory enough");
             outcome.planning += started.elapsed();
             moved.fill(0.0);
             for order in &moves {
@@ -141,7 +157,7 @@ impl CostModel {
             outcome.rounds += 1;
             outcome.neighbours += span * rates.links as f64 / self.machines as f64;
         }
-        outcome
+        Outcome { owners, ..outcome }
     }
 
     fn workers(&self) -> usize {
@@ -212,18 +228,15 @@ impl CostModel {
             let first = worker - worker % self.workers_each;
             let ours: f64 = (first..first + self.workers_each).map(cpu_ns).sum();
             let (cores, share) = (self.cores_each as f64, self.share(now, worker));
-            let crowding = (self.workers_each as f64 / cores * ours / (cores * share * wall_ns)).max(1.0);
             let host = HostSample {
                 wall_ns: wall_ns as u64,
                 cpu_ns: cpu_ns(worker) as u64,
-                run_queue_ns: (cpu_ns(worker) * crowding / share).min(wall_ns) as u64
-                    - cpu_ns(worker).min(wall_ns) as u64,
+                busy_ns: (cpu_ns(worker) / share) as u64,
                 machine_idle_ns: if share < 1.0 { 0 } else { (cores * wall_ns - ours) as u64 },
                 cores: self.cores_each as u32,
                 speed: (self.speed(worker) * jitter(!worker)) as f32,
-                ..HostSample::default()
             };
-            let virtual_span = (span * 21_600_000.0) as u64;
+            let virtual_span = (span * TICKS) as u64;
             WorkerLoad { worker: worker as WorkerId, virtual_span, host, tiles: Vec::new() }
         };
         let mut loads: Vec<WorkerLoad> = (0..self.workers()).map(report).collect();
