@@ -332,7 +332,7 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
             1 => Pacing::Off,
             _ => Pacing::Adaptive,
         },
-        lead: rng.pick(&[1, 2, 2, 4, 50]),
+        lead: Some(rng.pick(&[1, 2, 2, 4, 50])),
         checkpoint_interval: Some(Duration::from_millis(rng.pick(&[0, 30, 100, 100, 300, 3000]))),
         worker_timeout: Duration::from_secs(rng.pick(&[2, 10])),
         patience: Duration::from_secs(rng.pick(&[3, 10, 30])),

@@ -150,14 +150,7 @@ impl Balancer {
         match &mut self.planner {
             Planner::Grid(planner) => {
                 let left_ns = period_ns * left as f64 / period.virtual_span;
-                let outlook = Outlook {
-                    period_ns,
-                    left_ns,
-                    trial: self.settings.trial[4] > 0.0
-                        && self.capacity.cores_each(topology) > 0.0
-                        && left > 19_500_000,
-                    error: ERROR_FOR_NOISE * machine_noise,
-                };
+                let outlook = Outlook { period_ns, left_ns, error: ERROR_FOR_NOISE * machine_noise };
                 planner.plan(&before, &draft, outlook).unwrap_or(owners)
             }
             Planner::Diffusion(links) => {

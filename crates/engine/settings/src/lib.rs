@@ -28,8 +28,8 @@ pub struct Settings {
     pub pacing: Pacing,
     /// Fixes the virtual time between a worker's frames, which otherwise adapts.
     pub step: Option<Time>,
-    /// How many steps a worker may run past the start of its slowest neighbour's step.
-    pub lead: u32,
+    /// How many steps a worker may run past the start of its slowest neighbour's step. See `lead_on`.
+    pub lead: Option<u32>,
     /// From one cut to the next, unless saving takes longer or memory runs short. With `None` it follows what a cut costs.
     pub checkpoint_interval: Option<Duration>,
     /// How long a worker may stay silent before it is replaced.
@@ -42,7 +42,6 @@ pub struct Settings {
     pub churn_interval: Duration,
     /// Whether the coordinator keeps every worker's spans.
     pub trace: bool,
-    pub trial: [f64; 8],
 }
 
 impl Default for Settings {
@@ -58,19 +57,23 @@ impl Default for Settings {
             copies: 2,
             pacing: Pacing::Adaptive,
             step: None,
-            lead: 2,
+            lead: None,
             checkpoint_interval: None,
             worker_timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
             churn: 0.0,
             churn_interval: Duration::from_secs(2),
             trace: false,
-            trial: [0.0; 8],
         }
     }
 }
 
 impl Settings {
+    /// The more machines there are, the likelier it is that one is held up for a step, and a longer lead rides that out.
+    pub fn lead_on(&self, machines: usize) -> u32 {
+        self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })
+    }
+
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), &'static str> {
         let day = Duration::from_secs(86_400);
@@ -87,7 +90,7 @@ impl Settings {
             (self.memory >= 16 << 20, "memory must be at least 16MiB"),
             (self.copies >= 2, "copies must be at least 2"),
             (self.step != Some(0), "step must be at least 1"),
-            (self.lead >= 1, "lead must be at least 1"),
+            (self.lead != Some(0), "lead must be at least 1"),
             (durations.iter().all(|&duration| duration <= day), "no interval or timeout may pass a day"),
             ((0.0..=1.0).contains(&self.churn), "churn must be 0 to 1"),
             (self.cell.is_none_or(|side| (1..=1000).contains(&side)), "a cell must be 1 to 1000 tiles wide"),

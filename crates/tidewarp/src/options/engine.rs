@@ -56,8 +56,6 @@ pub struct EngineOptions {
     /// Writes every worker's steps, and the critical path, to trace.json, which Perfetto opens
     #[arg(long)]
     trace: bool,
-    #[arg(long, value_delimiter = ',')]
-    trial: Vec<f64>,
     /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
     #[arg(long, value_parser = pacing())]
     pacing: Option<Pacing>,
@@ -94,11 +92,10 @@ impl EngineOptions {
             patience: self.patience.unwrap_or(base.patience),
             pacing: self.pacing.unwrap_or(base.pacing),
             step: self.step.or(base.step),
-            lead: self.lead.unwrap_or(base.lead),
+            lead: self.lead.or(base.lead),
             churn: self.churn.unwrap_or(base.churn),
             churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
             trace: self.trace,
-            trial: std::array::from_fn(|index| self.trial.get(index).copied().unwrap_or(0.0)),
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         Ok(settings)

@@ -38,9 +38,7 @@ pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Setting
         graph.tiles() >= topology.workers().max(FEWEST_TILES_TO_SCATTER * topology.machines.len());
     let is_spread_out = 4 * graph.size[0] as usize * graph.size[1] as usize >= graph.tiles();
     // From a grid, most of a machine's tiles go to one other when the balancer sorts the machines.
-    let may_move = settings.placement == Placement::Auto
-        && settings.balancer != Metric::None
-        && settings.trial[3] == 0.0;
+    let may_move = settings.placement == Placement::Auto && settings.balancer != Metric::None;
     let planner = GridPlanner::new(&graph, &topology, settings.cell).filter(|_| may_move);
     let owners = if let Some(owners) = planner.and_then(|planner| planner.owners(&graph, &topology)) {
         owners

@@ -37,7 +37,6 @@ const RUNAWAY_WASTE: f64 = 0.6;
 pub struct PaceController {
     step: f64,
     is_fixed: bool,
-    most_waste: f64,
     typical_delay: f64,
     workers: f64,
     lead: f64,
@@ -50,15 +49,14 @@ pub struct PaceController {
 }
 
 impl PaceController {
-    pub fn new(now: Duration, spec: &ModelSpec, settings: &Settings, workers: u32) -> Self {
+    pub fn new(now: Duration, spec: &ModelSpec, settings: &Settings, workers_per_machine: &[u32]) -> Self {
         let fixed = settings.step.or((settings.pacing == Pacing::LockStep).then_some(spec.lookahead));
         Self {
             step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
-            most_waste: if settings.trial[1] > 0.0 { settings.trial[1] } else { GREATEST_WASTE },
             typical_delay: spec.typical_delay.max(1) as f64,
-            workers: workers.into(),
-            lead: settings.lead.into(),
+            workers: workers_per_machine.iter().sum::<u32>().into(),
+            lead: settings.lead_on(workers_per_machine.len()).into(),
             steps_per_round: 0.0,
             recent_waste: 0.0,
             widening: 1.0,
@@ -94,7 +92,7 @@ impl PaceController {
         let waste = self.trial.events_undone as f64 / executed;
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
-        let allowed = (LEAST_WASTE + frame_share / 2.0).min(self.most_waste * sparseness.clamp(1.0, 8.0));
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
         self.step *= match waste / allowed {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,

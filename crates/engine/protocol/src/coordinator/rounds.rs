@@ -68,7 +68,7 @@ impl Rounds {
             end: spec.end,
             is_closed: false,
             still_rounds: 0,
-            pace: PaceController::new(now, spec, settings, workers),
+            pace: PaceController::new(now, spec, settings, &work.workers_per_machine),
             wants_cut: false,
             is_everyone_home: true,
             settings: settings.clone(),
@@ -222,22 +222,18 @@ impl Rounds {
             None => {}
             // Moves that are waiting now are churn, which takes the place of a rebalance.
             Some(Ok(moves)) if moves.is_empty() || !self.moving.is_idle() => {}
-            Some(Ok(moves))
-                if moves.len() as f64
-                    > self.owners.len() as f64
-                        * (if self.settings.trial[2] > 0.0 {
-                            self.settings.trial[2]
-                        } else {
-                            SHARE_WORTH_DRAINING
-                        })
-                    && self.settings.pacing != Pacing::Off =>
-            {
+            Some(Ok(moves)) if self.is_worth_draining(&moves) => {
                 self.moving = Moving::Draining { moves, until: self.furthest }
             }
             Some(Ok(moves)) => self.moving = Moving::Due(moves),
             Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string(), self.machines, context.roster)),
         }
         Ok(())
+    }
+
+    fn is_worth_draining(&self, moves: &[Move]) -> bool {
+        let share = moves.len() as f64 / self.owners.len() as f64;
+        share > SHARE_WORTH_DRAINING && self.settings.pacing != Pacing::Off
     }
 
     /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.

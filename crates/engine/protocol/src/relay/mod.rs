@@ -63,7 +63,6 @@ pub struct Relay {
     outgoing: BTreeMap<Rank, Vec<u8>>,
     send_at: Option<Duration>,
     most_bytes: usize,
-    worth: usize,
     backlog: Backlog,
 }
 
@@ -93,7 +92,6 @@ impl Relay {
             outgoing: BTreeMap::new(),
             send_at: None,
             most_bytes,
-            worth: if assignment.settings.trial[5] > 0.0 { usize::MAX } else { BYTES_WORTH_A_LINK },
             backlog: Backlog::default(),
         }
     }
@@ -116,10 +114,10 @@ impl Relay {
     }
 
     pub fn end_batch(&mut self, now: Duration) {
-        let small = self.posted.iter().filter(|(_, bytes)| bytes.len() < self.worth);
+        let small = self.posted.iter().filter(|(_, bytes)| bytes.len() < BYTES_WORTH_A_LINK);
         self.routes.note_batch(small.map(|(&machine, _)| machine));
         while let Some((machine, mut bytes)) = self.posted.pop_first() {
-            let hop = if bytes.len() < self.worth { self.routes.first_hop(machine) } else { machine };
+            let hop = if bytes.len() < BYTES_WORTH_A_LINK { self.routes.first_hop(machine) } else { machine };
             self.outgoing.entry(hop).and_modify(|waiting| waiting.append(&mut bytes)).or_insert(bytes);
             self.send_at = Some(now);
         }

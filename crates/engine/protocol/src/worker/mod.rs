@@ -53,7 +53,6 @@ pub struct Worker {
     measured_at: Time,
     undone: u64,
     failed: bool,
-    trial: [f64; 8],
     outputs: VecDeque<WorkerOutput>,
 }
 
@@ -86,7 +85,12 @@ impl Worker {
             id,
             kernel,
             ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
-            pacer: Pacer::new(&settings, gvt, spec.end),
+            pacer: Pacer::new(
+                &settings,
+                machine_of_worker.last().map_or(1, |&last| last as usize + 1),
+                gvt,
+                spec.end,
+            ),
             throttle: Throttle::new(&settings, &spec),
             budget: Budget::new(&settings, &scenario),
             recorder: Recorder::new(machine_of_worker.len()),
@@ -99,7 +103,6 @@ impl Worker {
             measured_at: gvt,
             undone: 0,
             failed: false,
-            trial: settings.trial,
             outputs: [WorkerOutput::Notice(Notice::Ready { port })].into(),
         })
     }
@@ -163,7 +166,7 @@ impl Worker {
         } else if is_new {
             self.recorder.begin_work(host.stamp());
         }
-        if self.trial[0] == 0.0 && !host.take_turn(self.position()) && self.position() > self.pacer.gvt {
+        if !host.take_turn(self.position()) && self.position() > self.pacer.gvt {
             self.sweep = Some(sweep);
             return Rest::UntilTurn;
         }

@@ -46,10 +46,10 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(settings: &Settings, gvt: Time, end: Time) -> Self {
+    pub fn new(settings: &Settings, machines: usize, gvt: Time, end: Time) -> Self {
         Self {
             pacing: settings.pacing,
-            lead: if settings.pacing == Pacing::LockStep { 1 } else { settings.lead.into() },
+            lead: if settings.pacing == Pacing::LockStep { 1 } else { settings.lead_on(machines).into() },
             end,
             pace: Pace { step: 1, window: 1 },
             gvt,

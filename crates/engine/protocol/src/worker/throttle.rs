@@ -13,6 +13,9 @@ const LITTLE_WASTE_PERCENT: u64 = 25;
 /// Fewer undone events than this in a round are no sign of anything.
 const LEAST_EVIDENCE: u64 = 32;
 
+/// Up to this lead, the coordinator's choice of step is enough to bound the waste.
+const USUAL_LEAD: u32 = 3;
+
 #[derive(Clone, Copy)]
 enum State {
     /// The coordinator chooses the pace.
@@ -26,7 +29,7 @@ pub struct Throttle(State);
 
 impl Throttle {
     pub fn new(settings: &Settings, spec: &ModelSpec) -> Self {
-        let is_fixed = settings.step.is_some() || settings.lead > 6;
+        let is_fixed = settings.step.is_some() || settings.lead.is_some_and(|lead| lead > USUAL_LEAD);
         Self(if is_fixed { State::Starting(spec.typical_delay.max(1)) } else { State::Off })
     }
 

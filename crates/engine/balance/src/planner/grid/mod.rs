@@ -38,7 +38,7 @@ pub struct GridPlanner {
     workers_each: usize,
     /// The side of a cell, in tiles, where machines are equal.
     cell: f64,
-    /// `None` while the tiles lie in some other way.
+    /// At first it is the one with equal shares, and `None` if the number of machines makes none.
     grid: Option<Grid>,
     /// Since the last plan.
     age_ns: f64,
@@ -62,7 +62,6 @@ struct Situation<'a> {
 pub struct Outlook {
     pub period_ns: f64,
     pub left_ns: f64,
-    pub trial: bool,
     /// How far an estimate of a machine's capacity is likely to be out, as a part of it.
     pub error: f64,
 }
@@ -99,11 +98,7 @@ impl GridPlanner {
         self.age_ns += outlook.period_ns;
         let lasts_ns = outlook.left_ns.min(LIFE_FOR_AGE * self.age_ns);
         let [least, most] = BUSY_SHARES;
-        let bearing = if outlook.trial {
-            1.0
-        } else {
-            ((before_ns[1] / outlook.period_ns - least) / (most - least)).clamp(0.0, 1.0)
-        };
+        let bearing = ((before_ns[1] / outlook.period_ns - least) / (most - least)).clamp(0.0, 1.0);
         let candidates = [(self.grid.clone(), PLAN_NS), (self.new_grid(situation), NEW_GRID_NS)];
         let judge = |(grid, fixed_ns): (Option<Grid>, f64)| {
             let mut grid = grid?;
@@ -114,20 +109,6 @@ impl GridPlanner {
             let gain = 1.0 - (after_ns[0] / before_ns[0]).max(after_ns[1] / before_ns[1]);
             let profit = (gain - PASSING_GAIN) * bearing * lasts_ns - fixed_ns - stall_ns(draft, &owners);
             let pays = profit > 0.0 && draft.has_memory_for(&owners);
-            eprintln!(
-                "PLAN {pays:5} left {:.1} fixed {:2.0} {:?} period {:.0} usual {:.0} before {:.0} gains {:.3} {:.3} stall {:.0} error {:.3} moves {}",
-                outlook.left_ns / 1e9,
-                fixed_ns / 1e6,
-                grid.shape,
-                outlook.period_ns / 1e6,
-                situation.usual_ns / 1e6,
-                before_ns[1] / 1e6,
-                1.0 - after_ns[0] / before_ns[0],
-                1.0 - after_ns[1] / before_ns[1],
-                stall_ns(draft, &owners) / 1e6,
-                outlook.error,
-                owners.iter().zip(&draft.owners).filter(|(a, b)| a != b).count()
-            );
             pays.then_some((profit, grid, owners))
         };
         let best = candidates.into_iter().filter_map(judge).max_by(|one, other| one.0.total_cmp(&other.0));
