@@ -85,12 +85,7 @@ impl Worker {
             id,
             kernel,
             ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
-            pacer: Pacer::new(
-                &settings,
-                machine_of_worker.last().map_or(1, |&last| last as usize + 1),
-                gvt,
-                spec.end,
-            ),
+            pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
             throttle: Throttle::new(&settings, &spec),
             budget: Budget::new(&settings, &scenario),
             recorder: Recorder::new(machine_of_worker.len()),

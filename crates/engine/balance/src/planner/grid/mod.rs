@@ -27,9 +27,9 @@ const PASSING_GAIN: f64 = 0.05;
 /// If the machines are busy for only the first share of the time, the run is waiting for messages or for corrections, and
 /// no plan would shorten it. From the second, it is waiting for their work alone.
 const BUSY_SHARES: [f64; 2] = [0.4, 0.8];
-/// For the rounds that a move takes, and for the links that a new grid needs besides.
+/// For the rounds that a move takes. A new grid also needs new links, and the run takes a while to regain its pace.
 const PLAN_NS: f64 = 100e6;
-const NEW_GRID_NS: f64 = 140e6;
+const NEW_GRID_NS: f64 = 400e6;
 /// The part of the time that each wall must save, for a grid of one column.
 const LEAST_SAVING_OF_A_WALL: f64 = 0.005;
 
