@@ -25,6 +25,8 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
 | [borders](borders.md) | Which LPs share a tile? |
 | [planner](planner.md) | Where do tiles start, and which ones move? |
+| [critical-path](critical-path.md) | What does a night wait for, and why had we got that wrong? |
+| [grid](grid.md) | How are a hundred machines balanced without giving any a new neighbour? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
 
 ## Saving and surviving

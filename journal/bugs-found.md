@@ -212,8 +212,8 @@ The third had hidden two bugs, in about one seed of 330. A disk that *hung* was 
 And a disk that had been full twice was not tested again for 10 s, so a run could stop for want of it after it had room.
 
 Of the reader's other findings, four are [mended below](#after-the-last-excuses-were-taken-out), and one in
-[the black-box check](black-box-excuses.md). One is left: the placement test allows a worker 1.2 times the mean and a tile,
-where it allowed 1.13, because cells are now kept whole.
+[the black-box check](black-box-excuses.md). The last was that the placement test allowed a worker 1.2 times the mean and a tile.
+It allows 1.13 again, and placement was mended to meet that.
 
 ## After the last excuses were taken out
 

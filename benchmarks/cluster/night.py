@@ -4,11 +4,12 @@
     benchmarks/cluster/night.py --cluster https://alpha:7400 --credentials DIR --out DIR default scatter compact
 
 Each run's summary, log and timeline stay in the output folder, for plots.py. Faults and outside load are up to
-whoever runs it.
+whoever runs it; see busy_loops.py.
 """
 
 import argparse
 import json
+import re
 import shlex
 import shutil
 import subprocess
@@ -17,14 +18,13 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+MAIN_JOB = ROOT / "scenarios/tidewater.toml"
 PINNED = "38ff4c2c0e93688d/c309b3557841ad94"
 SETTINGS = {
     "default": "",
     "scatter": "--balancer none --placement scatter",
     "compact": "--balancer none --placement compact",
     "from-compact": "--placement compact",
-    "walls": "--planner walls",
-    "bricks": "--balancer none --placement bricks",
     "cpu-time": "--balancer cpu-time",
     "lock-step": "--pacing lock-step --balancer none",
     "tenfold": "--set city.intersections=20000000 --set demand.trips=400000000",
@@ -39,6 +39,7 @@ def arguments():
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--scratch", type=Path, help="where the tables go until each run ends (default: --out)")
     parser.add_argument("--program", default=ROOT / "target/release/tidewarp")
+    parser.add_argument("--scenario", type=Path, default=MAIN_JOB)
     parser.add_argument("--workers", type=int, default=600)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--limit", type=float, default=600, help="seconds after which a run is cancelled")
@@ -48,7 +49,7 @@ def arguments():
 def run(options, name, flags):
     results = (options.scratch or options.out) / "results"
     shutil.rmtree(results, ignore_errors=True)
-    command = [options.program, "run", ROOT / "scenarios/tidewater.toml", "--out", results, "--workers", options.workers]
+    command = [options.program, "run", options.scenario, "--out", results, "--workers", options.workers]
     command += ["--cluster", options.cluster, "--credentials", options.credentials, *shlex.split(flags)]
     began = time.monotonic()
     with open(options.out / f"{name}.log", "w") as log:
@@ -80,6 +81,13 @@ def describe(seconds, summary):
         f"and {statistics.get('coordinator_messages', 0) * 1e9 / max(statistics['elapsed_ns'], 1):.0f} messages/s, "
         f"frames {counters['frames'] / 1e6:.1f}M, run/cut/move/neighbours/gvt {each} s"
     )
+
+
+def describe_critical_path(summary):
+    path = summary["statistics"]["critical_path"]
+    causes = ", ".join(f"{cause} {us / 1e6:.2f}" for cause, us in path["causes_us"].items())
+    machines = ", ".join(f"{it['machine']} {sum(it['causes_us'].values()) / 1e6:.2f}" for it in path["machines"][:3])
+    return f"held by {causes} s; mostly on {machines} s"
 
 
 def describe_saving(summary):
@@ -116,13 +124,15 @@ def main():
             digests = f"{summary['digest']}/{summary['event_digest']}"
             if summary["state"] != "finished":
                 verdict = f"UNFINISHED at {summary['published_gvt'] / 3.6e6:.2f} h"
-            elif "--set" in flags:
+            elif "--set" in flags or options.scenario != MAIN_JOB:
                 # Another scenario has no pinned digest, but its runs must agree with each other.
-                verdict = digests if expected.setdefault(name, digests) == digests else "WRONG"
+                changes = tuple(re.findall(r"--set (\S+)", flags))
+                verdict = digests if expected.setdefault(changes, digests) == digests else "WRONG"
             else:
                 verdict = "right" if digests == PINNED else "WRONG"
             wrong |= verdict == "WRONG"
-            print(f"{name} {verdict}: {describe(seconds, summary)}", *describe_saving(summary), sep="\n    ", flush=True)
+            details = [describe_critical_path(summary), *describe_saving(summary)]
+            print(f"{name} {verdict}: {describe(seconds, summary)}", *details, sep="\n    ", flush=True)
     sys.exit(wrong)
 
 

@@ -57,6 +57,13 @@ pub const BRIEF_GRACE: Duration = ms(1000);
 /// The same, if they may have something to add to a new record or to a new run.
 pub const LONG_GRACE: Duration = ms(6000);
 
+// Lost packets, for which the whole run waits.
+
+/// TCP would wait 200 ms. On a slower network, its own measure of the round trip prevails.
+pub const LEAST_RETRANSMISSION_TIME: Duration = ms(20);
+/// TCP would wait a second to repeat a first packet. This doubles with each dial.
+pub const FIRST_DIAL_PATIENCE: Duration = ms(30);
+
 // Sickness.
 
 /// A machine that reports less than this long after its fellows has held nothing up.

@@ -39,9 +39,11 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Evicted,
         Cured,
     ];
+    let balancing = [NewGrid, GaveWay];
     let sharing = [Queued, RunsOverlap, Deleted, DeletionRefused, DeletedLate, DeadlyRunStopped];
     let struck = [&Fault::ALL.map(Struck)[..], &Fault::OF_COPIES.map(Struck)].concat();
-    for mark in [&endings[..], &sharing, &stops, &kernel, &faults, &recoveries, &struck].concat() {
+    for mark in [&endings[..], &sharing, &balancing, &stops, &kernel, &faults, &recoveries, &struck].concat()
+    {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }
 }

@@ -6,11 +6,10 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, Type};
+use tidewarp_protocol::timing::LEAST_RETRANSMISSION_TIME;
 
 /// Hundreds of peers may dial at the same moment. The system lowers this to its own limit.
 const BACKLOG: i32 = 4096;
-/// The whole run waits for a lost packet. On a slower network, TCP's own measure of the round trip prevails.
-const LEAST_RETRANSMISSION_TIME: Duration = Duration::from_millis(20);
 
 /// A listener that does not block.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {

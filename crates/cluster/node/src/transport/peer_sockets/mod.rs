@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
@@ -18,6 +18,7 @@ use slab::Slab;
 use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
+use tidewarp_protocol::timing::FIRST_DIAL_PATIENCE;
 use tidewarp_protocol::{Rank, RelayGreeting};
 
 use super::connection::Connection;
@@ -28,8 +29,6 @@ const LISTENER: Token = Token(usize::MAX - 2);
 const MOST_STRANGERS: usize = 512;
 /// A relay whose connection is closed by a flood of strangers dials again.
 const MOST_DIALS: u32 = 8;
-/// The system would wait a second to repeat a first packet that was lost. This doubles with each dial.
-const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(30);
 
 pub(crate) enum Arrival<'a> {
     Batch { from: Rank, bytes: &'a [u8] },

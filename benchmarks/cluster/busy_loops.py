@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""Slows this machine with four busy loops during a part of every run, until it is terminated.
+
+    benchmarks/cluster/busy_loops.py AGENT_PID --start 3
+
+A run is taken to have begun when the agent has three children, since etcd and a trial worker make only two.
+"""
+
+import argparse
+import math
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+
+def has_workers(agent):
+    try:
+        return sum(len(path.read_text().split()) for path in Path(f"/proc/{agent}/task").glob("*/children")) >= 3
+    except OSError:
+        return False
+
+
+def stop(loops):
+    while loops:
+        loop = loops.pop()
+        loop.kill()
+        loop.wait()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("agent", type=int)
+    parser.add_argument("--start", type=float, default=-math.inf, help="seconds into each run (default: before it)")
+    parser.add_argument("--stop", type=float, default=math.inf, help="likewise (default: never)")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    loops, began = [], None
+    try:
+        while True:
+            began = (began or time.monotonic()) if has_workers(options.agent) else None
+            age = time.monotonic() - began if began else -1
+            if not options.start <= age < options.stop:
+                stop(loops)
+            elif not loops:
+                loops += [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(4)]
+            time.sleep(0.1)
+    finally:
+        stop(loops)
+
+
+if __name__ == "__main__":
+    main()
