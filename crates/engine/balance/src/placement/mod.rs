@@ -40,7 +40,8 @@ pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Setting
     // From a grid, most of a machine's tiles go to one other when the balancer sorts the machines.
     let may_move = settings.placement == Placement::Auto && settings.balancer != Metric::None;
     let planner = GridPlanner::new(&graph, &topology, settings.cell).filter(|_| may_move);
-    let owners = if let Some(owners) = planner.and_then(|planner| planner.owners(&graph, &topology)) {
+    let grid = planner.and_then(|planner| planner.owners(&graph, &topology));
+    let owners = if let Some(owners) = grid.filter(|owners| is_even(&topology, owners)) {
         owners
     } else if is_wanted && has_enough && is_spread_out {
         let torus = Torus::new(&graph, &topology, settings.cell);
@@ -57,6 +58,12 @@ pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Setting
         bisection::cut(&graph, &topology)
     };
     owners.into_iter().map(|owner| numbers[owner as usize]).collect()
+}
+
+/// A grid's strips are whole tiles wide, which on a small map makes some cells far larger than others.
+fn is_even(topology: &Topology, owners: &[WorkerId]) -> bool {
+    let most = (1.0 + MOST_TOLERANCE) * owners.len() as f64 / topology.workers() as f64 + 2.0;
+    topology.by_worker(owners, &vec![1.0; owners.len()]).into_iter().all(|tiles| tiles <= most)
 }
 
 /// Brings each worker's number of LPs near to its share, give or take some tiles, and adds no link between machines.

@@ -18,7 +18,7 @@ use slab::Slab;
 use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
-use tidewarp_protocol::timing::FIRST_DIAL_PATIENCE;
+use tidewarp_protocol::FIRST_DIAL_PATIENCE;
 use tidewarp_protocol::{Rank, RelayGreeting};
 
 use super::connection::Connection;

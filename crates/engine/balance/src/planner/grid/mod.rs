@@ -13,6 +13,7 @@ use layout::Grid;
 use tidewarp_model::WorkerId;
 
 use super::draft::{Draft, moving_ns};
+use super::links::Links;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::placement::torus::Torus;
@@ -22,14 +23,17 @@ use crate::placement::torus::Torus;
 const POWER: i32 = 10;
 /// A plan is expected to last this many times as long as the last one has, and the first to the end.
 const LIFE_FOR_AGE: f64 = 2.0;
-/// So much of any plan's gain comes from differences between machines that will soon have passed.
+/// So much of any plan's gain comes from differences between machines that will soon have passed, unless their reports are steadier than that.
 const PASSING_GAIN: f64 = 0.05;
 /// If the machines are busy for only the first share of the time, the run is waiting for messages or for corrections, and
 /// no plan would shorten it. From the second, it is waiting for their work alone.
 const BUSY_SHARES: [f64; 2] = [0.4, 0.8];
-/// For the rounds that a move takes. A new grid also needs new links, and the run takes a while to regain its pace.
+/// For the rounds that any move takes.
 const PLAN_NS: f64 = 100e6;
-const NEW_GRID_NS: f64 = 400e6;
+/// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
+const SETTLING_NS: f64 = 300e6;
+/// The part of a machine's fixed demand that is for each of its four links.
+const FIXED_FOR_A_LINK: f64 = 0.125;
 /// The part of the time that each wall must save, for a grid of one column.
 const LEAST_SAVING_OF_A_WALL: f64 = 0.005;
 
@@ -99,19 +103,20 @@ impl GridPlanner {
         let lasts_ns = outlook.left_ns.min(LIFE_FOR_AGE * self.age_ns);
         let [least, most] = BUSY_SHARES;
         let bearing = ((before_ns[1] / outlook.period_ns - least) / (most - least)).clamp(0.0, 1.0);
-        let candidates = [(self.grid.clone(), PLAN_NS), (self.new_grid(situation), NEW_GRID_NS)];
-        let judge = |(grid, fixed_ns): (Option<Grid>, f64)| {
-            let mut grid = grid?;
+        let candidates = [self.grid.clone(), self.new_grid(situation)];
+        let judge = |mut grid: Grid| {
             let least_gain = f64::from(POWER) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
             walls::fit(&mut grid, situation, least_gain);
             let owners = grid.owners(draft.graph, draft.topology, self.workers_each);
             let after_ns = times_ns(&owners);
             let gain = 1.0 - (after_ns[0] / before_ns[0]).max(after_ns[1] / before_ns[1]);
-            let profit = (gain - PASSING_GAIN) * bearing * lasts_ns - fixed_ns - stall_ns(draft, &owners);
+            let profit =
+                (gain - PASSING_GAIN.min(outlook.error)) * bearing * lasts_ns - stall_ns(draft, &owners);
             let pays = profit > 0.0 && draft.has_memory_for(&owners);
             pays.then_some((profit, grid, owners))
         };
-        let best = candidates.into_iter().filter_map(judge).max_by(|one, other| one.0.total_cmp(&other.0));
+        let best =
+            candidates.into_iter().flatten().filter_map(judge).max_by(|one, other| one.0.total_cmp(&other.0));
         let (_, grid, owners) = best?;
         (self.grid, self.age_ns) = (Some(grid), 0.0);
         Some(owners)
@@ -154,12 +159,14 @@ impl<'a> Situation<'a> {
 
     fn time_ns(&self, topology: &Topology, owners: &[WorkerId]) -> f64 {
         let loads = topology.by_worker(owners, self.demand);
-        let time_of = |(workers, capacity): (&Range<usize>, &f64)| {
+        let links = Links::between(self.graph, topology, owners);
+        let time_of = |(machine, workers): (usize, &Range<usize>)| {
+            let fixed = self.fixed * (1.0 + FIXED_FOR_A_LINK * (links.of(machine).len() as f64 - 4.0));
             let alone = workers.clone().map(|worker| loads[worker] / self.reaches[worker]);
             let load: f64 = loads[workers.clone()].iter().sum();
-            (load > 0.0).then(|| alone.fold(self.fixed + load, f64::max) / capacity)
+            (load > 0.0).then(|| alone.fold(fixed + load, f64::max) / self.capacities[machine])
         };
-        let times: Vec<f64> = topology.machines.iter().zip(&self.capacities).filter_map(time_of).collect();
+        let times: Vec<f64> = topology.machines.iter().enumerate().filter_map(time_of).collect();
         self.usual_ns * step_time(times.iter().copied().map(weight_of).sum(), times.len().max(1))
     }
 }
@@ -186,12 +193,12 @@ fn believable(capacities: &[f64], error: f64) -> impl Iterator<Item = f64> {
 /// All machines move tiles at once, so the run waits for the one that takes longest.
 fn stall_ns(draft: &Draft, owners: &[WorkerId]) -> f64 {
     let mut spent_ns = vec![0.0; draft.topology.machines.len()];
-    for (tile, (&from, &to)) in
-        draft.owners.iter().zip(owners).enumerate().filter(|(_, (from, to))| from != to)
-    {
+    let moves = || draft.owners.iter().zip(owners).enumerate().filter(|(_, (from, to))| from != to);
+    for (tile, (&from, &to)) in moves() {
         for worker in [from, to] {
             spent_ns[draft.topology.machine_of[worker as usize]] += moving_ns(draft.limits.bytes[tile]);
         }
     }
-    spent_ns.iter().zip(&draft.capacity.machines).map(|(ns, capacity)| ns / capacity).fold(0.0, f64::max)
+    let times_ns = spent_ns.iter().zip(&draft.capacity.machines).map(|(ns, capacity)| ns / capacity);
+    PLAN_NS + SETTLING_NS * moves().count() as f64 / owners.len() as f64 + times_ns.fold(0.0, f64::max)
 }
