@@ -33,8 +33,6 @@ A worker notes a span only when it changes what it is doing, and says whose fram
 worker that is furthest behind. It decodes only the logs of workers that the path meets, which are few. Clocks need no protocol of their own:
 a poll carries the time at which it was sent, and the quickest poll gives the offset. The same spans make `--trace`, whose file for the main job takes about 6 s to write.
 
-COST
-
 ## What it showed, and what we did
 
 All of these are of the main job's city, or of a part of it on fewer machines, with six workers on each two-core machine. Runs alternated, and all had the right digests.
@@ -72,4 +70,4 @@ safe binding, so it takes one `unsafe` call. We have not timed whole nights with
 **The first hosts hold most of the path** when nothing is balanced. Two of them had 8 s of one night of 11.8 s. They run etcd, and head the tree of reports.
 That difference lasts all night, which is what [the grid](grid.md) can mend.
 
-The designs that lost are in TRIALHASH, behind `--trial`.
+The designs that lost are in b731e2d, behind `--trial`.

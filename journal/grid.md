@@ -50,9 +50,7 @@ After the move the run went 1.14x faster, and in a night of 7 s the stall took n
 
 The runs that sorted once took 10.7 to 10.95 s. Those that sorted again, for a predicted gain of 9 to 13%, took 11.3 s or more. And in a city with one narrow spot, a night of
 6.1 s became 6.7 s, because of a new grid that gained nothing. Both had one cause: we charged 0.14 s for a new grid besides its bytes, and it costs about 0.4 s, in new
-connections, fresh pages and a run that must regain its pace. It is now charged that. The variants are in TRIALHASH, behind `--trial`.
-
-RESULTS
+connections, fresh pages and a run that must regain its pace. It is now charged that. The variants are in b731e2d, behind `--trial`.
 
 ## What was taken out
 
