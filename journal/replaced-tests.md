@@ -21,6 +21,7 @@ every test that was changed or removed after `d2a2f1a`, up to `4064f5a`. [The bl
 | The planted bug `accept-an-old-frame` | Workers no longer check a frame's epoch, since the relay's greeting does. The bug moved with the check, and the simulator still catches it |
 | Seeds that were kept as regressions | Each of the 42 is now a case with its own seed, which runs at least eight times and must take its path. `5bb0e7f` changed the last step of a new case's path, after the step that it is about |
 | The simulator's checks of stops | Memory must be three quarters full where half sufficed, and the allowances for a troubled register and a disk that had been full are gone. Every run's stops are judged |
+| The simulator's checks of copies (`dcc47e6`) | A manifest must be on the scenario's holders, where any machines would do, and an agent counts as restarting only from its second death |
 | `checks.rs` of the importer | The same facts under new wording. `--length-unit` no longer overrules a contradiction, and a new test demands that refusal |
 | `has_note` | It reads the whole printed summary, since guesses have moved out of the notes. No other line could supply the phrases that the tests look for |
 | `comparing.rs`, `reporting.rs` | Their networks now state the units that were guessed. The assertions are the same, and a new test covers the guess |
