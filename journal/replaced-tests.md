@@ -8,7 +8,7 @@ every test that was changed or removed after `d2a2f1a`, up to `4064f5a`. [The bl
 | test | what had been lost | now |
 |---|---|---|
 | `replay_with`, which feeds the fuzzer's agent (`88d6fae`) | It dropped every recorded plan after the changed message, even one that had been asked for before. So a plan under way never met a changed message, and the balancer waited for ever | Such a plan is delivered |
-| `workers_may_retreat_while_recomputing` (removed in `ba6c544`) | The case that replaced it catches a planted bug that the sweep missed, but is one plan where the sweep had 360 | Both are kept |
+| `workers_may_retreat_while_recomputing` (removed in `ba6c544`) | The case that replaced it is one plan where the sweep had 360 | Both are kept |
 | `a_record_that_cannot_be_read_is_left_untouched_and_named` (`d755e6f`) | A record of version 0 had taken the place of plain garbage | Both are tried |
 | The comparison's page in `test_study.py` (`70eac36`) | The figure is now "saves 12" or "costs 12", and the test read only the number, so it lost the sign | It reads the word too |
 
@@ -35,3 +35,28 @@ every test that was changed or removed after `d2a2f1a`, up to `4064f5a`. [The bl
 | The simulated operator (`37ec9f7`) | That a refused submission or cancel count towards giving up | It now gives up only on refused resumptions, so it asks more of the cluster |
 | The stop for repeated failures | That workers crashed, if instead their agent kept restarting | That fault is new, and guarantees.md names it |
 | Tests of version 0 (`d755e6f`) | That its data folders are salvaged and its record is taken up | The feature was removed, and the refusal is tested. That is a loss to users, which formats.md states |
+
+## A second reader's verdicts
+
+These cover the simulator's checks again, and the changes to the tests of samples and of the balancer up to `eb7f023`.
+
+| test | verdict | now |
+|---|---|---|
+| The check of memory (`701f709`) | The old one counted a sick machine's workers, and so demanded what the rest could not do. The new one accepts fewer stops, and excuses needless waiting only between 75% and 80% | Unchanged |
+| `owed_manifests` (`d7b802a`) | The old one was wrong, but the new one could excuse any manifest written under the present record, even of a run submitted before it | It excuses only a submission made under that record |
+| The operator's count of refusals (`37ec9f7`) | Stricter. It can no longer give up before it has tried to resume and to recompute | Unchanged |
+| `workers_may_retreat_while_recomputing` | With `keep-a-held-back-gvt` planted, **only the unit test fails**. The sweep passes, and so do 60 attempts of `retreat-while-gvt-is-held`. This page used to say that the case caught it | All three are kept |
+| Seeds that became cases | Every seed has its case | Unchanged |
+| The paths of `cut-off-coordinator-has-a-newcomer` and `recomputation-after-many-faults` | Weaker alone, but their faults and checks are the same, and each has a companion that reaches its situation. The first companion fails with `hold-office-on-a-tie` planted | Unchanged |
+| Rows for the unconfirmed finish (`cf0c1e1`) | They demanded a finish on too few disks, which was wrong. One was deleted where it should have been reversed | It demands that the run stay catching up |
+| The repair of an earlier run | Stricter, as said above | Unchanged |
+| `hold-office-when-outnumbered` | Its case fails at the first attempt with the bug planted. The fault that it needs is never drawn, so campaigns do not try it | Unchanged |
+| `capacity_follows_its_period_and_the_sample` | The rule of the road changed, but the first four vehicles were no longer checked | The time from the first to the sixth is checked exactly |
+| `a_sample_of_a_table_meets_the_delay_of_the_whole` | The 36 s follow from that rule, and the tolerance is the same. They are a bias of 2% against the whole | Unchanged |
+| `a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others` | **The tolerance of 8% was not wrong.** It was raised to 20% over a real bias: a tenth finds 14% too little, with 3 seeds or 30 | 15% for a tenth and 8% for a half. The bias is not mended, and [the evidence](../docs/evidence/verdicts.md#samples) states it |
+| Gridlock in a comparison | The mend had no test | A unit test, which fails under the old rule |
+| Tests of bricks and walls | Those of the grid are as strict or stricter. The limit on how many tiles move at once went with the design: nearly all may now | Unchanged |
+| The bounds after a loss and a join | **The old bounds were not wrong.** The grid does worse than bricks. When 100 machines lose one, the fullest worker has 1.256 of the mean where 1.2 was allowed, and in the cost model the balancer leaves it so, at 12% to 18% more time than a fresh start. A newcomer's worker gets 35 tiles where 36 were demanded | 1.26 for that case alone and 1.2 for the others, and 35 tiles. The loss is not mended |
+
+One more finding has no test. When 12 machines of four workers become 13 on a map of 3,600 tiles, the cost model's balancer moves nearly every tile, and
+leaves a worker with none.

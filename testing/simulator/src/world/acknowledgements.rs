@@ -76,7 +76,9 @@ impl World<'_> {
         lineage: Option<Lineage>,
     ) -> impl Iterator<Item = &Manifest> {
         let is_taken_on = lineage.is_some_and(|lineage| self.checker.taken_on.contains(&(run, lineage)));
-        self.checker.manifests_of(run).filter(move |it| is_taken_on || Some(it.id.epoch.lineage) != lineage)
+        self.checker
+            .manifests_of(run)
+            .filter(move |it| is_taken_on || Some(it.submitted_in.lineage) != lineage)
     }
 
     /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not a

@@ -122,15 +122,17 @@ fn a_graph_without_positions_is_cut_along_few_borders() {
 #[test]
 fn survivors_keep_their_tiles_and_share_the_orphans() {
     let (map, settings) = (square_map(SIDE), Settings::default());
-    for (before, after) in [(vec![6; 100], vec![6; 99]), (vec![4; 3], vec![4; 2])] {
+    // In a grid, a lost machine's four neighbours can pass nothing on without new links.
+    for (before, after, fullest) in
+        [(vec![6; 100], vec![6; 99], 1.26), (vec![6; 25], vec![6; 24], 1.2), (vec![4; 3], vec![4; 2], 1.2)]
+    {
         let owners = place(&map, &before, &settings);
         let previous: Vec<_> = owners.iter().map(|owner| owner.checked_sub(before[0])).collect();
         let heirs = inherit(&map, &after, &settings, &previous);
 
         let kept = previous.iter().zip(&heirs).filter(|&(&old, &new)| old == Some(new)).count();
         assert!(kept * 10 >= previous.iter().flatten().count() * 9);
-        // A lost machine's four neighbours can pass nothing on without new links.
-        assert!(fullest_over_mean(&heirs, &after) < 1.3, "{}", fullest_over_mean(&heirs, &after));
+        assert!(fullest_over_mean(&heirs, &after) < fullest, "{}", fullest_over_mean(&heirs, &after));
         assert!(count_links(&heirs, &after) * 10 < count_links(&owners, &before) * 11);
     }
 }
@@ -162,7 +164,7 @@ fn newcomers_get_their_share() {
 
     let previous: Vec<_> = place(&map, &[4; 12], &settings).into_iter().map(Some).collect();
     let held = counts(&inherit(&map, &[4; 13], &settings, &previous), &[4; 13]);
-    assert!(held.iter().all(|&count| count > 30), "{held:?}");
+    assert!(held.iter().all(|&count| count >= 35), "{held:?}");
 }
 
 #[test]

@@ -18,6 +18,7 @@ fn a_named_gvt_never_falls_and_rises_only_with_all_its_copies() {
         (CatchingUp, manifest(3, 30), Complete, (30, CatchingUp)),
         (CatchingUp, manifest(3, 70), Complete, (70, CatchingUp)),
         (CatchingUp, manifest(3, FINAL), Complete, (FINAL, Current)),
+        (CatchingUp, manifest(3, FINAL), Incomplete, (FINAL, CatchingUp)),
         (CatchingUp, stopped(FINAL), Incomplete, (FINAL, CatchingUp)),
     ];
     for (standing, saved, completeness, expected) in cases {

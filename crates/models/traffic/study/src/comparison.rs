@@ -155,8 +155,8 @@ impl Comparison {
         let of_demand = self.project.warnings(runner.chain.scenario());
         let warnings = [
             (self.study.expansion > 1.0).then(|| sample_warning(margins)),
-            self.warning(BASE, seeds.iter().map(|seed| &seed.base)),
-            self.warning(PROJECT, seeds.iter().map(|seed| &seed.project)),
+            case_warning(BASE, self.study.goal, seeds.iter().map(|seed| &seed.base)),
+            case_warning(PROJECT, self.study.goal, seeds.iter().map(|seed| &seed.project)),
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
         ];
         ComparisonRecord {
@@ -181,32 +181,32 @@ impl Comparison {
             seeds,
         }
     }
+}
 
-    /// The worst thing that can be said of a case's averaged iterations.
-    fn warning<'a>(
-        &self,
-        name: &str,
-        cases: impl ExactSizeIterator<Item = &'a Case> + Clone,
-    ) -> Option<String> {
-        let averaged = || cases.clone().flat_map(|case| later_half(&case.iterations));
-        let gap = mean(cases.clone().map(|case| case.gap));
-        let unfinished = averaged().map(|iteration| iteration.unfinished).max().unwrap_or(0);
-        let warning = if let Some(locked_up) = averaged().find(|iteration| iteration.is_locked_up()) {
-            unfinished_warning(locked_up)?
-        } else if unfinished > 0 {
-            format!(
-                "{unfinished} trips had not arrived a day after the scenario's end. They are counted only until then, \
-                 so the true time is longer. Look for a link that lets hardly anyone through."
-            )
-        } else if averaged().any(Iteration::has_extra_storage) {
-            "The network locked up, and had extra storage in iterations that were averaged. Give more --iterations.".into()
-        } else if gap > TOLERATED_GAP * self.study.goal {
-            format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap))
-        } else {
-            return None;
-        };
-        Some(format!("In the {name} case: {warning}"))
-    }
+/// The worst thing that can be said of a case's averaged iterations.
+fn case_warning<'a>(
+    name: &str,
+    goal: f64,
+    cases: impl ExactSizeIterator<Item = &'a Case> + Clone,
+) -> Option<String> {
+    let averaged = || cases.clone().flat_map(|case| later_half(&case.iterations));
+    let gap = mean(cases.clone().map(|case| case.gap));
+    let unfinished = averaged().map(|iteration| iteration.unfinished).max().unwrap_or(0);
+    let warning = if let Some(locked_up) = averaged().find(|iteration| iteration.is_locked_up()) {
+        unfinished_warning(locked_up)?
+    } else if unfinished > 0 {
+        format!(
+            "{unfinished} trips had not arrived a day after the scenario's end. They are counted only until then, \
+             so the true time is longer. Look for a link that lets hardly anyone through."
+        )
+    } else if averaged().any(Iteration::has_extra_storage) {
+        "The network locked up, and had extra storage in iterations that were averaged. Give more --iterations.".into()
+    } else if gap > TOLERATED_GAP * goal {
+        format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap))
+    } else {
+        return None;
+    };
+    Some(format!("In the {name} case: {warning}"))
 }
 
 fn iterations_to_settle(runner: &mut ChainRunner, pairs: &mut [Pair]) -> Result<usize> {
@@ -292,4 +292,48 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         listing(&record.changes),
         folder.path().display()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_assign::FinishedRun;
+
+    use super::*;
+
+    /// Every trip finishes, as it does even in gridlock when the end is late enough.
+    fn iteration(forced_releases: u64) -> Iteration {
+        let run = || FinishedRun { id: String::new(), digest: String::new(), totals: Default::default() };
+        Iteration {
+            plans: run(),
+            loading: run(),
+            replanning: run(),
+            trips: 1000,
+            unfinished: 0,
+            traversals: 5000,
+            forced_releases,
+            travel_ms: 0,
+            expected_ms: 0,
+            gap: 0.0,
+            storage_percent: 100,
+            step: 0,
+            switched: 0,
+        }
+    }
+
+    #[test]
+    fn gridlock_in_any_averaged_iteration_of_any_seed_is_warned_of() {
+        for (seed, number) in (0..2).flat_map(|seed| (0..6).map(move |number| (seed, number))) {
+            let mut cases = [(); 2].map(|()| Case {
+                vehicle_hours: 0.0,
+                gap: 0.0,
+                vehicle_hours_by_iteration: Vec::new(),
+                iterations: vec![iteration(0); 6],
+                volumes: Vec::new(),
+            });
+            cases[seed].iterations[number] = iteration(500);
+            let warning = case_warning(BASE, 0.01, cases.iter());
+            let is_averaged = number >= 3;
+            assert_eq!(warning.is_some_and(|it| it.contains("gridlock")), is_averaged, "{seed} {number}");
+        }
+    }
 }

@@ -121,7 +121,10 @@ fn capacity_follows_its_period_and_the_sample() {
     let headway = |files: Files, arguments: &[&str]| {
         let trips = files.import(&[arguments, &["--rounds", "1"]].concat()).run("");
         // The first few of a sample use capacity that the link has saved up.
-        trips[5].arrive - trips[4].arrive
+        let headway = trips[5].arrive - trips[4].arrive;
+        // That is two headways, times the share of the trips that is left out.
+        assert_eq!(trips[5].arrive - trips[0].arrive, 5 * headway - 2 * (headway - 2000));
+        headway
     };
     let plans = |name| ring().without("plans.xml").with(name, population(6, COMMUTE));
     let config =
