@@ -262,6 +262,31 @@ The sixth seed, 8,062,581, was an error of the checker (`sick-machine-has-the-me
 but counted that machine's workers when it judged whether the rest had the memory. They had not: six tiles of 8 MiB do not fit four workers
 of 16 MiB. It now counts the workers of the machines that are well, and in return excuses a stall only above 75% of the budget, not 50%.
 
+## Two lists that omitted a run
+
+Both seeds asked for the list of runs after the register had been lost and a host destroyed.
+
+**A guest on another build went unnamed** (seed 31,087,138, `guest-has-the-run-and-another-build`). The only living host ran another
+build, and took the census. The run was on a guest, which is a machine that is not among the hosts, and which could only greet it. The list named the
+dead host as unheard, and not the guest. Had that host been declared dead, the run would have been denied outright. A census
+that is still open now waits for such a guest too. Only hosts can be declared dead, so it waits only while the greetings keep coming.
+A census that is complete is not opened again, since every upgrade would then put the list in doubt.
+
+**The other was an error of the checker** (seed 31,064,335, `agent-is-paused-before-it-answers`). We had suspected its two blackouts with old
+disks. Printing each reading of the record showed otherwise. At 41.30323 s an agent read a record that lacked the run and named its only
+holder as unheard, which was the truth. It was paused 27 µs later, for 50 s. Meanwhile the holder came back, and the run was entered and copied.
+The agent woke and gave its list, and the checker held the new copy against it. No agent can prevent that, since a pause may come after
+its last look at anything. The checker now judges each list against the disks at the moment of the reading, which it did not do before. It
+still judges it against the disks at the moment of the answer too, unless the record has entered the run in between. Campaigns count those
+answers as `CopiedDuringAnswer`.
+
+## What a refused submission left
+
+By reading, and then by a test: a submission can be refused after some disks have taken its first manifest. The record has no entry for it,
+so `delete` said that there was no such run. It now deletes a run that has only such manifests, once every host has been heard. The
+coordinator does not do that by itself, because a tombstone is for ever, and a client may submit the same id again. So if nobody deletes
+the run and the record is lost, the next record takes it up. That record cannot tell it from a run that was acknowledged and has since lost a copy.
+
 ## A port that had changed hands
 
 Once, among many tests at the same time, a local `resume` ended with "the token is missing or wrong". The client asks only its own agents.

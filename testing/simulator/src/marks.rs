@@ -94,6 +94,10 @@ pub enum Mark {
     RecordRestored,
     /// It had not heard from every host.
     HostUnheard,
+    /// It named as unheard a machine that is not a host, and runs another build.
+    GuestUnheard,
+    /// A run was entered and copied between an agent's reading of the record and its answer.
+    CopiedDuringAnswer,
     /// It claimed an epoch with a number that an earlier register had used.
     EpochNumberReused,
     /// It found the run's final checkpoint.

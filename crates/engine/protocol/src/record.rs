@@ -46,7 +46,7 @@ pub struct Attempt {
 pub enum Census {
     #[default]
     NotTaken,
-    /// These hosts may hold other runs. With none left, it is only waiting briefly for machines that are not listed.
+    /// These machines may hold other runs. With none left, it is only waiting briefly for machines that are not listed.
     Incomplete {
         unheard: Vec<Address>,
     },

@@ -1,11 +1,12 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
-use tidewarp_checkpoint::{Lineage, Manifest, Outcome, RunId, manifest_name};
+use tidewarp_checkpoint::{Address, Lineage, Manifest, Outcome, RunId, manifest_name};
 use tidewarp_protocol::{Command, NoAnswer, Record, RunList};
 
 use super::World;
 use super::machine::Machine;
 use super::stops::SETTLING;
+use crate::Mark;
 
 impl World<'_> {
     /// Whether a file is on the machine, or was lost so lately or so quietly that the coordinator cannot know. It must know
@@ -43,15 +44,36 @@ impl World<'_> {
         }
     }
 
-    /// `owed` were acknowledged before the question was asked.
-    pub(super) fn check_list(&self, list: &RunList, record: &Record, owed: &[RunId]) {
-        let owed = owed.iter().filter(|run| !self.deletions.asked.contains(run));
-        for &run in owed.filter(|&&run| !list.entries.iter().any(|entry| entry.run() == run)) {
-            let is_unheard = |machine: &Machine| list.unheard.contains(&machine.address);
+    /// Each acknowledged run that the record lacks, with each machine that should have told of it.
+    pub(super) fn unentered_holders(&self, record: &Record) -> Vec<(RunId, Address)> {
+        let unentered = self.checker.acknowledged.iter().filter(|&&run| record.entry(run).is_none());
+        unentered
+            .flat_map(|&run| self.witnesses(run, record).map(move |it| (run, it.address.clone())))
+            .collect()
+    }
+
+    /// `owed` were acknowledged before the question was asked. The list must account for the `holders` of the moment when
+    /// the record was read, and for those of now, unless the run has been entered since and so may have been copied.
+    pub(super) fn check_list(
+        &mut self,
+        list: &RunList,
+        record: &Record,
+        owed: &[RunId],
+        holders: &[(RunId, Address)],
+    ) {
+        for &run in owed {
+            if self.deletions.asked.contains(&run) || list.entries.iter().any(|entry| entry.run() == run) {
+                continue;
+            }
+            let was_true = holders.iter().all(|(of, holder)| *of != run || list.unheard.contains(holder));
+            let is_true = self.witnesses(run, record).all(|machine| list.unheard.contains(&machine.address));
+            let is_entered_since = record.entry(run).is_none()
+                && self.register.record.as_ref().is_some_and(|latest| latest.entry(run).is_some());
             assert!(
-                self.witnesses(run, record).all(is_unheard),
+                was_true && (is_true || is_entered_since),
                 "a list omits run {run}, and does not say why"
             );
+            self.mark_times(Mark::CopiedDuringAnswer, (!is_true).into());
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Manifest, PieceRef, PieceStore, RunId};
+use tidewarp_checkpoint::{Address, Manifest, PieceRef, PieceStore, RunId};
 use tidewarp_model::{ModelSpec, Time};
 use tidewarp_protocol::{AgentInput, Record};
 
@@ -32,6 +32,8 @@ pub struct Question {
     /// And the disks that showed a deletion.
     deleted: Vec<(RunId, MachineId)>,
     record: Option<Box<Record>>,
+    /// Who had the runs that the record lacks, when it was read.
+    holders: Vec<(RunId, Address)>,
 }
 
 impl Client {
@@ -56,6 +58,7 @@ impl World<'_> {
                 owed,
                 deleted: self.tombstones(),
                 record: None,
+                holders: Vec::new(),
             }),
         );
     }
@@ -63,15 +66,17 @@ impl World<'_> {
     pub(super) fn read_for(&mut self, question: Question) {
         if self.reaches_register(question.agent.machine) {
             let (delay, record) = (self.register_latency(), self.register.record.clone().map(Box::new));
-            self.after(delay, Event::Answer(Question { record, ..question }));
+            let holders = record.as_ref().map_or(Vec::new(), |record| self.unentered_holders(record));
+            self.after(delay, Event::Answer(Question { record, holders, ..question }));
         }
     }
 
-    pub(super) fn answer(&mut self, Question { client, agent, least_gvt, owed, deleted, record }: Question) {
+    pub(super) fn answer(&mut self, question: Question) {
+        let Question { client, agent, least_gvt, owed, deleted, record, holders } = question;
         let Some((agent, record)) = self.agent(agent).zip(record) else { return };
         let (answer, list) = (agent.state.published(&record, RUN), agent.state.all_published(&record));
-        let owed = &self.checker.acknowledged[..owed];
-        list.iter().for_each(|list| self.check_list(list, &record, owed));
+        let owed = self.checker.acknowledged[..owed].to_vec();
+        list.iter().for_each(|list| self.check_list(list, &record, &owed, &holders));
         list.iter().for_each(|list| self.check_deleted_stay_away(list, &record, &deleted));
         let is_owed = least_gvt.is_some() || owed.contains(&RUN);
         match answer {

@@ -14,12 +14,16 @@ impl World<'_> {
         let is_final = new.is_some_and(|entry| self.checker.manifests[&entry.manifest].is_final());
         let has_finished =
             |entry: Option<&_>| matches!(entry, Some(Entry { outcome: Outcome::Finished, .. }));
-        let has_unheard = matches!(&record.census, Census::Incomplete { unheard } if !unheard.is_empty());
+        let unheard = match &record.census {
+            Census::Incomplete { unheard } => &unheard[..],
+            _ => &[],
+        };
         let mut earlier = self.checker.run_of_epoch.keys().filter(|epoch| epoch.lineage != record.lineage());
         let marks = [
             (Mark::Finish, has_finished(new) && !has_finished(old)),
             (Mark::FoundFinished, is_final && old.is_none()),
-            (Mark::HostUnheard, has_unheard),
+            (Mark::HostUnheard, !unheard.is_empty()),
+            (Mark::GuestUnheard, unheard.iter().any(|it| machine_at(it) >= self.plan.cluster.machines)),
             (Mark::EpochNumberReused, earlier.any(|epoch| epoch.number == record.epoch.number)),
         ];
         marks.into_iter().for_each(|(mark, is_so)| self.mark_times(mark, is_so.into()));

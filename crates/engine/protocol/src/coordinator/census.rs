@@ -34,7 +34,7 @@ pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<
         Census::Incomplete { unheard } => unheard,
         Census::Complete => return changed,
     };
-    let unheard: Vec<_> = awaited.iter().filter(|&host| !roster.has_holdings_of(host)).cloned().collect();
+    let unheard = roster.unheard(now, awaited);
     let is_complete = unheard.is_empty() && roster.has_settled(now);
     let census = if is_complete { Census::Complete } else { Census::Incomplete { unheard } };
     if census != record.census {

@@ -16,11 +16,20 @@ const MOST_IN_A_HEARTBEAT: usize = 256;
 impl Coordinator {
     pub(super) fn delete(&mut self, run: RunId) -> Result<(), Refusal> {
         if !self.record.deleted.contains_key(&run) {
-            let entry = self.known(run)?;
-            if entry.outcome == Outcome::Running || self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
+            let (is_running, copies) = match self.known(run) {
+                Ok(entry) => (entry.outcome == Outcome::Running, entry.demand.copies),
+                Err(unknown @ Refusal::UnknownRun(_)) => {
+                    // A submission that was refused may have got as far as its first manifest.
+                    let lineage = self.record.lineage();
+                    let left = self.roster.manifests(run).find(|it| it.id.epoch.lineage == lineage);
+                    (false, left.ok_or(unknown)?.demand.copies)
+                }
+                Err(refusal) => return Err(refusal),
+            };
+            if is_running || self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
                 return Err(Refusal::Unfinished(run));
             }
-            self.enter_tombstone(Tombstone { run, copies: entry.demand.copies });
+            self.enter_tombstone(Tombstone { run, copies });
         }
         Ok(())
     }

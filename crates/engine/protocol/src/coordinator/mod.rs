@@ -202,8 +202,8 @@ impl Coordinator {
         }
     }
 
-    pub fn note_other_build(&mut self, peer: &Address) {
-        self.roster.other_builds.insert(peer.clone());
+    pub fn note_other_build(&mut self, now: Duration, peer: &Address) {
+        self.roster.other_builds.insert(peer.clone(), now);
     }
 
     pub fn link_broke(&mut self, peer: &Address) {

@@ -13,8 +13,8 @@ use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, RunHold
 
 pub struct Roster {
     pub build: u64,
-    /// Machines that ran another build when they were last heard.
-    pub other_builds: BTreeSet<Address>,
+    /// Machines that ran another build when they were last heard, and when that was.
+    pub other_builds: BTreeMap<Address, Duration>,
     hosts: Vec<Address>,
     /// The machines that have been heard from and are not among the hosts.
     guests: BTreeSet<Address>,
@@ -69,7 +69,7 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
-            other_builds: BTreeSet::new(),
+            other_builds: BTreeMap::new(),
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
             predecessor,
@@ -301,7 +301,7 @@ impl Roster {
     pub fn absent(&self) -> Absent {
         let describe = |address: &Address| match self.machines.get(address).filter(|machine| machine.is_alive)
         {
-            None if self.other_builds.contains(address) => {
+            None if self.other_builds.contains_key(address) => {
                 Some(format!("{address} (a different build)").into())
             }
             None => Some(address.clone()),
@@ -359,6 +359,16 @@ impl Roster {
     /// One that has fallen silent since may come back with another disk, so what it said no longer counts.
     pub fn has_holdings_of(&self, machine: &Address) -> bool {
         self.machines.get(machine).is_some_and(|machine| machine.is_alive && machine.holdings_version > 0)
+    }
+
+    /// Those that have yet to say what they hold: of the `awaited`, and of the guests that cannot, being on another build.
+    /// Only a host can be declared dead, so a guest is waited for only while it keeps greeting.
+    pub fn unheard(&self, now: Duration, awaited: &[Address]) -> Vec<Address> {
+        let guests = self.other_builds.keys().filter(|it| !self.hosts.contains(it) && !awaited.contains(it));
+        let is_present =
+            |guest| now < *self.other_builds.get(guest).unwrap_or(&self.last_arrival) + timing::LONG_GRACE;
+        let silent = awaited.iter().chain(guests).filter(|it| !self.has_holdings_of(it));
+        silent.filter(|&it| self.hosts.contains(it) || is_present(it)).cloned().collect()
     }
 
     /// The machine's incarnation, and the version of its holdings.

@@ -1,8 +1,12 @@
 use tidewarp_checkpoint::{DiskSummary, Manifest, Share};
 
 use super::*;
+use crate::coordinator::Coordinator;
 use crate::fixtures::{BUILD, FINAL, HISTORY, cancelled, entry, epoch, manifest};
-use crate::{Agent, AgentConfig, AgentHeartbeat, HeldManifest, HoldingsUpdate, NoAnswer, RunHoldings};
+use crate::outbox::Outbox;
+use crate::{
+    Agent, AgentConfig, AgentHeartbeat, HeldManifest, HoldingsUpdate, NoAnswer, Refusal, RunHoldings,
+};
 
 const HOSTS: [&str; 3] = ["a", "b", "c"];
 const NEW: Lineage = Lineage(2);
@@ -22,25 +26,30 @@ fn config() -> AgentConfig {
     }
 }
 
+fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
+    let heartbeat = AgentHeartbeat {
+        memory_bytes: 0,
+        incarnation: 1,
+        cores: 1,
+        zone: None,
+        highest_epoch: epoch(0),
+        epochs: Vec::new(),
+        disk_fault: None,
+        ailment: None,
+        deleting: Vec::new(),
+        echo: Default::default(),
+    };
+    let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
+    let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
+    (heartbeat, HoldingsUpdate { since: 0, version: 1, runs })
+}
+
 /// Takes the census after the first few hosts have each told of one manifest.
 fn census(mut record: Record, disks: &[Manifest]) -> Record {
     let mut roster = Roster::new(Duration::ZERO, &config(), None);
     for (host, manifest) in HOSTS.into_iter().zip(disks) {
-        let heartbeat = AgentHeartbeat {
-            memory_bytes: 0,
-            incarnation: 1,
-            cores: 1,
-            zone: None,
-            highest_epoch: epoch(0),
-            epochs: Vec::new(),
-            disk_fault: None,
-            ailment: None,
-            deleting: Vec::new(),
-            echo: Default::default(),
-        };
-        let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
-        let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
-        roster.hear(Duration::ZERO, &host.into(), heartbeat, HoldingsUpdate { since: 0, version: 1, runs });
+        let (heartbeat, holdings) = news_of(manifest);
+        roster.hear(Duration::ZERO, &host.into(), heartbeat, holdings);
     }
     let runs = roster.take_changed_runs();
     take(Duration::from_secs(60), &mut record, &roster, runs);
@@ -98,6 +107,39 @@ fn a_run_is_denied_only_once_every_host_has_been_heard() {
 #[test]
 fn a_run_that_this_record_never_acknowledged_is_not_entered() {
     assert_eq!(census(Record::new(epoch(2).lineage), &[manifest(2, 0)]).runs, []);
+}
+
+#[test]
+fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
+    let left = manifest(2, 0);
+    let delete = |census, run| {
+        let record = Record { epoch: epoch(2), census, ..Record::default() };
+        let mut coordinator =
+            Coordinator::new(Duration::ZERO, &config(), record, None, &mut Outbox::new("a".into()));
+        let (heartbeat, holdings) = news_of(&left);
+        coordinator.hear_agent(Duration::ZERO, &"b".into(), heartbeat, holdings);
+        coordinator.delete(run).map(|()| coordinator.record.deleted.contains_key(&run))
+    };
+    assert_eq!(delete(Census::Complete, left.run()), Ok(true));
+    assert_eq!(delete(Census::Complete, RunId(1)), Err(Refusal::UnknownRun(RunId(1))));
+    let incomplete = Census::Incomplete { unheard: vec!["c".into()] };
+    assert!(matches!(delete(incomplete, left.run()), Err(Refusal::NotYet(_))));
+}
+
+#[test]
+fn a_guest_on_another_build_is_unheard_for_as_long_as_it_greets() {
+    let mut roster = Roster::new(Duration::ZERO, &config(), None);
+    roster.other_builds.insert("guest".into(), Duration::from_secs(59));
+    let mut record = Record::new(NEW);
+    for (seconds, unheard) in
+        [(60, &["a", "b", "c", "guest"][..]), (61, &["a", "b", "c", "guest"]), (90, &HOSTS)]
+    {
+        take(Duration::from_secs(seconds), &mut record, &roster, BTreeSet::new());
+        assert_eq!(
+            record.census,
+            Census::Incomplete { unheard: unheard.iter().map(|&it| it.into()).collect() }
+        );
+    }
 }
 
 #[test]
