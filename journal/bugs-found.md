@@ -300,3 +300,40 @@ listens on the earlier launch's ports while the run is resumed.
 After a power cut, with one host still away, `tidewarp runs` showed a deleted run, left out an acknowledged one, and exited with 0. The agents
 had said in a header that the list was incomplete, and the client dropped it. The command now names the host and exits with 1. `cancel` used the
 same list to guess which run was meant, and now refuses if there is any doubt.
+
+## A member given up as its cut ended
+
+The black-box story `network` failed once, at `2a873a6`: three machines lost their etcd although none had died. The agents' logs and the history give this order.
+
+| seconds | what happened |
+|---:|---|
+| 0 | The link between the first two machines is cut. The first hears only the third |
+| 8.0 | The link is mended, and the third machine is paused |
+| 8.3 | The first gives up its member |
+| 11.2 | The second, now alone, gives up its own |
+| 11.9 | They found a new etcd |
+
+A supervisor gives up a member that has no quorum after 20 s, or after 2 s if the others' reports explain why, as when a majority serves without it.
+Both waits were counted from the loss of the quorum. During the cut the first machine heard only one serving host, so the long wait applied. When the cut
+ended it heard two, the short wait applied, and that had run out long before. So the member was killed at the very moment when it could have recovered.
+The short wait is now counted from when the explanation began. etcd's own logs were not kept, so we infer that the second machine led etcd, which would be why
+the first had no quorum while it could reach the third.
+
+Our first guess was that connections recovered slowly from the cut. But the member was given only 0.3 s. We also suspected the shorter retransmission time
+of `b731e2d`, which is set on neither etcd's sockets nor the supervisors'.
+
+The simulation had missed this because its members serve whenever they can reach a majority, leader or not, and connect again at once. A member can now be
+stranded, and `etcd_outlives_a_pause_that_follows_a_cut_between_a_member_and_its_leader` fails on its first seed without the cure.
+
+**What remains.** Giving up a member is a bet that the other two will last until it is replaced. We varied that test, with 20 seeds for each timing and a member
+that stays stranded for 6 s into the pause, which may be longer than a real one would.
+
+| length of the cut | from its end to the pause | seeds that lost etcd |
+|---|---|---|
+| 2 to 14 s | 0 to 0.5 s | none |
+| 2 to 20 s | 0.8 to 2.5 s | 9 to 20 |
+| 16 to 20 s | 0 to 0.5 s | all, since the long wait runs out during the pause |
+| 2 to 20 s | 4 s | none |
+
+Neither case is mended. Both cost time and the run's GVT, as any loss of etcd does. Starting the long wait afresh whenever the reports change should
+cure the second, but a host that keeps restarting could then keep a useless member in place for ever. We did not try it.

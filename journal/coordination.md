@@ -45,6 +45,7 @@ them, because an empty disk forgets its promises. What remains rests only on whi
    against the real one.
 4. **One host gone and another restarted** leaves two of three connected, one with a useless member, and no majority to
    confirm anything. A member without a quorum is now given up after 2 s, but only if its host hears a majority of hosts.
+   Those 2 s were at first [counted from the wrong moment](bugs-found.md#a-member-given-up-as-its-cut-ended).
 5. **Stale endpoints** needed nothing. I had planned to check cluster ids, but a member of a replaced etcd has no quorum,
    so it can answer neither a linearizable read nor a write.
 6. **A declaration** of dead hosts takes effect only when every other host has heard it. One declaration alone would be

@@ -107,6 +107,35 @@ fn the_first_etcd_outlives_anything_that_happens_to_a_minority() {
     });
 }
 
+/// A member that cannot reach its leader does not serve, and takes a while to connect again after the cut.
+#[test]
+fn etcd_outlives_a_pause_that_follows_a_cut_between_a_member_and_its_leader() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, 3);
+        mend(&mut world, &[0, 1, 2]);
+        world.cuts.insert((0, 1));
+        world.stranded = Some(0);
+        world.run(Duration::from_secs(8));
+        world.cuts.clear();
+        world.run(Duration::from_millis(100 * (seed % 4)));
+        world.machines[2].paused = true;
+        world.run(Duration::from_secs(6));
+        world.stranded = None;
+        world.run(Duration::from_secs(1));
+        assert_eq!([world.serving(0), world.serving(1)], [Some(world.reigns[0]); 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_member_that_the_others_have_left_behind_is_soon_given_up() {
+    let mut world = World::new(0, 3);
+    mend(&mut world, &[0, 1, 2]);
+    let replacements = world.replacements;
+    world.stranded = Some(0);
+    world.run(Duration::from_secs(6));
+    assert_eq!(world.replacements, replacements + 1);
+}
+
 fn declare_and_return(world: &mut World) {
     let everyone = hosts(world);
     let survivor = world.random.usize(..everyone.len());

@@ -46,6 +46,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// Pairs of hosts, the lower first, that cannot talk.
     pub cuts: BTreeSet<(HostId, HostId)>,
+    /// A host whose member exchanges nothing with its peers, whoever its supervisor hears.
+    pub stranded: Option<HostId>,
     /// Whether some messages take seconds, far past any time-out.
     pub stragglers: bool,
     /// By host, or empty.
@@ -64,6 +66,7 @@ impl World {
             random: fastrand::Rng::with_seed(seed),
             machines: (0..hosts).map(|_| Machine::default()).collect(),
             cuts: BTreeSet::new(),
+            stranded: None,
             stragglers: false,
             zones: Vec::new(),
             etcds: Vec::new(),
@@ -113,7 +116,8 @@ impl World {
     /// The etcd in which this host's member can reach a quorum right now.
     pub fn serving(&self, host: HostId) -> Option<usize> {
         let (identity, Some(etcd)) = self.machines[host].member? else { return None };
-        let reached = |peer: Identity| self.runs(peer, etcd) && self.connected(host, peer.host);
+        let linked = |peer| self.connected(host, peer) && ![Some(host), Some(peer)].contains(&self.stranded);
+        let reached = |peer: Identity| self.runs(peer, etcd) && linked(peer.host);
         (self.etcds[etcd].lists(identity) && self.etcds[etcd].has_quorum(reached)).then_some(etcd)
     }
 

@@ -45,9 +45,9 @@ const GRACE: Duration = Duration::from_millis(400);
 const STAGGER: Duration = Duration::from_millis(200);
 /// Time for another host's new member to start, before taking the next turn anyway.
 const TURN: Duration = Duration::from_secs(4);
-/// How long a member may be without a quorum when the other hosts' reports explain why.
+/// How long the other hosts' reports must explain why a member has no quorum, before it is given up.
 const EXPLAINED_LOSS_OF_QUORUM: Duration = Duration::from_secs(2);
-/// The same when they do not: it may be starting, or merely starved.
+/// How long it may be without one in any case: it may be starting, or merely starved.
 const STUCK: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +80,8 @@ struct Running {
     served_at: Option<Duration>,
     /// Since when it has lacked a quorum although a majority of the voters can be heard.
     doubted_since: Option<Duration>,
+    /// Since when their reports have explained that. The end of a cut can bring an explanation and the cure at once.
+    explained_since: Option<Duration>,
 }
 
 pub struct Supervisor {
@@ -163,7 +165,7 @@ impl Supervisor {
             self.advance(now);
             self.ask(self.voter_set.voters() | self.voter_set.awaited());
         } else if let Phase::Running(member) = &mut self.phase {
-            member.doubted_since = None;
+            (member.doubted_since, member.explained_since) = (None, None);
         }
         if now >= self.next_gossip {
             if self.awaits_zones() && self.voter_set.voters().contains(&self.me) {
@@ -327,12 +329,17 @@ impl Supervisor {
             .count();
         let others_serve = self.serving_hosts().len() >= majority;
         let Phase::Running(member) = &mut self.phase else { return };
-        member.doubted_since =
-            (1 + self.heard.len() >= majority).then(|| member.doubted_since.unwrap_or(now));
-
+        let doubted = 1 + self.heard.len() >= majority;
         let left_behind = others_serve && member.served_at.is_some();
-        let patience = if members < majority || left_behind { EXPLAINED_LOSS_OF_QUORUM } else { STUCK };
-        if member.doubted_since.is_some_and(|since| now >= since + patience) {
+        let explained = doubted && (members < majority || left_behind);
+        member.doubted_since = doubted.then(|| member.doubted_since.unwrap_or(now));
+        member.explained_since = explained.then(|| member.explained_since.unwrap_or(now));
+
+        let has_lasted =
+            |since: Option<Duration>, patience| since.is_some_and(|since| now >= since + patience);
+        if has_lasted(member.explained_since, EXPLAINED_LOSS_OF_QUORUM)
+            || has_lasted(member.doubted_since, STUCK)
+        {
             self.actions.push_back(Action::Stop);
             self.handle_exit(now);
         }
@@ -351,7 +358,13 @@ impl Supervisor {
 
     fn start(&mut self, identity: Identity, members: Vec<Identity>, founding: bool) {
         let founders = if founding { members.clone() } else { Vec::new() };
-        self.phase = Phase::Running(Running { identity, founders, served_at: None, doubted_since: None });
+        self.phase = Phase::Running(Running {
+            identity,
+            founders,
+            served_at: None,
+            doubted_since: None,
+            explained_since: None,
+        });
         self.actions.push_back(Action::Start { identity, members, founding });
     }
 
