@@ -43,7 +43,7 @@ After the move the run went 1.14x faster, and in a night of 7 s the stall took n
 | 100 machines, lead 3 | night time, s |
 |---|---|
 | No balancer, the stacked torus | 11.62, 11.76, 11.11 |
-| **Starting from a grid with equal shares**, so that most of a machine's tiles go to one other | 11.82, 10.74, 10.70 |
+| Starting from a grid with equal shares, so that most of a machine's tiles go to one other | 11.82, 10.74, 10.70 |
 | The same, with the first plan made however idle the machines are | 11.66, 10.95, 10.94 |
 | Starting from the torus, with large batches sent directly | 11.97, 11.99, 12.23 |
 | Starting from the torus, with all batches by two hops | 11.46, 11.27, 12.20 |
@@ -51,6 +51,39 @@ After the move the run went 1.14x faster, and in a night of 7 s the stall took n
 The runs that sorted once took 10.7 to 10.95 s. Those that sorted again, for a predicted gain of 9 to 13%, took 11.3 s or more. And in a city with one narrow spot, a night of
 6.1 s became 6.7 s, because of a new grid that gained nothing. Both had one cause: we charged 0.14 s for a new grid besides its bytes, and it costs about 0.4 s, in new
 connections, fresh pages and a run that must regain its pace. It is now charged that. The variants are in b731e2d, behind `--trial`.
+
+## Where to start
+
+From that table we concluded that a run should start from a grid with equal shares. But every run from the torus had happened to sort twice, so the table compared two things at once.
+With the true cost charged, we measured again on one cluster of 100, at `c8ec300`:
+
+| night time, s | from an equal grid | **from the torus** | no balancer |
+|---|---|---|---|
+| Calm, first series, on fresh agents | 7.82, 7.28, 7.26, 7.29, 7.34 | | 7.99, 7.43, 7.76, 7.67, 7.12 |
+| Calm, second series | 7.15, 7.12, 7.89, 7.86, 7.21 | 8.37, 7.20, 7.28, 7.18, 7.60 | 7.93, 8.74, 7.64, 6.80, 7.38 |
+| Ten slow machines | 9.96, 8.68, 8.62 | 8.21, 8.74, 9.39 | 12.51, 11.54, 10.67 |
+| One narrow spot, where nothing moved | 4.42, 4.42, 4.15, 4.70 | 4.09, 4.03, 3.88, 4.20 | 4.30, 4.13, 4.08, 4.31 |
+
+The equal grid makes the first move cheaper, but until that move it sends 8% more frames than the torus, and so it lost 5% wherever nothing moved. We suspect its few strips of one tile,
+and did not prove it. Elsewhere the two starts are level within the noise. From the torus a run that needs no balancing is exactly the run without a balancer, so we chose that, and
+removed the other start.
+
+## What it gains, and why not more
+
+[The evidence](../docs/evidence/balancing.md) has every run. With ten slow machines it gains 1.3x. On a calm night it gains 1.05x by medians, which is within the noise of five runs, and
+the aim was 1.1x. The path shows why. A new grid takes about 0.6 s off the waiting for cores, and puts back 0.3 s of moving and waiting for GVT; and the first 1.5 s pass before it. The busiest machine of a quarter hour
+falls only from 1.74 times the mean to 1.54, since most of the unevenness comes and goes. The trial that gained 1.11x paid for neither the learning nor the move.
+
+So the next design should remember the machines' capacities from one run to the next, and start from a sorted grid. That would also serve a recovery.
+
+We guessed that walls would follow a narrow spot, and they do not. Road capacity caps the traffic in it, so its machines are busy for only half the time, and its path is a chain of corrections.
+When we let plans go ahead regardless, the night was 10% longer. Machines that turn slow in mid-run gain only 1.05x. By then 4 s are left, and noticing and moving take much of that.
+
+## After a loss
+
+A lost machine's tiles go to its four neighbours, which then have a quarter more than their share and can pass nothing on. Bricks could. Allowing new links brought the fullest worker
+under 1.2 of the mean, but raised the links of 100 machines from 400 to 448 or 460. We left the quarter, for the balancer to mend with a new grid when that pays. On the cluster, nights with a loss took as long
+with the balancer as without. Dealing all the tiles afresh at a recovery may be better than either, and has not been tried.
 
 ## What was taken out
 

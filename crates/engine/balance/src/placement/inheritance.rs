@@ -11,6 +11,8 @@ use super::{even_out, place};
 
 /// A newcomer takes tiles in runs of this many, which are about square.
 const RUN: usize = 16;
+/// It is small because it adds to the quarter that each of a lost machine's four neighbours gains.
+const WORKER_TOLERANCE: f64 = 0.01;
 
 /// The owner of each tile in a new epoch. `previous` has `None` for orphans.
 pub fn inherit(
@@ -37,7 +39,8 @@ pub fn inherit(
 
     let mut owners = flood(&graph, previous);
     employ_new_machines(&graph, &topology, &mut owners);
-    even_out(&graph, &topology, owners, &shares, 0).into_iter().map(|owner| numbers[owner as usize]).collect()
+    let owners = even_out(&graph, &topology, owners, &shares, WORKER_TOLERANCE);
+    owners.into_iter().map(|owner| numbers[owner as usize]).collect()
 }
 
 /// Gives each orphan to the owner of the nearest tile that has one.
@@ -65,8 +68,8 @@ fn employ_new_machines(graph: &TileGraph, topology: &Topology, owners: &mut [Wor
             continue;
         }
         let fullest = holdings.iter_mut().max_by_key(|tiles| tiles.len()).expect("there is a machine");
-        fullest.sort_by_cached_key(|&tile| along_curve(graph.points[tile]));
-        let length = (fullest.len() / (4 * workers.len())).clamp(1, RUN);
+        fullest.sort_by_cached_key(|&tile| (owners[tile], along_curve(graph.points[tile])));
+        let length = (fullest.len() / (16 * workers.len())).clamp(1, RUN);
         let runs = |first| fullest.chunks(length).skip(first).step_by(2);
         for (run, worker) in runs(1).zip(workers.clone().cycle()) {
             run.iter().for_each(|&tile| owners[tile] = worker as WorkerId);

@@ -42,7 +42,7 @@ pub struct GridPlanner {
     workers_each: usize,
     /// The side of a cell, in tiles, where machines are equal.
     cell: f64,
-    /// At first it is the one with equal shares, and `None` if the number of machines makes none.
+    /// `None` until the first plan.
     grid: Option<Grid>,
     /// Since the last plan.
     age_ns: f64,
@@ -75,21 +75,10 @@ impl GridPlanner {
     pub fn new(graph: &TileGraph, topology: &Topology, cell: Option<u32>) -> Option<Self> {
         let workers_each = topology.workers_each().filter(|_| graph.knowledge == Knowledge::Lattice)?;
         let cell = f64::from(Torus::cell_side(graph, topology, cell).max(2));
-        let mut planner = Self { workers_each, cell, grid: None, age_ns: f64::INFINITY };
-        let machines = topology.machines.len();
-        let shapes: Vec<_> = sorting::shapes(machines)
-            .filter_map(|shape| Some((shape, planner.laps(graph, shape)?)))
-            .collect();
-        let squarest = shapes.iter().rfind(|([columns, rows], _)| columns * rows == machines);
-        planner.grid = squarest.map(|&(shape, laps)| {
-            Grid::new((0..machines).collect(), &shape.map(|lines| vec![1.0; lines]), graph.size, laps)
-        });
-        (!shapes.is_empty()).then_some(planner)
-    }
-
-    /// Before any plan, these are of a grid that gives every machine an equal share, if their number makes one.
-    pub fn owners(&self, graph: &TileGraph, topology: &Topology) -> Option<Vec<WorkerId>> {
-        Some(self.grid.as_ref()?.owners(graph, topology, self.workers_each))
+        let planner = Self { workers_each, cell, grid: None, age_ns: f64::INFINITY };
+        let has_room =
+            sorting::shapes(topology.machines.len()).any(|shape| planner.laps(graph, shape).is_some());
+        has_room.then_some(planner)
     }
 
     /// Takes the present owners under the last period's estimates and under this one's. Gives new owners if some would
