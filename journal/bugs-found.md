@@ -280,6 +280,32 @@ its last look at anything. The checker now judges each list against the disks at
 still judges it against the disks at the moment of the answer too, unless the record has entered the run in between. Campaigns count those
 answers as `CopiedDuringAnswer`.
 
+## A cancel confirmed from an old finish
+
+Seed 42,085,032 (`cancel-after-a-finish-that-was-undone`) confirmed a cancel that the checker found on one disk of the two required. The run had
+finished in epoch 4. After a blackout with old disks, a second record could not find all its results, and set it going again from the start. After another
+blackout, a third record found the final manifest on two disks, and entered the run as finished. A cancel of a finished run waits only until
+enough disks show the finish, so it was confirmed. We printed what the disks held just before:
+
+| machine | manifests |
+|---|---|
+| m0 | Epoch 4's finish with 12 of its 17 pieces, and running ones from epochs 15 and 16, both whole |
+| m2 | A running one from epoch 3 |
+| m3 | Epoch 4's opening, which is whole, and its finish with 12 of 17 pieces |
+| m4 | Running ones from epochs 15 and 16 |
+
+The checker was right. By the rules of the census, a record that found m0's manifests and no second finish would enter the run as catching up. Its epoch would pass
+over the broken finish and go on from epoch 16, so the cancelled run would run again.
+
+A cancel now counts only manifests that were written under the present record. A run that a census enters is repaired in any case, so the cancel waits for that
+repair, and the client may be told to try again. Here the repair finds results missing, the run is stopped, and the cancel is confirmed once the stop is on the disks.
+We did not take each disk's highest epoch instead, as the checker seems to, because the checker knows the true order of epochs and a coordinator does not: a new
+record can use a number again. A repeated submission is confirmed as before, since any manifest shows it.
+
+**What remains.** The checker counted m3, since its latest manifest is the finish. Yet by the same reading m3 too would let the run go again, from the opening that it had not
+yet tidied away. So a cancel that comes just after a finish may be undone if the record, a copy of the final manifest and some results are then all lost before the tidying.
+The run would compute the same rows again. We have not reproduced that, and the checker would not see it.
+
 ## What a refused submission left
 
 By reading, and then by a test: a submission can be refused after some disks have taken its first manifest. The record has no entry for it,

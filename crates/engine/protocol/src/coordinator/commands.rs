@@ -23,6 +23,7 @@ enum Accepted {
 
 impl Coordinator {
     pub fn command(&mut self, now: Duration, request: u64, command: Command, outbox: &mut Outbox) {
+        let is_cancel = matches!(command, Command::Cancel { .. });
         let (run, accepted) = match command {
             _ if self.record.census == Census::NotTaken => {
                 return self.answers.push((
@@ -57,7 +58,8 @@ impl Coordinator {
         match accepted {
             Ok(Accepted::AwaitsJob) => self.requests.push((run, request)),
             Ok(Accepted::AwaitsDisks) => {
-                self.confirmations.push(Confirmation { request, run, deadline: now + timing::CONFIRMATION })
+                let deadline = now + timing::CONFIRMATION;
+                self.confirmations.push(Confirmation { request, run, is_cancel, deadline })
             }
             Err(refusal) => self.answers.push((self.record.revision, request, Err(refusal))),
         }

@@ -13,6 +13,7 @@ use crate::{Refusal, RunHoldings, timing};
 pub struct Confirmation {
     pub request: u64,
     pub run: RunId,
+    pub is_cancel: bool,
     pub deadline: Duration,
 }
 
@@ -21,14 +22,18 @@ impl Coordinator {
         for confirmation in std::mem::take(&mut self.confirmations) {
             // A coordinator that was paused past the deadline must not count what waited for it meanwhile.
             let since = confirmation.deadline.max(now) - timing::CONFIRMATION;
-            match self.check_disks(confirmation.run, since) {
+            match self.check_disks(&confirmation, since) {
                 Err(_) if now < confirmation.deadline => self.confirmations.push(confirmation),
                 result => self.answers.push((self.record.revision, confirmation.request, result)),
             }
         }
     }
 
-    fn check_disks(&self, run: RunId, since: Duration) -> Result<(), Refusal> {
+    fn check_disks(
+        &self,
+        &Confirmation { run, is_cancel, .. }: &Confirmation,
+        since: Duration,
+    ) -> Result<(), Refusal> {
         let count = |shows: &dyn Fn(&RunHoldings) -> bool| {
             let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| {
                 heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
@@ -40,9 +45,11 @@ impl Coordinator {
         } else {
             let entry = self.known(run)?;
             let disks = count(&|held| {
-                let mut own =
+                let own =
                     held.manifests.iter().map(|it| &it.summary).filter(|it| it.history == entry.history);
-                own.any(|it| entry.outcome == Outcome::Running || it.outcome == entry.outcome)
+                // Since an earlier record's finish, another may have set the run going again. A repair writes it afresh.
+                own.filter(|it| !is_cancel || it.id.epoch.lineage == self.record.lineage())
+                    .any(|it| entry.outcome == Outcome::Running || it.outcome == entry.outcome)
             });
             if let Outcome::Stopped { reason } = &entry.outcome
                 && disks < entry.demand.copies as usize
