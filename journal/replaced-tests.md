@@ -60,3 +60,16 @@ These cover the simulator's checks again, and the changes to the tests of sample
 
 One more finding has no test. When 12 machines of four workers become 13 on a map of 3,600 tiles, the cost model's balancer moves nearly every tile, and
 leaves a worker with none.
+
+## A second reader's verdict on the check of lists
+
+`ed972ad` changed `check_list`, which had held a list against the disks as they were when the agent answered. **It is as strict as before for real faults.**
+
+- The old check was wrong. It failed a list that was true when its record was read, if the agent was then paused while the run was entered and copied.
+  A client may be given what was true at any moment between its question and the answer.
+- The new one always demands that the list name every holder as of the reading, which the old one did not.
+- It waives the old demand only if the record that was read lacks the run and the latest has it. A list that drops a run which its own record has is
+  judged as before. The waiver covers any machine that has become a witness since the reading, and not only one that was sent a copy. The list was true of those too.
+
+We planted a bug by which a list names no unheard machine, and ran seeds 1 to 2,000 under each assertion. The same 52 seeds failed with the same messages, 49 of them
+in this check. With `overlook-a-guest-on-another-build` planted, its case fails in this check too.
