@@ -73,3 +73,8 @@ leaves a worker with none.
 
 We planted a bug by which a list names no unheard machine, and ran seeds 1 to 2,000 under each assertion. The same 52 seeds failed with the same messages, 49 of them
 in this check. With `overlook-a-guest-on-another-build` planted, its case fails in this check too.
+
+## A fault that could not be injected
+
+The black-box story `vanished` once failed in its own rig: the living agent removed an old manifest while the rig was removing its folder, and Python raised an error. The rig now goes on until
+the folder is gone. The story's demands, timing and seed are unchanged.

@@ -1,5 +1,6 @@
 """Saved results that lose a copy or a zone while nobody reads them. The disks themselves must show the repair."""
 
+import errno
 import shutil
 import threading
 import time
@@ -40,6 +41,16 @@ def destroy_zone_a(trial):
     trial.await_copies_on_disks(run.id)
 
 
+def remove_while_in_use(folder):
+    """A living agent may remove or add a file meanwhile. This returns only once the folder itself has been removed."""
+    while True:
+        try:
+            return shutil.rmtree(folder)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENOTEMPTY) or not folder.is_dir():
+                raise
+
+
 def remove_files_under_living_agents(trial):
     """First a part, and then all that a machine has saved. At last another holder dies."""
     cluster, run = trial.cluster, trial.run
@@ -55,7 +66,7 @@ def remove_files_under_living_agents(trial):
     trial.await_copies_on_disks(run.id)
 
     survivor, victim, *_ = holders()
-    shutil.rmtree(victim.data / "saved")
+    remove_while_in_use(victim.data / "saved")
     run.note("remove all that a living agent has saved", victim)
     trial.await_copies_on_disks(run.id)
 
