@@ -77,4 +77,4 @@ in this check. With `overlook-a-guest-on-another-build` planted, its case fails 
 ## A fault that could not be injected
 
 The black-box story `vanished` once failed in its own rig: the living agent removed an old manifest while the rig was removing its folder, and Python raised an error. The rig now goes on until
-the folder is gone. The story's demands, timing and seed are unchanged.
+the folder is gone. The story's demands, timing and seed are unchanged. A second reader found it as strict.
