@@ -78,3 +78,15 @@ in this check. With `overlook-a-guest-on-another-build` planted, its case fails 
 
 The black-box story `vanished` once failed in its own rig: the living agent removed an old manifest while the rig was removing its folder, and Python raised an error. The rig now goes on until
 the folder is gone. The story's demands, timing and seed are unchanged. A second reader found it as strict.
+
+## The black-box check's last changes, read by someone else
+
+Three are too lenient, and **are not mended yet**.
+
+| change | verdict | what it needs |
+|---|---|---|
+| `a_stop_withholds_no_saved_row` after a recomputation | Weaker. Its floor counts only statuses | Count rows and parts that were delivered after the resumption too |
+| Rows may fall after a new record's first offer | Too wide. It applies whether or not a piece was harmed | Tie it to damage that the rig recorded |
+| A listed part may then give 404 | Too wide likewise, and `guarantees.md` does not allow it, though [we said so](black-box-excuses.md) | Limit it to parts with no copy in reach and document that, or answer 503 |
+| A hidden run has no order against a new one | Sound, but the promise was narrowed after the failure | |
+| `earlier`; rows falling after `--recompute`; either of two stops; the lone submission's patience; the simulator's four in `dcc47e6` | As strict, or stricter, or allowed by an earlier promise | |
