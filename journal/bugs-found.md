@@ -302,9 +302,15 @@ repair, and the client may be told to try again. Here the repair finds results m
 We did not take each disk's highest epoch instead, as the checker seems to, because the checker knows the true order of epochs and a coordinator does not: a new
 record can use a number again. A repeated submission is confirmed as before, since any manifest shows it.
 
-**What remains.** The checker counted m3, since its latest manifest is the finish. Yet by the same reading m3 too would let the run go again, from the opening that it had not
-yet tidied away. So a cancel that comes just after a finish may be undone if the record, a copy of the final manifest and some results are then all lost before the tidying.
-The run would compute the same rows again. We have not reproduced that, and the checker would not see it.
+That cure was not enough. By the same reading, m3 too would have let the run go again, from the opening that it had not yet tidied away, and so would any disk
+with only the finish, beside an older disk. The checker could not see it, since it asked only where a cancel was when it was acknowledged. It now also demands that
+no epoch has work while one of its members shows the cancel. `cancel-outlives-a-broken-finish` then failed in eight attempts of eight.
+
+The cause was that a finish took the place of the user's decision, though a finish can be lost and a decision cannot be computed again. It did so in two special cases.
+A cancel of a finished run wrote nothing, and a census that found a finish on too few disks ignored any later stop. Both are gone. Every cancel is now saved by a repair,
+the manifest keeps the user's words beside the outcome, and a census that cannot prove a finish goes by the latest decision. No confirmation of any command counts an
+earlier record's manifests. We considered letting no finish ever be undone without a user, which needs no new field. But a run whose last manifest was cut short by a
+power cut would then stop beside a whole checkpoint.
 
 ## What a refused submission left
 

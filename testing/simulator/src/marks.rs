@@ -107,6 +107,7 @@ pub enum Mark {
     /// It went on from an earlier checkpoint than one that had been saved.
     WentBack,
     Recomputing,
+    CancelConfirmed,
     OtherRunSaved,
     OtherRunFinished,
     Queued,

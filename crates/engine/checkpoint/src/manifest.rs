@@ -5,7 +5,9 @@ use tidewarp_format::tolerant;
 use tidewarp_model::{ModelSpec, TileId, Time};
 use tidewarp_rows::RowDigest;
 
-use crate::{Address, CheckpointId, EpochId, HistoryId, Outcome, PieceId, RunId, Settings, Statistics};
+use crate::{
+    Address, CheckpointId, EpochId, HistoryId, Outcome, PieceId, RunId, Settings, Statistics, StopReason,
+};
 
 /// It is saved with its fields' names. A new field needs `#[serde(default)]`, so that earlier manifests can be read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub struct Manifest {
     pub outcome: Outcome,
     /// When the run was last started or stopped. Of two manifests that disagree on that, the later decision holds.
     pub decided_in: EpochId,
+    /// The user's words, if the last thing asked of the run was to cancel it. That holds even if a finish comes to be lost.
+    #[serde(default)]
+    pub cancellation: Option<String>,
     /// Every row and event before this time is saved. It is `end + 1` once the closing rows are.
     pub gvt: Time,
     /// Whether a record that is gone may have published a later GVT, so that this one must not be given out as the run's.
@@ -59,6 +64,15 @@ impl Manifest {
         (!self.is_catching_up).then_some(self.gvt)
     }
 
+    /// Whether the run is to go or to stay, for as long as it is not proved to have finished.
+    fn decision(&self) -> Outcome {
+        match (&self.outcome, self.cancellation.clone()) {
+            (Outcome::Finished, Some(note)) => Outcome::Stopped { reason: StopReason::Cancelled(note) },
+            (Outcome::Finished, None) => Outcome::Running,
+            (outcome, _) => outcome.clone(),
+        }
+    }
+
     pub fn summary(&self) -> ManifestSummary {
         ManifestSummary {
             history: self.history(),
@@ -66,6 +80,7 @@ impl Manifest {
             submitted_in: self.submitted_in,
             gvt: self.gvt,
             outcome: self.outcome.clone(),
+            decision: self.decision(),
             decided_in: self.decided_in,
             demand: Demand::of(&self.spec, &self.settings),
         }
@@ -143,6 +158,8 @@ pub struct ManifestSummary {
     pub submitted_in: EpochId,
     pub gvt: Time,
     pub outcome: Outcome,
+    /// It is never [`Outcome::Finished`], which one manifest cannot prove.
+    pub decision: Outcome,
     pub decided_in: EpochId,
     pub demand: Demand,
 }

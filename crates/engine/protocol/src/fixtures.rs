@@ -45,6 +45,7 @@ pub fn manifest(epoch_number: u32, gvt: Time) -> Manifest {
         decided_in: epoch,
         gvt,
         is_catching_up: false,
+        cancellation: None,
         state: Vec::from_iter((!is_final).then_some(state)),
         parts: vec![Vec::from_iter(is_final.then_some(part))],
         tails: vec![None],

@@ -202,6 +202,15 @@ impl Entry {
         (self.standing != Standing::CatchingUp).then_some(self.gvt)
     }
 
+    /// Whether its checkpoint is the run's last, and no epoch has yet looked for all the pieces.
+    pub fn awaits_proof_of(&self, manifest: &Manifest) -> bool {
+        match self.outcome {
+            Outcome::Running => manifest.is_final(),
+            Outcome::Stopped { reason: StopReason::Cancelled(_) } => manifest.outcome == Outcome::Finished,
+            _ => false,
+        }
+    }
+
     /// The entry once a manifest has been saved by an epoch that began with this standing.
     pub(crate) fn after_saving(
         old: Option<&Self>,

@@ -3,9 +3,9 @@
 use tidewarp_checkpoint::{Address, Lineage, Manifest, Outcome, RunId, manifest_name};
 use tidewarp_protocol::{Command, NoAnswer, Record, RunList};
 
-use super::World;
 use super::machine::Machine;
 use super::stops::SETTLING;
+use super::{RUN, World};
 use crate::Mark;
 
 impl World<'_> {
@@ -38,6 +38,9 @@ impl World<'_> {
             copies >= self.plan.settings.copies as usize,
             "a command was confirmed, but is on {copies} disks"
         );
+        if matches!(command, Command::Cancel { run: RUN, .. }) {
+            self.note_acknowledged_cancel();
+        }
         self.checker.taken_on.extend(self.register.record.iter().map(|record| (run, record.lineage())));
         if !self.checker.acknowledged.contains(&run) {
             self.checker.acknowledged.push(run);

@@ -21,6 +21,9 @@ impl World<'_> {
 
     pub(super) fn input(&mut self, life: Life, input: AgentInput) {
         let now = self.now;
+        if let AgentInput::Command { command, .. } = &input {
+            self.note_wish(command);
+        }
         let Some(agent) = self.agent(life) else { return };
         agent.recording.iter_mut().for_each(|it| it.steps.push((now - agent.born, Some(input.clone()))));
         agent.state.handle(now - agent.born, input);
@@ -129,10 +132,11 @@ impl World<'_> {
     }
 
     fn observe_message(&mut self, message: &Message) {
-        if let Message::ToAgent { epoch, body: ToAgent::Broadcast(Broadcast::Begin { members, .. }) } =
+        if let Message::ToAgent { epoch, body: ToAgent::Broadcast(Broadcast::Begin { members, work, .. }) } =
             message
         {
             self.checker.members.insert(*epoch, members.iter().map(|member| machine_at(member)).collect());
+            self.check_cancel_holds(*epoch, work.is_some());
         }
         match message {
             Message::Enrol { epoch, history, .. } => {

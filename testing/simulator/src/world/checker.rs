@@ -17,6 +17,7 @@ use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing, Work};
 use tidewarp_rows::RowDigest;
 
+use super::cancels::Wish;
 use super::machine::{Machine, MachineId, machine_at};
 use super::{RUN, World};
 use crate::Mark;
@@ -41,6 +42,7 @@ pub struct Checker {
     pub acknowledged: Vec<RunId>,
     /// Each run, with each record that has had an entry for it or under which it was confirmed.
     pub taken_on: BTreeSet<(RunId, Lineage)>,
+    pub wish: Wish,
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,

@@ -3,6 +3,7 @@
 mod acknowledgements;
 mod agents;
 mod builds;
+mod cancels;
 mod checker;
 mod clients;
 mod copies;

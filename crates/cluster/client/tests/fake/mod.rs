@@ -32,6 +32,7 @@ pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
         decided_in: Default::default(),
         gvt,
         is_catching_up: false,
+        cancellation: None,
         state: Vec::new(),
         parts: vec![parts.iter().map(part).collect()],
         tails: vec![None],

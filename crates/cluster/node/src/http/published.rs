@@ -60,7 +60,7 @@ impl Api {
             let entry = self.entry(run).await?;
             match (self.manifest(run, entry.manifest).await, &entry.outcome) {
                 // Clients of an earlier record may have seen it finished.
-                (Some(manifest), Outcome::Running) if manifest.is_final() => {
+                (Some(manifest), _) if entry.awaits_proof_of(&manifest) => {
                     Err(Failure::unsure("the run had reached its end, and its pieces are being looked for"))
                 }
                 (Some(manifest), _) => Ok(Published { entry, manifest }),

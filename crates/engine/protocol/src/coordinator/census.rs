@@ -59,14 +59,13 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
     let copies = found().filter(|found| found.id == furthest.id).count();
-    let (outcome, standing) = match furthest.outcome {
-        Outcome::Finished if copies >= furthest.demand.copies as usize => {
+    // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
+    let (outcome, standing) =
+        if furthest.outcome == Outcome::Finished && copies >= furthest.demand.copies as usize {
             (Outcome::Finished, Standing::Current)
-        }
-        // The power may have failed as it was being written. An epoch will finish the run, if it finds every piece.
-        Outcome::Finished => (Outcome::Running, Standing::CatchingUp),
-        _ => (unproven(&latest.outcome), Standing::CatchingUp),
-    };
+        } else {
+            (latest.decision.clone(), Standing::CatchingUp)
+        };
     Some(Entry {
         history,
         outcome,
@@ -91,14 +90,9 @@ fn revised_entry(old: &Entry, found: &[&ManifestSummary], lineage: Lineage) -> O
     let may_be_stale = old.decided_in.lineage != lineage && old.outcome != Outcome::Finished;
     let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
     if may_be_stale && latest.decided_in > old.decided_in {
-        (entry.outcome, entry.decided_in) = (unproven(&latest.outcome), latest.decided_in);
+        (entry.outcome, entry.decided_in) = (latest.decision.clone(), latest.decided_in);
     }
     (entry != *old).then_some(entry)
-}
-
-/// An entry becomes finished only with the manifest that shows it, which an epoch will take up.
-fn unproven(outcome: &Outcome) -> Outcome {
-    if *outcome == Outcome::Finished { Outcome::Running } else { outcome.clone() }
 }
 
 #[cfg(test)]

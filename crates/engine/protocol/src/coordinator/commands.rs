@@ -23,7 +23,6 @@ enum Accepted {
 
 impl Coordinator {
     pub fn command(&mut self, now: Duration, request: u64, command: Command, outbox: &mut Outbox) {
-        let is_cancel = matches!(command, Command::Cancel { .. });
         let (run, accepted) = match command {
             _ if self.record.census == Census::NotTaken => {
                 return self.answers.push((
@@ -59,7 +58,7 @@ impl Coordinator {
             Ok(Accepted::AwaitsJob) => self.requests.push((run, request)),
             Ok(Accepted::AwaitsDisks) => {
                 let deadline = now + timing::CONFIRMATION;
-                self.confirmations.push(Confirmation { request, run, is_cancel, deadline })
+                self.confirmations.push(Confirmation { request, run, deadline })
             }
             Err(refusal) => self.answers.push((self.record.revision, request, Err(refusal))),
         }
@@ -117,7 +116,8 @@ impl Coordinator {
         Ok(Accepted::AwaitsJob)
     }
 
-    /// The stop takes effect through the record at once. It is acknowledged when a repair has put it on the disks.
+    /// The stop takes effect through the record at once. It is acknowledged when a repair has put it on the disks,
+    /// even if the run had ended.
     fn cancel(
         &mut self,
         now: Duration,
@@ -125,7 +125,7 @@ impl Coordinator {
         note: String,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
-        let reason = StopReason::Cancelled(note);
+        let reason = StopReason::Cancelled(note.clone());
         if let Some(job) = self.jobs.get(&run).filter(|job| !job.is_repair()) {
             if self.record.entry(run).is_none() && matches!(job.stage, Stage::Active(_)) {
                 return Err(Refusal::NotYet("the run is just beginning".into()));
@@ -136,22 +136,19 @@ impl Coordinator {
         let entry = self.known(run)?.clone();
         let epoch = self.record.epoch;
         match entry.outcome {
-            Outcome::Finished => return Ok(Accepted::AwaitsDisks),
             Outcome::Running => {
                 outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });
                 let settled = CheckpointId { epoch, sequence: u32::MAX };
                 self.record.enter(Entry { settled, ..entry.after_stopping(reason, epoch) });
             }
-            // A stop that was only found on the disks could yet be overruled by a later decision found on others.
-            Outcome::Stopped { .. } if entry.decided_in.lineage != epoch.lineage => {
+            // An end that was only found on the disks could yet be overruled by a later decision found on others.
+            _ if entry.decided_in.lineage != epoch.lineage => {
                 self.record.enter(Entry { decided_in: epoch, ..entry });
             }
-            Outcome::Stopped { .. } if self.requests.iter().any(|&(of, _)| of == run) => {
-                return Ok(Accepted::AwaitsJob);
-            }
-            Outcome::Stopped { .. } => {}
+            _ if self.requests.iter().any(|&(of, _)| of == run) => return Ok(Accepted::AwaitsJob),
+            _ => {}
         }
-        self.jobs.insert(run, self.repairs.urgent(now, entry.history));
+        self.jobs.insert(run, self.repairs.for_cancel(now, entry.history, note));
         Ok(Accepted::AwaitsJob)
     }
 }

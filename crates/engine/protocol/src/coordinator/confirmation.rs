@@ -13,7 +13,6 @@ use crate::{Refusal, RunHoldings, timing};
 pub struct Confirmation {
     pub request: u64,
     pub run: RunId,
-    pub is_cancel: bool,
     pub deadline: Duration,
 }
 
@@ -22,18 +21,14 @@ impl Coordinator {
         for confirmation in std::mem::take(&mut self.confirmations) {
             // A coordinator that was paused past the deadline must not count what waited for it meanwhile.
             let since = confirmation.deadline.max(now) - timing::CONFIRMATION;
-            match self.check_disks(&confirmation, since) {
+            match self.check_disks(confirmation.run, since) {
                 Err(_) if now < confirmation.deadline => self.confirmations.push(confirmation),
                 result => self.answers.push((self.record.revision, confirmation.request, result)),
             }
         }
     }
 
-    fn check_disks(
-        &self,
-        &Confirmation { run, is_cancel, .. }: &Confirmation,
-        since: Duration,
-    ) -> Result<(), Refusal> {
+    fn check_disks(&self, run: RunId, since: Duration) -> Result<(), Refusal> {
         let count = |shows: &dyn Fn(&RunHoldings) -> bool| {
             let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| {
                 heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
@@ -47,8 +42,8 @@ impl Coordinator {
             let disks = count(&|held| {
                 let own =
                     held.manifests.iter().map(|it| &it.summary).filter(|it| it.history == entry.history);
-                // Since an earlier record's finish, another may have set the run going again. A repair writes it afresh.
-                own.filter(|it| !is_cancel || it.id.epoch.lineage == self.record.lineage())
+                // What an earlier record wrote, another may have overruled since. A repair writes it afresh.
+                own.filter(|it| it.id.epoch.lineage == self.record.lineage())
                     .any(|it| entry.outcome == Outcome::Running || it.outcome == entry.outcome)
             });
             if let Outcome::Stopped { reason } = &entry.outcome

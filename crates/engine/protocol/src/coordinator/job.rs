@@ -9,7 +9,7 @@ use super::attempts;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::planning::Plan;
-use super::recovery::{Base, Goal, Launch, Model, Needs, plan_epoch};
+use super::recovery::{Base, Findings, Goal, Launch, Model, Needs, plan_epoch};
 use super::stage::Stage;
 use crate::model_info::ModelInfo;
 use crate::{AgentOutput, Ailment, Entry, Refusal, Standing, Turn, timing};
@@ -35,6 +35,8 @@ pub enum Intent {
     Repair {
         /// Since when earlier tries have found pieces missing.
         lost_since: Option<Duration>,
+        /// The words of a user who waits for a cancel to be saved.
+        cancellation: Option<String>,
     },
 }
 
@@ -44,6 +46,16 @@ impl Intent {
             Self::Submit { settings, .. } => Some(settings),
             Self::Resume { settings, .. } => settings.as_ref(),
             Self::Continue | Self::Repair { .. } => None,
+        }
+    }
+
+    /// A cancel is passed on from manifest to manifest, until the run is set going again.
+    fn cancellation(&self, entry: Option<&Entry>, findings: &Findings) -> Option<String> {
+        let Self::Repair { cancellation, .. } = self else { return None };
+        match &entry?.outcome {
+            Outcome::Running => None,
+            Outcome::Stopped { reason: StopReason::Cancelled(note) } => Some(note.clone()),
+            _ => cancellation.clone().or_else(|| findings.latest()?.cancellation.clone()),
         }
     }
 }
@@ -146,7 +158,7 @@ impl Job {
 
     pub fn advance(&mut self, context: &mut JobContext) {
         let Err(end) = self.step(context) else { return };
-        if let Intent::Repair { lost_since } = self.intent {
+        if let Intent::Repair { lost_since, .. } = self.intent {
             return self.fail_to_repair(end, lost_since, context);
         }
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
@@ -210,7 +222,9 @@ impl Job {
                 } else {
                     None
                 };
-                let base = Base { is_commanded: self.intent != Intent::Continue && !is_repair, ..base };
+                let is_commanded = self.intent != Intent::Continue && !is_repair;
+                let base =
+                    Base { is_commanded, cancellation: self.intent.cancellation(entry, findings), ..base };
                 self.machines_tried = findings.working();
                 let plan = plan_epoch(findings, base, launch, context)?;
                 context.events.extend(plan.started());

@@ -417,7 +417,7 @@ impl Coordinator {
                 self.end_job(run);
                 let reason = setback.to_string();
                 let refusal = Refusal::NotYet(format!(
-                    "the run is stopped, but that is not yet on the disks: {reason}"
+                    "the run has ended, but the cancel is not yet on the disks: {reason}"
                 ));
                 self.answer(run, Err(refusal));
                 self.repairs.note_end(now, run, Some(&setback));

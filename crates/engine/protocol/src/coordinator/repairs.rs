@@ -95,19 +95,25 @@ impl Repairs {
         if record.unfinished().next().is_none() {
             self.next_look = now;
         }
-        Some(self.begin(now, entry.history, Some(facts)))
+        Some(self.begin(now, entry.history, Some(facts), None))
     }
 
-    /// For a client that is waiting. Its tries, however frequent, do not start one epoch after another.
-    pub fn urgent(&mut self, now: Duration, history: HistoryId) -> Job {
+    /// A client is waiting. Its tries, however frequent, do not start one epoch after another.
+    pub fn for_cancel(&mut self, now: Duration, history: HistoryId, note: String) -> Job {
         let failed = self.cases.get(&history.run).filter(|case| case.tries > 0);
-        self.begin(failed.map_or(now, |case| now.max(case.rests_until)), history, None)
+        self.begin(failed.map_or(now, |case| now.max(case.rests_until)), history, None, Some(note))
     }
 
-    fn begin(&mut self, at: Duration, history: HistoryId, facts: Option<Facts>) -> Job {
+    fn begin(
+        &mut self,
+        at: Duration,
+        history: HistoryId,
+        facts: Option<Facts>,
+        cancellation: Option<String>,
+    ) -> Job {
         let case = self.cases.entry(history.run).or_default();
         (case.tries, case.tried_with, case.is_worth_retrying) = (case.tries + 1, facts, false);
-        Job::new(at, history, Intent::Repair { lost_since: case.lost_since })
+        Job::new(at, history, Intent::Repair { lost_since: case.lost_since, cancellation })
     }
 
     /// A machine that is alive was left out of the run's epoch. No heartbeat will show when the cause has gone.

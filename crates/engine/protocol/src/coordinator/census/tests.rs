@@ -63,12 +63,15 @@ fn stopped(epoch: u32, gvt: u64) -> Manifest {
 #[test]
 fn a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision() {
     use {Outcome::*, Standing::*};
+    let cancelled_finish = Manifest { cancellation: Some("lunch".into()), ..manifest(3, FINAL) };
     let cases = [
         (vec![manifest(5, 30), manifest(2, 50)], (50, Running, CatchingUp)),
         (vec![manifest(2, 50); 3], (50, Running, CatchingUp)),
         (vec![stopped(3, 30), manifest(2, 50)], (50, cancelled(), CatchingUp)),
         (vec![stopped(3, 50), manifest(4, 30)], (50, Running, CatchingUp)),
-        (vec![stopped(3, 50), manifest(2, FINAL)], (FINAL, Running, CatchingUp)),
+        (vec![stopped(3, 50), manifest(2, FINAL)], (FINAL, cancelled(), CatchingUp)),
+        (vec![stopped(2, 50), manifest(3, FINAL)], (FINAL, Running, CatchingUp)),
+        (vec![manifest(2, 50), cancelled_finish], (FINAL, cancelled(), CatchingUp)),
         (vec![manifest(2, FINAL); 2], (FINAL, Finished, Current)),
     ];
     for (disks, expected) in cases {

@@ -33,6 +33,8 @@ pub struct Base {
     pub standing: Standing,
     /// Whether a client has just asked for the run to go.
     pub is_commanded: bool,
+    /// See [`Manifest::cancellation`].
+    pub cancellation: Option<String>,
 }
 
 impl Base {
@@ -93,7 +95,14 @@ pub fn choose(
         _ => return Err(choices.shortage()),
     };
     let ahead = choices.furthest.filter(|it| it.gvt > manifest.map_or(it.spec.start, |base| base.gvt));
-    Ok(Base { manifest: manifest.cloned(), ahead: ahead.cloned(), outcome, standing, is_commanded: false })
+    Ok(Base {
+        manifest: manifest.cloned(),
+        ahead: ahead.cloned(),
+        outcome,
+        standing,
+        is_commanded: false,
+        cancellation: None,
+    })
 }
 
 impl<'a> Choices<'a> {

@@ -84,10 +84,13 @@ impl Findings {
             .find_map(|machine| roster.failure_of(&machine.address, machine.incarnation, self.epoch))
     }
 
-    /// Those that the user chose last, if any manifest is in reach.
+    /// The manifest that shows what the user asked for last, if any is in reach.
+    pub fn latest(&self) -> Option<&Arc<Manifest>> {
+        self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id))
+    }
+
     pub fn settings(&self) -> Option<Settings> {
-        let latest = self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id));
-        latest.map(|manifest| manifest.settings.clone())
+        self.latest().map(|manifest| manifest.settings.clone())
     }
 
     pub fn choose_base(&self, goal: Goal, entry: Option<&Entry>, roster: &Roster) -> Result<Base, EpochEnd> {

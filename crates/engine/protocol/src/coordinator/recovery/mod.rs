@@ -13,7 +13,7 @@ use std::time::Duration;
 pub use base::{Base, Goal};
 use enrolment::Enrolment;
 pub use enrolment::Needs;
-use findings::Findings;
+pub use findings::Findings;
 pub use model::Model;
 pub use plan::{EpochPlan, Launch, plan_epoch};
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId};

@@ -86,7 +86,7 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
-    manifest.outcome = base.outcome;
+    (manifest.outcome, manifest.cancellation) = (base.outcome, base.cancellation);
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
     // A decision made under this record is dated afresh, so that it outranks any from before that the machines know of.
     let decided_in = context.record.entry(findings.history.run).map(|entry| entry.decided_in);
@@ -163,6 +163,7 @@ fn first_manifest(
         decided_in: findings.epoch,
         gvt: spec.start,
         is_catching_up: false,
+        cancellation: None,
         state: Vec::new(),
         parts: vec![Vec::new(); spec.tables.len()],
         tails: vec![None; spec.tables.len()],
