@@ -333,6 +333,16 @@ After a power cut, with one host still away, `tidewarp runs` showed a deleted ru
 had said in a header that the list was incomplete, and the client dropped it. The command now names the host and exits with 1. `cancel` used the
 same list to guess which run was meant, and now refuses if there is any doubt.
 
+## A summary with an earlier GVT
+
+The black-box story `manifest` failed once, at `8edb96d`. A checkpoint was published, one client was told its GVT, and 40 ms later both machines that had its manifest
+were gone. `tidewarp run` had not fetched that manifest. It heard of the stop, and wrote a summary from the manifest before, so it reported a GVT that was
+earlier than one already told. The record had the right one all along.
+
+A command that is told that the manifest is lost now asks for the run's status, and reports that GVT. Its counts and digests cannot follow, so the summary lists the
+manifest as missing, which also keeps `verify` from demanding rows that the folder never had. `a_command_that_never_saw_the_lost_manifest_reports_no_earlier_gvt`
+pauses the command for some checkpoints, and fails without the cure.
+
 ## A member given up as its cut ended
 
 The black-box story `network` failed once, at `2a873a6`: three machines lost their etcd although none had died. The agents' logs and the history give this order.

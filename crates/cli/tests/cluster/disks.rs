@@ -2,14 +2,17 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, Signal, prlimit};
-use tidewarp_checkpoint::{Manifest, Outcome, PieceStore, Settings};
+use reqwest::{Method, StatusCode};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use tidewarp_checkpoint::{Manifest, Outcome, PieceId, PieceStore, Settings};
 use tidewarp_node::RealDisk;
+use tidewarp_results::Folder;
 
-use crate::job::{Job, settings};
-use crate::rig::{Cluster, eventually};
+use crate::job::{Job, SCENARIO, settings};
+use crate::rig::{Cluster, eventually, signal};
 
 fn saved_files(data: &Path) -> Vec<PathBuf> {
     fs::read_dir(data.join("saved")).unwrap().map(|entry| entry.unwrap().path()).collect()
@@ -29,16 +32,27 @@ fn holds_everything(cluster: &Cluster, machine: usize, manifest: &Manifest) -> b
     manifest.pieces().all(|held| PieceStore(&disk).piece(held.id).is_ok())
 }
 
+/// Returns a copy of the machine's data folder.
+fn back_up(cluster: &Cluster, machine: usize) -> PathBuf {
+    let backup = cluster.path(&format!("backup{machine}"));
+    cluster.signal_machine(machine, Signal::STOP);
+    let copied = std::process::Command::new("cp").arg("-r").args([&cluster.data(machine), &backup]).status();
+    assert!(copied.unwrap().success());
+    cluster.signal_machine(machine, Signal::CONT);
+    backup
+}
+
+fn restore(data: &Path, backup: &Path) {
+    fs::remove_dir_all(data).unwrap();
+    fs::rename(backup, data).unwrap();
+}
+
 /// With three copies on three machines the run cannot go on until the victim is back and has caught up.
 fn comes_back(spoil: impl FnOnce(&Path, &Path)) {
     let mut cluster = Cluster::start(3);
     let (mut job, first) = Job::held(&cluster, &Settings { copies: 3, ..settings() });
     let victim = cluster.follower();
-    let (data, backup) = (cluster.data(victim), cluster.path("backup"));
-    cluster.signal_machine(victim, Signal::STOP);
-    let copied = std::process::Command::new("cp").arg("-r").args([&data, &backup]).status();
-    assert!(copied.unwrap().success());
-    cluster.signal_machine(victim, Signal::CONT);
+    let (data, backup) = (cluster.data(victim), back_up(&cluster, victim));
     first.release();
 
     let second = job.hold_after(&cluster, job.manifest(&cluster).gvt);
@@ -59,15 +73,43 @@ fn a_machine_comes_back_with_an_empty_disk() {
 
 #[test]
 fn a_machine_comes_back_with_an_old_disk() {
-    comes_back(|data, backup| {
-        fs::remove_dir_all(data).unwrap();
-        fs::rename(backup, data).unwrap();
-    });
+    comes_back(restore);
 }
 
 #[test]
 fn a_machine_comes_back_with_every_file_corrupt() {
     comes_back(|data, _| saved_files(data).iter().for_each(|file| corrupt(file)));
+}
+
+#[test]
+fn a_part_that_was_listed_is_never_denied_while_its_run_catches_up() {
+    let mut cluster = Cluster::start(3);
+    let (mut job, mut hold) = Job::held(&cluster, &settings());
+    let backups = [0, 1, 2].map(|machine| back_up(&cluster, machine));
+    let later = job.manifest(&cluster).parts[0].len() + 1;
+    while hold.manifest.parts[0].len() <= later {
+        hold.release();
+        hold = job.hold_after(&cluster, hold.manifest.gvt);
+    }
+    let part = hold.manifest.parts[0][later].piece.id;
+    (0..3).for_each(|machine| cluster.kill(machine));
+    for (machine, backup) in backups.iter().enumerate() {
+        restore(&cluster.data(machine), backup);
+        cluster.boot(machine);
+    }
+    let bytes = eventually("the part to be made again", || {
+        let answer = cluster.api.request(Method::GET, 0, &format!("/pieces/{part}")).send().ok()?;
+        assert_ne!(answer.status(), StatusCode::NOT_FOUND);
+        answer.error_for_status().ok()?.bytes().ok()
+    });
+    assert!(part.matches(&bytes));
+    job.finish(&cluster);
+
+    let never_listed = format!("/pieces/{}", PieceId { hash: !part.hash, ..part });
+    assert_eq!(
+        cluster.api.request(Method::GET, 0, &never_listed).send().unwrap().status(),
+        StatusCode::NOT_FOUND
+    );
 }
 
 #[test]
@@ -118,4 +160,30 @@ fn losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed() {
 
     job.order(&cluster, "resume", serde_json::json!({ "recompute": true, "settings": settings() }));
     job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn a_command_that_never_saw_the_lost_manifest_reports_no_earlier_gvt() {
+    let mut cluster = Cluster::only_operators_etcd(3);
+    (0..2).for_each(|machine| cluster.boot(machine));
+    let (scenario, out) = (cluster.path("scenario.toml"), cluster.path("out"));
+    fs::write(&scenario, SCENARIO).unwrap();
+    let mut run = cluster.command("run");
+    run.arg(scenario).arg("--out").arg(&out).args(["--cluster", &cluster.api.addresses[..3].join(",")]);
+    run.args(["--set", "phold.work_ns=1_000_000", "--checkpoint-interval", "50ms"]);
+    let mut run = run.arg("--no-report").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    eventually("a first part", || out.join("events/part-000000.parquet").exists().then_some(()));
+
+    // The command has already asked for the next manifest, so it takes more than one to leave it behind.
+    signal(Pid::from_child(&run), Signal::STOP);
+    let published = || cluster.api.json(0, "/runs")?[0]["published_gvt"].as_u64();
+    let told = (0..4).fold(0, |told, _| eventually("a later GVT", || published().filter(|&gvt| gvt > told)));
+    (0..2).for_each(|machine| cluster.kill(machine));
+    cluster.boot(2);
+    signal(Pid::from_child(&run), Signal::CONT);
+
+    assert_eq!(run.wait().unwrap().code(), Some(3));
+    let summary = Folder::at(&out).summary().unwrap().unwrap();
+    assert!(summary.published_gvt >= Some(told), "{:?} is before {told}", summary.published_gvt);
+    assert!(summary.missing.contains(&"the last manifest".into()), "{:?}", summary.missing);
 }

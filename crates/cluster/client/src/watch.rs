@@ -66,6 +66,11 @@ impl Watch {
         self.view.borrow().end().is_some()
     }
 
+    /// Whether the run has stopped with a manifest that cannot be had, and may be later than [`Watch::manifest`].
+    pub fn has_lost_the_manifest(&self) -> bool {
+        matches!(self.view.borrow().failure, Some(Error::Stopped(_)))
+    }
+
     /// Waits until the run has finished, which alone is success, or has stopped, or is out of reach.
     pub async fn end(&self) -> Result<(), Error> {
         self.wait_for(|_| false).await.end().expect("the wait was for the end")

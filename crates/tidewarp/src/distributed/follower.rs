@@ -17,7 +17,7 @@ use crate::finish::{Stopwatch, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
 use crate::progress::note;
 
-/// How long Ctrl-C waits for the cluster to stop the run, and then again for the last saved parts.
+/// How long Ctrl-C waits for the cluster to stop the run, and then again for each last question.
 const STOPPING_LIMIT: Duration = Duration::from_secs(5);
 /// How long the end of a run waits for the timeline's last rows, which are not worth more.
 const TIMELINE_LIMIT: Duration = Duration::from_millis(500);
@@ -65,9 +65,10 @@ impl RunFollower<'_> {
             Err(failure) => match timeout(STOPPING_LIMIT, Watch::start(&self.run)).await {
                 // It cannot go on, but what it had saved may still be there to copy.
                 Ok(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await,
-                _ => {
-                    let earlier = self.earlier().cloned().unwrap_or_default();
-                    Ok(earlier.stopped(self.explain(failure)))
+                watch => {
+                    let summary = self.earlier().cloned().unwrap_or_default().stopped(self.explain(failure));
+                    let is_manifest_lost = matches!(watch, Ok(Err(Error::Stopped(_))));
+                    Ok(if is_manifest_lost { self.with_recorded_gvt(summary).await } else { summary })
                 }
             },
         }
@@ -128,9 +129,23 @@ impl RunFollower<'_> {
         if let Some(overview) = overview {
             Arc::make_mut(&mut manifest).statistics.saves = overview.statistics.saves;
         }
-        let summary = summarise(&manifest, self.order.folder, reason)?;
+        let mut summary = summarise(&manifest, self.order.folder, reason)?;
+        if watch.has_lost_the_manifest() {
+            summary = self.with_recorded_gvt(summary).await;
+        }
         let saved_s = saved_s.unwrap_or_else(|| self.order.stopwatch.seconds());
         Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary }.or_further(self.earlier()))
+    }
+
+    /// A manifest may be lost before this command has seen it, but after others have been told its GVT.
+    async fn with_recorded_gvt(&self, mut summary: Summary) -> Summary {
+        if let Ok(Ok(status)) = timeout(STOPPING_LIMIT, self.run.status()).await
+            && status.published_gvt > summary.published_gvt
+        {
+            summary.published_gvt = status.published_gvt;
+            summary.missing.push("the last manifest".into());
+        }
+        summary
     }
 
     async fn copy_results(&self, watch: &Watch) -> Result<(), Error> {

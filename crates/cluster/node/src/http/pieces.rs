@@ -6,10 +6,11 @@ use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewarp_api::PartsKept;
-use tidewarp_checkpoint::{PieceId, PieceRef, PieceStore};
+use tidewarp_checkpoint::{PieceId, PieceKind, PieceRef, PieceStore};
 use tidewarp_protocol::AgentInput;
 use tokio::time::timeout;
 
+use super::published::Published;
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared};
 
@@ -72,9 +73,13 @@ impl Api {
         if let Ok(bytes) = read.await.map_err(Failure::unsure)? {
             return Ok(Ok(bytes));
         }
-        let manifest = self.published(id.history.run).await?.manifest;
+        let Published { entry, manifest } = self.published(id.history.run).await?;
         let held = manifest.pieces().find(|held| held.id == id);
-        let held = held.ok_or_else(|| Failure::not_found("the published manifest lists no such piece"))?;
+        let held = held.ok_or_else(|| match (id.kind, entry.published_gvt()) {
+            // A client may have it from the list of a later checkpoint, and it will come back under the same name.
+            (PieceKind::Part, None) => Failure::unsure("the run is catching up, and has no such part yet"),
+            _ => Failure::not_found("the published manifest lists no such piece"),
+        })?;
         if held.holders.contains(&self.context.identity.address) {
             self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;
         }
