@@ -98,10 +98,10 @@ saved with the *furthest* manifest on the disks, the one whose pieces were gone.
 was wrong. A stopped run now keeps a whole checkpoint if that is as far on as the one that its clients are being given.
 
 The same seed showed the judge asking for more than is promised, in two ways. **Both were changed after the story had failed, by the author of the check's
-other changes, so they still need a second reader.**
+other changes, and a second reader has since narrowed them.**
 
 - A new record first offers the furthest checkpoint that it has found, and 0.15 s later the run went back to the furthest whole one. A part that was listed in
-  that moment then gave 404. guarantees.md allows both, so the two new demands leave out that first offer. It would be better if agents answered
+  that moment then gave 404. We took guarantees.md to allow both, which was [wrong](replaced-tests.md#the-narrowed-exemptions), so the two new demands left out that first offer. It would be better if agents answered
   503 until an epoch has looked, but that would withhold saved rows for as long as a run waits for machines.
 - A cancel was held to every row that clients had ever been told of, though the rig had destroyed some and they were not yet recomputed. After
   `--recompute` of a run that is catching up, it is now held to the rows that clients have been told of since.

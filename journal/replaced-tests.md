@@ -81,7 +81,7 @@ the folder is gone. The story's demands, timing and seed are unchanged. A second
 
 ## The black-box check's last changes, read by someone else
 
-Three are too lenient, and **are not mended yet**.
+Three were too lenient, and have been [narrowed](#the-narrowed-exemptions).
 
 | change | verdict | what it needs |
 |---|---|---|
@@ -90,3 +90,33 @@ Three are too lenient, and **are not mended yet**.
 | A listed part may then give 404 | Too wide likewise, and `guarantees.md` does not allow it, though [we said so](black-box-excuses.md) | Limit it to parts with no copy in reach and document that, or answer 503 |
 | A hidden run has no order against a new one | Sound, but the promise was narrowed after the failure | |
 | `earlier`; rows falling after `--recompute`; either of two stops; the lone submission's patience; the simulator's four in `dcc47e6` | As strict, or stricter, or allowed by an earlier promise | |
+
+## The narrowed exemptions
+
+Someone who had written neither the check nor the system narrowed those three, and then read every other exemption against the documents.
+Each row has made-up histories in [`test_exemptions.py`](../testing/blackbox/tests/test_exemptions.py). The judge of `8edb96d` passed all 17 that lie
+outside a limit, and the present one fails them. No story's faults, timing, workload or seed changed. **These changes still need a second reader.**
+
+| the judge allowed | it now demands |
+|---|---|
+| After `--recompute`, a stop that gave only as many rows as some status had named since | Also the rows and parts that were listed or delivered since. The lower floor applies only if the run was catching up when it was resumed |
+| Any fall from a new record's first offer, and from its second | That the rig has noted harm to a checkpoint at least as far on, and that the first change is the fall. The answers of that time must themselves keep the order |
+| 404 for a listed part during the first offer | 503. Agents did answer 404 for any part beyond the checkpoint of a run that was catching up, and no longer do |
+| Any claim that a manifest was lost, once the run was catching up: `salvage` then names no GVT, which was read as finding no manifest | That the furthest manifest in reach has fewer rows than were offered under the present record |
+| Parts on one machine from the loss of a piece until its repair, even in a later checkpoint | That the list goes no further than the harmed checkpoint |
+| A null GVT for any run, for ever after one lost record or one incomplete list | For a run that was submitted after a complete list, a record lost since that list. Lookups of other runs now count in the order of GVTs too |
+| Every deleted run to return while one deletion was hidden | That it is the hidden one |
+| A running run to vanish after a deletion that got 503 | That the run was over |
+| A small run to stop, if it was cancelled at any time | That the cancel came first |
+| A cancelled run to be queued | That it is stopped or finished |
+| Any count of rows at the cancel in `long-dead`, where the rig said that pieces were away | Every saved row, since the living machines hold them all. This is a change to the rig, and has no made-up history |
+
+The rig notes harm in two places: where it wipes every holder of a part, and where it brings back two disks that are behind while the third is late. It takes
+the extent from a `salvage` that it was already running. It cannot tell whether a piece of state was really lost in the second case, so that is still an upper bound.
+
+Four exemptions were read and left.
+
+- Rows may fall across any loss of the record, since guarantees.md says so.
+- The first complete list of runs is taken on trust, since a real cluster may have had runs before the history began.
+- `memory` accepts a stop from the first lost machine on. The simulator judges whether memory was truly short.
+- In `relays` any machine may be left out as slow, since 25 machines on a few cores are.

@@ -78,7 +78,11 @@ stage_example() { cargo test "${example[@]}"; }
 
 stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider testing/browser; }
 
-stage_blackbox() { cargo_test --quiet --no-run && testing/blackbox/check.py --binary "$TIDEWARP"; }
+stage_blackbox() {
+    pytest -q -p no:cacheprovider testing/blackbox/tests &&
+        cargo_test --quiet --no-run &&
+        testing/blackbox/check.py --binary "$TIDEWARP"
+}
 
 stage_systemd() { cargo_test --quiet --no-run && testing/deployment/systemd.sh; }
 

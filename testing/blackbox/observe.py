@@ -18,6 +18,7 @@ STEPS = {
     "await-copies": Run.await_copies,
     "expect-stop": lambda run, *names: run.expect_stop(names, pieces="lost"),
     "lose-record": Run.note_lost_record,
+    "harm": lambda run, *rows: run.note_harm(dict(zip(run.tables, map(int, rows), strict=True))),
     "await-stop": Run.await_stop,
     "resume": Run.resume,
     "record": Run.record,

@@ -4,6 +4,8 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
+READERS_OF_DISKS = ("salvage", "the results folder")
+
 
 def answers(history, *kinds):
     return [entry for entry in history(*kinds or ("status", "parts")) if entry.status == 200]
@@ -26,11 +28,20 @@ def gvts_told(history):
     return sorted(told, key=lambda pair: pair[0].ended)
 
 
+def rows_offered(entry):
+    """By a status, or by a list of one table's parts."""
+    return {entry.table: rows_listed(entry)} if entry.kind == "parts" else rows_told(entry)
+
+
+def least_gvt(named, rows, oracle):
+    """The GVT that is named, or else the least that these counts of rows imply."""
+    if named is not None:
+        return named
+    return max((oracle.time_after(table, count) for table, count in rows.items()), default=0)
+
+
 def gvt_shown(entry, oracle):
-    """The GVT that a status names, or else the least that its rows imply."""
-    if entry.answer["published_gvt"] is not None:
-        return entry.answer["published_gvt"]
-    return max((oracle.time_after(table, rows) for table, rows in rows_told(entry).items()), default=0)
+    return least_gvt(entry.answer["published_gvt"], rows_offered(entry), oracle)
 
 
 def highest_before(entries, value):
@@ -44,13 +55,34 @@ def gvt_known(history, oracle):
     """What clients knew of the published GVT: they had been told it, or been given or told of a row from below it."""
     gvts = {id(entry): gvt or 0 for entry, gvt in gvts_told(history)}
     told = highest_before([entry for entry, _ in gvts_told(history)], lambda entry: gvts[id(entry)])
-    shown = highest_before(answers(history, "status"), lambda entry: gvt_shown(entry, oracle))
+    shown = highest_before(answers(history), lambda entry: gvt_shown(entry, oracle))
     given = highest_before([e for e in history("rows", "part") if e.rows], lambda entry: entry.latest + 1)
     return lambda moment: max(told(moment), shown(moment), given(moment))
 
 
+def gvt_offered(history, oracle, since, until):
+    """The furthest that agents went between two moments, in statuses, in lists of parts and in the rows that they gave."""
+
+    def meanwhile(entries):
+        return [entry for entry in entries if since < entry.began and entry.ended < until]
+
+    given = [e for e in meanwhile(history("rows", "part")) if e.rows and e.client not in READERS_OF_DISKS]
+    return max([0, *(gvt_shown(e, oracle) for e in meanwhile(answers(history))), *(e.latest + 1 for e in given)])
+
+
 def was_record_lost(history, moment):
     return any(loss.began < moment for loss in history("record lost"))
+
+
+def fresh_starts(history):
+    """Each `resume --recompute` of a run that was catching up. With a GVT to keep to, even that withdraws nothing."""
+    withheld = min((entry.ended for entry, gvt in gvts_told(history) if gvt is None), default=math.inf)
+    return [entry for entry in history("resumed") if entry.recomputes and entry.ended > withheld]
+
+
+def setbacks(history):
+    """The events after which fewer rows may be on offer."""
+    return sorted(history("record lost") + fresh_starts(history), key=lambda entry: entry.ended)
 
 
 def between(events, entries):
@@ -66,19 +98,39 @@ def runs_known(history):
     return {run: moment for moment, run in sorted(heard, reverse=True)}
 
 
-def first_offers(history):
-    """The spans in which a new record offered the furthest checkpoint found, which may yet have proved incomplete."""
-    spans = []
-    for loss, statuses in zip(history("record lost"), list(between(history("record lost"), answers(history, "status")))[1:]):
-        if statuses and statuses[0].answer["published_gvt"] is None:
-            changed = (entry.ended for entry in statuses if rows_told(entry) != rows_told(statuses[0]))
-            spans.append((loss.ended, next(changed, statuses[-1].ended)))
-    return lambda entry: any(since < entry.began <= until for since, until in spans)
+def may_be_harmed(history, entry):
+    """Whether an answer goes no further than a checkpoint from which the rig had by then taken every copy of a piece."""
+    harms = (harm for harm in history("harm") if harm.began < entry.ended)
+    return any(all(rows <= harm.rows[table] for table, rows in rows_offered(entry).items()) for harm in harms)
+
+
+def withdrawn_offers(history, oracle):
+    """Returns a test for answers from the time in which a new record offered a harmed checkpoint, before it went back."""
+    losses, spans = history("record lost"), []
+    for loss, statuses in zip(losses, list(between(losses, answers(history, "status")))[1:]):
+        change = next((entry for entry in statuses if rows_told(entry) != rows_told(statuses[0])), None)
+        if change and may_be_harmed(history, statuses[0]) and gvt_shown(change, oracle) < gvt_shown(statuses[0], oracle):
+            spans.append((loss.ended, change))
+
+    def is_withdrawn(entry):
+        return may_be_harmed(history, entry) and any(
+            since < entry.began <= change.ended and gvt_shown(entry, oracle) > gvt_shown(change, oracle)
+            for since, change in spans
+        )
+
+    return is_withdrawn
+
+
+def first_submissions(history):
+    """For each run that was new when it was submitted through the API, the moment of the first try."""
+    asked = {entry.run: entry.began for entry in sorted(history("submission"), key=lambda entry: -entry.began)}
+    known = runs_known(history)
+    return {run: moment for run, moment in asked.items() if moment < known.get(run, math.inf)}
 
 
 def deletions_asked(history):
-    """For each run, when someone first asked for a deletion that was not refused. A study deletes its own runs."""
-    asked = [(entry.began, entry.run) for entry in history("deletion") if entry.status in (None, 204, 503)]
+    """For each run, when someone first asked for a deletion that may have been made. A study deletes its own runs."""
+    asked = [(e.began, e.run) for e in history("deletion") if e.is_over and e.status in (None, 204, 503)]
     asked += [(study.began, run["id"]) for study in history("study") for run in study.runs if run["place"] == "discarded"]
     return {run: moment for moment, run in sorted(asked, reverse=True)}
 

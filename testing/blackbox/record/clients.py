@@ -85,16 +85,16 @@ class PartReader:
 
         new = [part for part in parts if part["name"] not in self.fetched]
         for part in new + random.sample(parts, min(1, len(parts))):
-            if not self.download(part, began):
+            if not self.download(part):
                 return
         self.complete = answer["state"] == "finished"
 
-    def download(self, part, listed_at):
+    def download(self, part):
         url = random.choice([part["url"], *part["urls"]])
         began = now()
         status, content = self.run.api.fetch(url)
         if status != 200:
-            self.run.history.add("failed download", began, url=url, status=status, listed_at=listed_at)
+            self.run.history.add("failed download", began, url=url, status=status)
             return False
         facts = describe_part(content, part["first_row"])
         self.run.history.add("part", began, client=url, table=self.table, name=part["name"], **facts)

@@ -77,16 +77,19 @@ def inspect(run, folder, verb, *arguments, accident=None, stray=None):
 
 
 def salvage(run, disks):
-    """Returns what can be read from these data folders alone: each table's rows up to the first gap, and all that are found."""
+    """Returns what can be read from these data folders alone: each table's rows up to the first gap, all that are found,
+    and what the furthest manifest says was saved.
+    """
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch) / "salvaged"
         command = execute(run, "salvage", *disks, "--run", run.id, "--out", out)
-        gvt = (read_summary(out) or {}).get("published_gvt")
+        summary = read_summary(out)
         rows = {table: record_parts(run, out, table, "salvage") for table in run.tables}
         later = {table: sum(part["rows"] for part in describe_folder(out / "after-gaps" / table)) for table in rows}
     found = {table: rows[table] + later[table] for table in rows}
     facts = {"disks": [str(disk) for disk in disks], "exit_code": command.exit_code, "said": command.said[-300:]}
-    return {**facts, "rows": rows, "found": found, "gvt": gvt}
+    furthest = summary and {key: summary[key] for key in ("published_gvt", "rows")}
+    return {**facts, "rows": rows, "found": found, "furthest": furthest}
 
 
 def read_run_id(folder):

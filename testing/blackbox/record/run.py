@@ -171,6 +171,10 @@ class Run:
         """Most of etcd's members have died since then, or an operator's etcd was wiped. Nothing else may cost a run its GVT."""
         self.history.add("record lost", began)
 
+    def note_harm(self, rows, began=None):
+        """Since then, checkpoints with up to these rows of each table may lack a piece: all its copies are gone or away."""
+        self.history.add("harm", began, rows=rows)
+
     def endure(self, fault, *machines):
         """Records a fault that is now in force, and demands that the run go on in spite of it."""
         self.note(fault, *machines)

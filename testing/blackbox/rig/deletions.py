@@ -87,7 +87,7 @@ def hide_a_deletion_on_a_late_machine(trial):
         commands.execute(run, "cancel", *run.cluster, expected=2)
     late.start()
     await_a_complete_list(trial)
-    run.history.add("deletions hidden", began)
+    run.history.add("deletion hidden", began, run=deleted)
     confirm_that_it_is_gone(trial, deleted)
 
 

@@ -39,7 +39,7 @@ def cut_power_after_the_disks_differ(trial, second_disk):
     cluster.switch_off(second, third)
     second.restore() if second_disk == "old" else second.wipe()
     run.note(f"cut the power; the disks that return are behind, and one is {second_disk}", first, second)
-    trial.survey_disks()
+    run.note_harm(trial.survey_disks())
     return first, second, third
 
 
@@ -50,10 +50,10 @@ def boot_late(trial, machine):
     trial.survey_disks()
 
 
-def change_settings(trial, *options):
+def change_settings(trial, *options, pieces):
     """Stops the run and resumes it. False if it finished first."""
     run = trial.run
-    run.expect_stop(names=["other settings"], pieces="away")
+    run.expect_stop(names=["other settings"], pieces=pieces)
     commands.execute(run, "cancel", *run.address, "--reason", "other settings", expected=0)
     if stopped := trial.await_stop():
         run.resume(*options)
@@ -75,7 +75,7 @@ def resume_otherwise_from_old_disks(trial):
     *early, late = cut_power_after_the_disks_differ(trial, "old")
     trial.cluster.switch_on(*early)
     run.status()
-    stopped = change_settings(trial, "--dead", late.name, "--checkpoint-interval", "1h", "--workers", 4)
+    stopped = change_settings(trial, "--dead", late.name, "--checkpoint-interval", "1h", "--workers", 4, pieces="away")
     run.results_left()
     boot_late(trial, late)
     return stopped
@@ -138,7 +138,7 @@ def cut_power_long_after_losses(trial):
             cluster.switch_on(*living)
             run.advance()
             # The second cut must fall between a recovery and the checkpoint after it.
-            if not change_settings(trial, "--checkpoint-interval", "1h"):
+            if not change_settings(trial, "--checkpoint-interval", "1h", pieces="kept"):
                 return False
             with cluster.down(*living):
                 run.note("cut the power just after a recovery, long after machines were lost", *dead)

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from urllib.parse import urlsplit
 
 from record import commands
+from record.history import now
 from record.run import wait_for
 
 
@@ -29,11 +30,13 @@ def lose_every_holder(trial):
         cluster.add_machine()
         run.advance()
     run.expect_stop(names=[".parquet", *(urlsplit(url).netloc for url in part["urls"])], pieces="lost")
+    began = now()
     with cluster.down(*holders):
         for machine in holders:
             machine.wipe()
     run.note("lose every holder of a piece", *holders)
     if stopped := trial.await_stop():
+        run.note_harm(run.history.read("manifest search")[-1].furthest["rows"], began)
         commands.execute(run, "resume", run.results, "--no-report", expected=3)
         run.resume("--recompute")
     return stopped

@@ -81,7 +81,7 @@ class Trial:
             began = now()
             found = commands.salvage(self.run, [machine.data for machine in self.cluster.living()])
             assert found["exit_code"] in (0, 3), found
-            self.run.history.add("manifest search", began, furthest_gvt=found["gvt"])
+            self.run.history.add("manifest search", began, furthest=found["furthest"])
         return stopped
 
     def await_copies_on_disks(self, *run_ids):
@@ -112,11 +112,16 @@ class Trial:
             self.salvage_without(lost)
 
     def survey_disks(self):
-        """Records what each disk holds by itself, and what the others hold without it. No disk is harmed between surveys."""
+        """Records what each disk holds by itself, and what the others hold without it. No disk is harmed between surveys.
+
+        Returns the rows of the furthest manifest on any of them.
+        """
         with self.cluster.snapshots() as disks:
-            alone = {machine.name: commands.salvage(self.run, [disk])["found"] for machine, disk in disks.items()}
+            alone = {machine.name: commands.salvage(self.run, [disk]) for machine, disk in disks.items()}
             without = {
                 lost.name: commands.salvage(self.run, [disks[machine] for machine in disks if machine != lost])["rows"]
                 for lost in disks
             }
-        self.run.history.add("survey", alone=alone, without=without)
+        self.run.history.add("survey", alone={name: disk["found"] for name, disk in alone.items()}, without=without)
+        manifests = [disk["furthest"]["rows"] for disk in alone.values() if disk["furthest"]]
+        return {table: max(rows[table] for rows in manifests) for table in self.run.tables}

@@ -107,7 +107,8 @@ def a_deleted_run_stays_deleted(history, oracle):
     since = {entry.run: entry.ended for entry in reversed(history("deletion")) if entry.status == 204}
 
     def is_deleted(entry, run):
-        hidden = any(span.began < entry.ended and entry.began < span.ended for span in history("deletions hidden"))
+        spans = (span for span in history("deletion hidden") if span.run == run)
+        hidden = any(span.began < entry.ended and entry.began < span.ended for span in spans)
         return since.get(run, math.inf) < entry.began and not (hidden and getattr(entry, "incomplete", True))
 
     for entry in answers(history, "list"):

@@ -11,13 +11,15 @@ from ..knowledge import (
     answers,
     between,
     dooms,
-    first_offers,
+    first_submissions,
     gvt_known,
     gvts_told,
     highest_before,
     rows_listed,
     rows_told,
+    setbacks,
     was_record_lost,
+    withdrawn_offers,
 )
 
 
@@ -38,14 +40,21 @@ def the_gvt_never_goes_backwards(history, oracle):
 
 
 def no_other_runs_gvt_goes_backwards(history, oracle):
-    """A submission that quotes no lineage also costs its run the GVT, if the list of runs is incomplete."""
-    lists = answers(history, "list")
+    """A run may name none if the record was lost in its lifetime, or it was submitted while the list was incomplete."""
+    lists, asked = answers(history, "list"), first_submissions(history)
     doubted = min((entry.began for entry in lists if entry.incomplete), default=math.inf)
+    last_complete = highest_before(lists, lambda entry: 0 if entry.incomplete else entry.began)
+
+    def may_withhold(run, moment):
+        if sure_at := last_complete(asked.get(run, 0)):
+            return any(sure_at < loss.ended and loss.began < moment for loss in history("record lost"))
+        return was_record_lost(history, moment) or doubted < moment
+
     told = defaultdict(list)
-    for entry in lists:
-        for run in entry.runs:
+    for entry in answers(history, "list", "lookup"):
+        for run in entry.runs if entry.kind == "list" else [entry.answer]:
             if run["published_gvt"] is None:
-                yield was_record_lost(history, entry.ended) or doubted < entry.ended, entry
+                yield may_withhold(run["run"], entry.ended), (run, entry)
             else:
                 told[run["run"]].append(SimpleNamespace(began=entry.began, ended=entry.ended, **run))
     for entries in told.values():
@@ -73,18 +82,15 @@ def the_gvt_is_withheld_only_while_catching_up(history, oracle):
 
 
 def no_row_is_withdrawn_under_one_record(history, oracle):
-    """This is what is left of the order of GVTs while they are withheld. Only a new record's first offer, or
-    `resume --recompute`, may then go back.
+    """This is what is left of the order of GVTs while they are withheld. Only `resume --recompute` may then go back, or a
+    new record whose first offer was a checkpoint that the rig had harmed.
     """
-    withheld = min((entry.ended for entry, gvt in gvts_told(history) if gvt is None), default=math.inf)
-    setbacks = [e for e in history("record lost", "resumed") if e.kind == "record lost" or e.recomputes and e.ended > withheld]
-    is_first_offer = first_offers(history)
-    settled = [entry for entry in answers(history) if not is_first_offer(entry)]
-    for entries, table in product(between(setbacks, settled), oracle.tables):
+    is_withdrawn = withdrawn_offers(history, oracle)
+    for entries, table in product(between(setbacks(history), answers(history)), oracle.tables):
         statuses = [entry for entry in entries if table in rows_told(entry)]
         lists = [entry for entry in entries if entry.kind == "parts" and entry.table == table]
-        counted = highest_before(statuses, lambda entry: rows_told(entry)[table])
-        listed = highest_before(lists, rows_listed)
+        counted = highest_before(statuses, lambda entry: 0 if is_withdrawn(entry) else rows_told(entry)[table])
+        listed = highest_before(lists, lambda entry: 0 if is_withdrawn(entry) else rows_listed(entry))
         for entry in statuses:
             yield rows_told(entry)[table] >= max(counted(entry.began), listed(entry.began)), entry
         for entry in lists:
@@ -104,10 +110,8 @@ def an_unsure_agent_says_503(history, oracle):
             yield entry.status == 503, entry
     for entry in history("list"):
         yield entry.status in (None, 200, 503), entry
-    is_first_offer = first_offers(history)
-    lists = {entry.began: entry for entry in answers(history, "parts")}
     for entry in history("failed download"):
-        yield entry.status in (None, 503) or entry.status == 404 and is_first_offer(lists[entry.listed_at]), entry
+        yield entry.status in (None, 503), entry
     for entry in history("lookup"):
         yield entry.status in (None, 200, 404, 503), entry
     for entry in history("stream"):

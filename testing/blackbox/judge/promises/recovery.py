@@ -5,7 +5,7 @@ import re
 from bisect import bisect_left
 from collections import defaultdict
 
-from ..knowledge import answers, dooms, gvt_known, gvt_shown, stops
+from ..knowledge import answers, dooms, fresh_starts, gvt_known, gvt_offered, least_gvt, setbacks, stops
 
 
 def runs_recover_unless_they_cannot(history, oracle):
@@ -39,16 +39,17 @@ def a_stop_is_loud_and_says_why(history, oracle):
 
 
 def a_manifest_is_called_lost_only_if_it_is(history, oracle):
-    """`salvage` of all the machines that were up during the stop must have found none that is as far on."""
-    known = gvt_known(history, oracle)
+    """`salvage` of all the machines that were up during the stop must have found none as far on as was last on offer."""
     claims = [(entry, entry.answer) for entry in history("parts") if entry.status == 410]
     claims += [(entry, entry.answer["reason"]) for entry in answers(history, "status") if "tables" not in entry.answer]
     claims += [(entry, reason) for entry, reason in stops(history) if "last manifest" in reason]
     proved = set()
     for doom, told in dooms(history):
         end = max(entry.ended for entry, _ in told)
+        since = max((setback.ended for setback in setbacks(history) if setback.ended < end), default=0)
+        offered = gvt_offered(history, oracle, since, end)
         for search in [entry for entry in history("manifest search") if entry.began > doom.ended][:1]:
-            if search.furthest_gvt is None or search.furthest_gvt < known(end):
+            if not search.furthest or least_gvt(search.furthest["published_gvt"], search.furthest["rows"], oracle) < offered:
                 proved |= {(entry.began, entry.ended) for entry, _ in told}
     for entry, reason in claims:
         yield (entry.began, entry.ended) in proved and "manifest" in reason, entry
@@ -69,24 +70,21 @@ def a_stop_lasts_until_resume(history, oracle):
 
 
 def a_cancel_is_not_forgotten(history, oracle):
-    """It may have come too late, but then nobody sees the run running either."""
+    """It may have come too late, but then the run has finished."""
     for cancel in history("command"):
         if cancel.verb == "cancel" and cancel.exit_code == 0:
             resumed = min((entry.began for entry in history("attending") if entry.began > cancel.ended), default=math.inf)
             for entry in answers(history):
                 if cancel.ended < entry.began and entry.ended < resumed:
-                    yield entry.answer["state"] != "running", entry
+                    yield entry.answer["state"] in ("stopped", "finished"), entry
 
 
 def a_stop_withholds_no_saved_row(history, oracle):
-    """Rows that the rig has destroyed are owed again once a run that is catching up has recomputed them."""
-    known, statuses = gvt_known(history, oracle), answers(history, "status")
+    """A run that is catching up starts afresh on `--recompute`, and then owes what it has offered or given since."""
+    known = gvt_known(history, oracle)
     for doom, told in dooms(history):
-        gvt = known(doom.began)
-        for resumed in history("resumed"):
-            since = [entry for entry in statuses if resumed.ended < entry.began and entry.ended < doom.began]
-            if resumed.recomputes and since and since[-1].answer["published_gvt"] is None:
-                gvt = max(gvt_shown(entry, oracle) for entry in since)
+        since = max((start.ended for start in fresh_starts(history) if start.ended < doom.began), default=None)
+        gvt = gvt_offered(history, oracle, since, doom.began) if since else known(doom.began)
         for entry, _ in told:
             if doom.pieces == "kept" and entry.kind in ("stream", "follow"):
                 yield entry.next_row >= oracle.rows_before(entry.table, gvt), entry

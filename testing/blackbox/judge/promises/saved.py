@@ -3,7 +3,7 @@
 import math
 from itertools import accumulate, combinations
 
-from ..knowledge import answers, gvt_known
+from ..knowledge import READERS_OF_DISKS, answers, gvt_known, may_be_harmed
 
 
 def exactly_the_saved_whole_parts_are_listed(history, oracle):
@@ -24,7 +24,7 @@ def parts_follow_from_the_scenario_alone(history, oracle):
         if entry.name.startswith("part-"):
             yield entry.content == right.get((entry.table, entry.name), {}).get("content"), entry
         else:
-            yield entry.name == "tail.parquet" and entry.client in ("salvage", "the results folder"), entry
+            yield entry.name == "tail.parquet" and entry.client in READERS_OF_DISKS, entry
     for entry in answers(history, "parts"):
         brief = [[part[key] for key in ("name", "first_row", "rows", "bytes")] for part in oracle.parts[entry.table]]
         yield entry.answer["parts"] == brief[: len(entry.answer["parts"])], entry
@@ -44,14 +44,15 @@ def parts_never_change(history, oracle):
 
 
 def saved_parts_are_on_two_machines(history, oracle):
-    """By the cluster's own account, except from a fault that takes every copy of something until it has been mended."""
+    """By the cluster's own account, except in a checkpoint that the rig has harmed, until that has been mended."""
     losses = [
         (doom.ended, min((entry.ended for entry in history("copies") if entry.began > doom.ended), default=math.inf))
         for doom in history("doom")
         if doom.pieces == "lost"
     ]
     for entry in answers(history, "parts"):
-        if entry.answer["parts"] and not any(lost <= entry.ended and entry.began <= mended for lost, mended in losses):
+        is_unmended = any(lost <= entry.ended and entry.began <= mended for lost, mended in losses)
+        if entry.answer["parts"] and not (is_unmended and may_be_harmed(history, entry)):
             yield entry.fewest_holders >= 2, entry
 
 
@@ -81,7 +82,8 @@ def other_runs_keep_their_results(history, oracle):
     right = {entry.seed: entry.values for entry in history("small oracle")}
     for entry in history("small run"):
         yield entry.values == right.get(seeds[entry.run]), entry
-    cancelled, finished = {entry.run for entry in history("cancellation")}, {}
+    cancelled, finished = {entry.run: entry.began for entry in reversed(history("cancellation"))}, {}
     for entry in answers(history, "lookup"):
-        if entry.run in finished or entry.answer["state"] not in ("queued", "running") and entry.run not in cancelled:
+        may_have_stopped = cancelled.get(entry.run, math.inf) < entry.ended and entry.answer["state"] == "stopped"
+        if entry.run in finished or entry.answer["state"] not in ("queued", "running") and not may_have_stopped:
             yield entry.answer["state"] == "finished" and finished.setdefault(entry.run, entry.answer) == entry.answer, entry

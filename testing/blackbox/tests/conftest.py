@@ -1,0 +1,60 @@
+"""Made-up histories of a run with 100 rows, one at each time, in parts of ten. So a GVT is also a count of rows."""
+
+import json
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+
+from judge.oracle import Oracle
+from judge.promises import PROMISES
+
+
+class MadeUpHistory:
+    """Each entry follows the last, unless it is said to have begun earlier."""
+
+    def __init__(self, oracle):
+        self.oracle, self.entries = oracle, []
+
+    def add(self, kind, began=None, **facts):
+        moment = 2 * len(self.entries) + 1
+        self.entries.append(SimpleNamespace(kind=kind, began=began or moment, ended=moment + 1, **facts))
+        return self.entries[-1]
+
+    def status(self, rows, catching_up=False, state="running"):
+        tables = [{"name": "events", "rows": rows}]
+        return self.add("status", status=200, answer={**self.run(rows, catching_up, state), "tables": tables})
+
+    def parts(self, rows, catching_up=False, fewest_holders=2):
+        parts = [[f"part-{row // 10:06}.parquet", row, 10, 0] for row in range(0, rows, 10)]
+        answer = {**self.run(rows, catching_up), "parts": parts}
+        return self.add("parts", status=200, table="events", answer=answer, fewest_holders=fewest_holders)
+
+    def runs(self, *runs, incomplete=None):
+        return self.add("list", status=200, runs=list(runs), incomplete=incomplete)
+
+    def run(self, gvt=0, catching_up=False, state="running", run="watched"):
+        named = None if catching_up else gvt
+        return {"run": run, "state": state, "reason": "why", "published_gvt": named, "catching_up": catching_up}
+
+    def keeps(self, name):
+        (promise,) = (promise for promise in PROMISES if promise.__name__ == name)
+        return all(held for held, _ in promise(self.read, self.oracle))
+
+    def read(self, *kinds):
+        return [entry for entry in self.entries if entry.kind in kinds]
+
+
+@pytest.fixture
+def history(tmp_path):
+    (tmp_path / "summary.json").write_text(json.dumps({"published_gvt": 100}))
+    (tmp_path / "events").mkdir()
+    for part in range(10):
+        rows = pa.table({"time": range(10 * part, 10 * part + 10)})
+        pq.write_table(rows, tmp_path / "events" / f"part-{part:06}.parquet")
+    return MadeUpHistory(Oracle(tmp_path))
