@@ -16,7 +16,7 @@ afterwards. A disk may come back from a backup.
    people most want to delete are broken ones on full disks.
 3. **An empty file on every disk**, which heartbeats spread.
 
-We built the third. The record lists the deleted runs. A machine's heartbeats already say what has changed on its disk, and now
+We built the third, and [later](#when-tombstones-filled-the-record) put them all in one file. At first, the record listed the deleted runs. A machine's heartbeats already say what has changed on its disk, and now
 say which tombstones it has. The coordinator's answer names those that it lacks. A new record learns them from the same
 heartbeat that brings a machine's manifests, so a machine never counts as heard before its tombstones are known.
 
@@ -27,8 +27,8 @@ overrules all the old ones. The deletion is acknowledged once as many disks have
 
 - The register has the tombstone before any disk is told, so that a coordinator which has been replaced deletes nothing. A lone
   machine does not wait for that, since its register may be on the disk that is to be freed.
-- The tombstone is written first, and a starting agent removes the files of any run that has one. If the disk is too full even for
-  an empty file, the files go first.
+- The tombstone is written first, and a starting agent removes the files of any run that has one. If the disk is too full for
+  the tombstone, the files go first.
 - A write that was under way can land after its run was deleted. When the agent hears of it, it deletes the run again.
 - A run that is running or queued is refused. `delete` could have cancelled it, but a mistyped id would then cost a colleague's night.
 - The id is never free again, since a client that repeats an old submission would otherwise bring the run back.
@@ -40,10 +40,29 @@ named the holders of the tombstones as unheard, as it should. The user then dele
 still being answered. The check had counted those new tombstones against the old answer. It now takes the tombstones as they were when
 the question was asked.
 
+## When tombstones filled the record
+
+At first the record kept every tombstone, at about 20 bytes each. After some 52,450 deletions it was full, and the cluster refused every run for good.
+A comparison deletes about 400 runs. The empty files also lengthened every listing of a disk. Dropping a tombstone is safe only if no backup of any disk can ever
+return, which nobody can know. So they are still kept for ever, but in one file on each disk.
+
+- **The set only grows, so two are reconciled by their union.** Heartbeats carry its digest, and the latest deletions. If the digests still differ, the two sides
+  compare pages of 4,096. We considered sending the whole set, which is a megabyte at 100,000 and would hold up heartbeats, and numbering the deletions,
+  which fails because two records can use the same number.
+- **A machine counts as heard only once its digest is the coordinator's.**
+- **An agent tries again until its disk has all that it knows of.** It used to drop a tombstone that it could not write. If it ends first, the digest of its
+  successor differs, and that is told again. Only digests of what is written count towards an acknowledgement.
+- **The record keeps a tombstone until every known machine has it.** Our first rule waited only for the machines that were up. In seed 50,011,223 both of those
+  then lost their disks, and the third came back with the run, which the record could have overruled. So that a dead host cannot make the record grow, any
+  beyond 256 go once they have their copies.
+- **The record counts those that it has let go.** A new coordinator that finds fewer on the disks in reach takes the census again, and so names the absent hosts.
+
+The test `a_hundred_thousand_deletions_leave_a_small_record_and_overrule_an_old_disk` drives three agents, of which one is away for half of the time.
+
 ## What it costs
 
-A tombstone takes about 20 bytes of the record and one empty file on each machine, for ever. The record has room for some 50,000.
-Dropping one would be safe only if no backup of any disk could ever return, which nobody can know.
+A tombstone takes about 11 bytes on each disk, and some more of each agent's memory, for ever. The file is written whole for each batch of deletions, since an object store cannot
+append. Unlike an empty file it needs room, so a full disk removes the run's files first, and may acknowledge only after more runs have been deleted.
 
 There is no rule that deletes runs by age. A study deletes its own earlier iterations unless it is told to keep them.
 

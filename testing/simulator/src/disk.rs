@@ -6,7 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::Disk;
+use tidewarp_checkpoint::{Disk, PieceStore, TOMBSTONES_FILE, Tombstones};
 
 use crate::rng::Rng;
 
@@ -51,6 +51,15 @@ impl FakeDisk {
     /// Whether the file is intact, and would outlive a power cut.
     pub fn holds(&self, name: &str) -> bool {
         self.0.borrow().files.get(name).is_some_and(File::is_durable)
+    }
+
+    /// Those that would outlive a power cut. They are read from a copy, since reading a file here leaves a trace.
+    pub fn tombstones(&self) -> Tombstones {
+        let file = self.0.borrow().files.get(TOMBSTONES_FILE).filter(|file| file.is_durable()).cloned();
+        let Some(file) = file else { return Tombstones::default() };
+        let copy =
+            Self(RefCell::new(State { files: [(TOMBSTONES_FILE.into(), file)].into(), ..State::default() }));
+        PieceStore(&copy).tombstones().expect("a disk in memory can be read")
     }
 
     /// Whether it has held the file since before this epoch.

@@ -30,7 +30,7 @@ fn client(cluster: &Cluster, subcommand: &str, arguments: &[&str]) -> Output {
 fn files_of(cluster: &Cluster, machine: usize, job: &Job) -> Vec<String> {
     let files = fs::read_dir(cluster.data(machine).join("saved")).unwrap();
     let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
-    names.filter(|name| name.starts_with(id(job)) && !name.ends_with(".deleted")).collect()
+    names.filter(|name| name.starts_with(id(job))).collect()
 }
 
 fn cut_the_power(cluster: &mut Cluster) {

@@ -24,6 +24,8 @@ pub use piece::{CutId, PieceId, PieceKind};
 pub use share::{CopysetId, FileId, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
-pub use store::{Completeness, Contents, DiskSummary, PieceStore, StoreError, manifest_name};
+pub use store::{
+    Completeness, Contents, DiskSummary, PieceStore, StoreError, TOMBSTONES_FILE, manifest_name,
+};
 pub use tidewarp_settings::{Pacing, Settings};
-pub use tombstone::Tombstone;
+pub use tombstone::{Tombstone, TombstoneDigest, Tombstones};

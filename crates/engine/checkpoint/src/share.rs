@@ -6,23 +6,20 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{
-    Address, CheckpointId, Manifest, ManifestSummary, PieceId, PieceRef, RunId, Tombstone, manifest_name,
-};
+use crate::{Address, CheckpointId, Manifest, ManifestSummary, PieceId, PieceRef, RunId, manifest_name};
 
 /// Any file of a run. Its text form is the file's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileId {
     Piece(PieceId),
     Manifest(RunId, CheckpointId),
-    Tombstone(Tombstone),
 }
 
 impl FileId {
     pub fn run(self) -> RunId {
         match self {
             Self::Piece(piece) => piece.history.run,
-            Self::Manifest(run, _) | Self::Tombstone(Tombstone { run, .. }) => run,
+            Self::Manifest(run, _) => run,
         }
     }
 }
@@ -32,7 +29,6 @@ impl fmt::Display for FileId {
         match self {
             Self::Piece(piece) => piece.fmt(formatter),
             Self::Manifest(run, id) => manifest_name(*run, *id).fmt(formatter),
-            Self::Tombstone(tombstone) => tombstone.fmt(formatter),
         }
     }
 }

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use tidewarp_format::{Format, MANIFEST, Unreadable};
+use tidewarp_format::{Format, MANIFEST, TOMBSTONES, Unreadable};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::storage::DRAFT;
-use crate::{Address, CheckpointId, EpochId, FileId, Manifest, PieceId, RunId, Share, Storage, Tombstone};
+use crate::{
+    Address, CheckpointId, EpochId, FileId, Manifest, PieceId, RunId, Share, Storage, Tombstone, Tombstones,
+};
 
+pub const TOMBSTONES_FILE: &str = "tombstones";
 const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
 /// Reading a smaller file costs about as much as reading this many bytes.
@@ -33,8 +36,6 @@ pub struct Contents {
     pub pieces: BTreeSet<PieceId>,
     /// Runs with a manifest whose version this build does not read. None of their files is listed above.
     pub unreadable: BTreeMap<RunId, Unreadable>,
-    /// Nor are any files that these deleted runs still have.
-    pub tombstones: BTreeMap<RunId, Tombstone>,
 }
 
 /// What an agent knows of its disk when it starts.
@@ -43,7 +44,7 @@ pub struct DiskSummary {
     /// The highest that the machine has taken part in.
     pub epoch: EpochId,
     pub shares: Vec<Share>,
-    pub tombstones: Vec<Tombstone>,
+    pub tombstones: Tombstones,
     /// The runs that are in a format which this build does not read.
     pub unreadable: Vec<RunId>,
 }
@@ -64,10 +65,7 @@ impl PieceStore<'_> {
         let mut names = self.0.list()?;
         let unreadable = names.iter().filter_map(|name| Some((run_of(name)?, self.unknown_version(name)?)));
         let mut contents = Contents { unreadable: unreadable.collect(), ..Contents::default() };
-        contents.tombstones = tombstones_among(&names);
-        let is_left_out =
-            |run| contents.unreadable.contains_key(&run) || contents.tombstones.contains_key(&run);
-        names.retain(|name| !run_of(name).is_some_and(is_left_out));
+        names.retain(|name| !run_of(name).is_some_and(|run| contents.unreadable.contains_key(&run)));
         for name in names {
             contents.epoch = contents.epoch.max(epoch_of(&name).unwrap_or_default());
             contents.manifests.extend(manifest_of(&name));
@@ -76,14 +74,23 @@ impl PieceStore<'_> {
         Ok(contents)
     }
 
-    /// Reads every manifest, and leaves out those that cannot be read.
+    /// A file of them that is missing or damaged counts as empty, since other disks will fill it again.
+    pub fn tombstones(self) -> io::Result<Tombstones> {
+        let saved = self.read_checked(TOMBSTONES_FILE).ok().map(|body| TOMBSTONES.unpack::<Vec<_>>(&body));
+        let saved = saved.transpose().map_err(io::Error::other)?.unwrap_or_default();
+        Ok(self.0.list()?.iter().filter_map(|name| Tombstone::parse(name)).chain(saved).collect())
+    }
+
+    /// Reads every manifest, and leaves out those that cannot be read or are of deleted runs.
     pub fn summary(self, machine: &Address) -> io::Result<DiskSummary> {
-        let Contents { epoch, manifests, tombstones, unreadable, .. } = self.contents()?;
+        let (Contents { epoch, mut manifests, unreadable, .. }, tombstones) =
+            (self.contents()?, self.tombstones()?);
+        manifests.retain(|&(run, _)| !tombstones.contains(run));
         let intact = manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok());
         Ok(DiskSummary {
             epoch,
             shares: intact.map(|manifest| Share::of(&manifest, machine)).collect(),
-            tombstones: tombstones.into_values().collect(),
+            tombstones,
             unreadable: unreadable.into_keys().collect(),
         })
     }
@@ -128,7 +135,6 @@ impl PieceStore<'_> {
         let is_intact = |bytes: &[u8]| match file {
             FileId::Piece(piece) => piece.matches(bytes),
             FileId::Manifest(..) => has_checksum(bytes),
-            FileId::Tombstone(_) => true,
         };
         self.read(&file.to_string(), is_intact).map(|bytes| bytes.len())
     }
@@ -138,16 +144,13 @@ impl PieceStore<'_> {
         if let Some(unreadable) = self.unknown_version(&name) {
             return Err(io::Error::other(unreadable));
         }
-        let mut bytes = MANIFEST.encode(manifest);
-        bytes.extend(xxh3_128(&bytes).to_le_bytes());
-        self.keep(&name, &bytes)
+        self.keep(&name, &with_checksum(MANIFEST.encode(manifest)))
     }
 
     pub fn manifest(self, run: RunId, id: CheckpointId) -> Result<Manifest, StoreError> {
         let name = manifest_name(run, id);
-        let bytes = self.read(&name, has_checksum)?;
-        let body = &bytes[..bytes.len() - size_of::<u128>()];
-        let manifest: Manifest = MANIFEST.decode(body).map_err(|unreadable| unreadable.named(&name))?;
+        let body = self.read_checked(&name)?;
+        let manifest: Manifest = MANIFEST.decode(&body).map_err(|unreadable| unreadable.named(&name))?;
         if (manifest.run(), manifest.id) == (run, id) { Ok(manifest) } else { Err(StoreError::Damaged(name)) }
     }
 
@@ -192,18 +195,20 @@ impl PieceStore<'_> {
         Ok(removed)
     }
 
-    /// Deletes runs at the user's word. Their files go even if the disk is too full for a tombstone until they have.
-    pub fn delete_runs(self, tombstones: &[Tombstone]) -> io::Result<()> {
-        let keep = |tombstone: &&Tombstone| self.0.put(&tombstone.to_string(), &[]);
-        let unwritten: Vec<_> = tombstones.iter().filter(|tombstone| keep(tombstone).is_err()).collect();
-        self.remove_runs(tombstones.iter().map(|tombstone| tombstone.run).collect())?;
-        unwritten.iter().try_for_each(keep)
+    /// Deletes runs at the user's word, given all the tombstones that the disk is to have. The runs' files go even if the
+    /// disk is too full for those until they have.
+    pub fn delete_runs(self, tombstones: &Tombstones) -> io::Result<()> {
+        let bytes = with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter())));
+        let first_try = self.keep(TOMBSTONES_FILE, &bytes);
+        self.remove_runs(tombstones)?;
+        first_try.or_else(|_| self.keep(TOMBSTONES_FILE, &bytes))?;
+        self.remove_where(|name| Tombstone::parse(name).is_some_and(|it| tombstones.contains(it.run)))
     }
 
     /// A run with a manifest of an unknown version is left to the build that wrote it.
-    fn remove_runs(self, runs: BTreeSet<RunId>) -> io::Result<()> {
+    fn remove_runs(self, tombstones: &Tombstones) -> io::Result<()> {
         let unreadable = self.contents()?.unreadable;
-        let is_deleted = |run| runs.contains(&run) && !unreadable.contains_key(&run);
+        let is_deleted = |run| tombstones.contains(run) && !unreadable.contains_key(&run);
         // A draft belongs to a write that is under way, whose failure would be taken for the disk's.
         let is_spared = |name: &str| name.ends_with(DRAFT) || Tombstone::parse(name).is_some();
         self.remove_where(|name| run_of(name).is_some_and(is_deleted) && !is_spared(name))
@@ -212,7 +217,7 @@ impl PieceStore<'_> {
     /// Deletes half-written files, and finishes deletions that were cut short. Nothing else may be writing.
     pub fn remove_leftovers(self) -> io::Result<()> {
         self.remove_where(|name| name.ends_with(DRAFT))?;
-        self.remove_runs(tombstones_among(&self.0.list()?).into_keys().collect())
+        self.remove_runs(&self.tombstones()?)
     }
 
     /// Finds out whether this many bytes can be written.
@@ -230,6 +235,11 @@ impl PieceStore<'_> {
         let result = self.0.get(name).map_err(Into::into).and_then(check);
         self.0.note_check(name, result.is_ok());
         result
+    }
+
+    /// Gives a file without the checksum that it ends in.
+    fn read_checked(self, name: &str) -> Result<Bytes, StoreError> {
+        self.read(name, has_checksum).map(|bytes| bytes.slice(..bytes.len() - size_of::<u128>()))
     }
 
     /// The refusal of a file that is an intact manifest, but of a version that this build does not read.
@@ -253,6 +263,11 @@ pub fn manifest_name(run: RunId, id: CheckpointId) -> String {
     format!("{run}-{id}{MANIFEST_SUFFIX}")
 }
 
+fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(xxh3_128(&bytes).to_le_bytes());
+    bytes
+}
+
 /// Every version of a manifest ends in the same kind of checksum, so that damage to the version itself is known for what
 /// it is.
 fn has_checksum(bytes: &[u8]) -> bool {
@@ -262,14 +277,6 @@ fn has_checksum(bytes: &[u8]) -> bool {
 /// In every version, the name of a run's file begins with the run's id.
 fn run_of(name: &str) -> Option<RunId> {
     name.get(..16)?.parse().ok()
-}
-
-fn tombstones_among(names: &[String]) -> BTreeMap<RunId, Tombstone> {
-    names
-        .iter()
-        .filter_map(|name| Tombstone::parse(name))
-        .map(|tombstone| (tombstone.run, tombstone))
-        .collect()
 }
 
 fn manifest_of(name: &str) -> Option<(RunId, CheckpointId)> {

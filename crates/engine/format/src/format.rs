@@ -57,6 +57,11 @@ impl Format {
         Self { name, oldest: *reads.start(), version: *reads.end() }
     }
 
+    /// As a build would have it that knew only the oldest version.
+    pub const fn oldest(self) -> Self {
+        Self { version: self.oldest, ..self }
+    }
+
     pub fn check(self, found: u32) -> Result<(), Unreadable> {
         if found > self.version {
             Err(self.refuse(Problem::TooNew { found, newest: self.version }))

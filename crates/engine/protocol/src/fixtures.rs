@@ -1,17 +1,23 @@
-//! Manifests and entries for the tables of cases. Each run lasts from 0 to [`END`].
+//! Manifests, entries and a disk for the tests. Each run lasts from 0 to [`END`].
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
 use tidewarp_checkpoint::{
     CheckpointId, CutId, EpochId, HistoryId, Lineage, Manifest, Outcome, PieceId, PieceKind, RunId,
-    StatePiece, StopReason,
+    StatePiece, StopReason, Storage,
 };
 use tidewarp_model::{ModelSpec, Time};
 
-use crate::{Entry, Standing, Turn};
+use crate::{AgentConfig, Entry, Standing, Turn};
 
 pub const END: Time = 100;
 pub const FINAL: Time = END + 1;
 pub const HISTORY: HistoryId = HistoryId { run: RunId(7), scenario: 1 };
 pub const BUILD: u64 = 1;
+pub const HOSTS: [&str; 3] = ["a", "b", "c"];
 
 pub fn cancelled() -> Outcome {
     Outcome::Stopped { reason: StopReason::Cancelled("lunch".into()) }
@@ -69,5 +75,47 @@ pub fn entry(manifest: &Manifest, standing: Standing) -> Entry {
         settled: id,
         demand: manifest.summary().demand,
         turn: Turn::Queued,
+    }
+}
+
+pub fn config() -> AgentConfig {
+    AgentConfig {
+        machine_timeout: crate::MEMBER_SILENCE,
+        is_voter: false,
+        memory_bytes: 0,
+        budget_bytes: 0,
+        address: "a".into(),
+        hosts: HOSTS.map(Into::into).into(),
+        incarnation: 1,
+        build: BUILD,
+        cores: 1,
+        zone: None,
+    }
+}
+
+#[derive(Default)]
+pub struct Files(RefCell<BTreeMap<String, Bytes>>);
+
+impl Storage for Files {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.borrow_mut().insert(name.into(), Bytes::copy_from_slice(bytes));
+        Ok(())
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        Ok(self.0.borrow().get(name).ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
+    fn get_start(&self, name: &str, _: usize) -> io::Result<Bytes> {
+        self.get(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.borrow().keys().cloned().collect())
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.0.borrow_mut().remove(name);
+        Ok(())
     }
 }

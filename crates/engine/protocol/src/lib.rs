@@ -25,6 +25,7 @@ mod relay;
 mod round;
 mod task;
 mod timing;
+mod tombstone_news;
 mod tree;
 mod validation;
 mod worker;

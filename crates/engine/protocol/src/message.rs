@@ -8,13 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    RunId, Settings, Tombstone,
+    RunId, Settings, TombstoneDigest,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
 use tidewarp_rows::{Block, BlockSpan, RowDigest, Slice};
 
 use crate::round::{Poll, Report};
+use crate::tombstone_news::{TombstoneAnswer, TombstoneReport};
 
 /// Messages between two agents may be lost, but those in one lane arrive in order and never twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,8 +85,7 @@ pub struct AgentHeartbeat {
     /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
-    /// The tombstones that it has been told of and has not yet written. A hung disk can delay them for any time.
-    pub deleting: Vec<Tombstone>,
+    pub tombstones_written: TombstoneDigest,
     /// From the last heartbeat that it had of the coordinator, and so proof that this one is no older.
     pub echo: Stamp,
 }
@@ -135,6 +135,7 @@ pub struct HoldingsUpdate {
     pub since: u64,
     pub version: u64,
     pub runs: Vec<(RunId, RunHoldings)>,
+    pub tombstones: TombstoneReport,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,7 +143,6 @@ pub struct RunHoldings {
     pub manifests: Vec<HeldManifest>,
     /// How many of its files have been found missing or damaged, so that each find is news.
     pub losses: u32,
-    pub tombstone: Option<Tombstone>,
     /// Whether it has files of a format that this build does not read, and so can keep no more.
     pub is_unreadable: bool,
 }
@@ -166,8 +166,7 @@ pub struct LeaderHeartbeat {
     pub holdings: Option<(u64, u64)>,
     /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
     pub patience: Option<Duration>,
-    /// Some of the deleted runs for which those holdings show no tombstone.
-    pub to_delete: Vec<Tombstone>,
+    pub tombstones: TombstoneAnswer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

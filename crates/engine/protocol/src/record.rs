@@ -28,9 +28,12 @@ pub struct Record {
     pub census: Census,
     /// Oldest first, which is also the order of the queue. A run drops out only when the user deletes it.
     pub runs: Vec<Entry>,
-    /// These stay for ever, since a disk that holds the run may come back at any time.
+    /// The deletions that are not yet on the disks.
     pub deleted: BTreeMap<RunId, Tombstone>,
     pub attempts: Vec<Attempt>,
+    /// How many earlier deletions there have been. It is all that version 2 adds, so version 1 is written until there is one.
+    #[serde(skip)]
+    pub tombstones_on_disks: u64,
 }
 
 /// A coordinator has taken up a run, which has saved nothing since. If the run ends that process, this is the only trace.
@@ -123,7 +126,8 @@ impl Record {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {
-        match RECORD.unpack::<Self>(bytes) {
+        let with_count = |(record, tombstones_on_disks)| Self { tombstones_on_disks, ..record };
+        match RECORD.oldest().unpack::<Self>(bytes).or_else(|_| RECORD.unpack(bytes).map(with_count)) {
             // A swap names the old value by encoding it again.
             Ok(record) if record.encode() == bytes => Ok(record),
             Ok(_) => Err(UnusableRecord(RECORD.undecodable("it has other fields"))),
@@ -135,7 +139,10 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        RECORD.pack(self).into()
+        match self.tombstones_on_disks {
+            0 => RECORD.oldest().pack(self).into(),
+            count => RECORD.pack(&(self, count)).into(),
+        }
     }
 
     pub fn lineage(&self) -> Lineage {

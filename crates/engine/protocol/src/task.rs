@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CutId, EpochId, FileId, HistoryId, Manifest, PieceId, PieceKind,
-    PieceStore, RunId, StopReason, Storage, Tombstone,
+    PieceStore, RunId, StopReason, Storage, TombstoneDigest, Tombstones,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -81,7 +81,7 @@ pub(crate) enum Task {
     TrySpace {
         bytes: usize,
     },
-    Delete(Vec<Tombstone>),
+    Delete(Tombstones),
 }
 
 #[derive(Clone)]
@@ -90,6 +90,7 @@ pub(crate) enum TaskOutput {
     Scrubbed {
         bad: Vec<FileId>,
         unread: Vec<FileId>,
+        tombstones: TombstoneDigest,
     },
     EpochKept(Result<(), String>),
     Inventory {
@@ -117,8 +118,8 @@ pub(crate) enum TaskOutput {
         bytes: usize,
     },
     SpaceFound,
-    /// The tombstones that are now on the disk, which are none if it failed.
-    Deleted(Vec<Tombstone>),
+    /// Of the tombstones that are now on the disk, unless it failed.
+    Deleted(Option<TombstoneDigest>),
     Trouble(String),
 }
 
@@ -182,7 +183,8 @@ fn perform(
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
         Task::TakeInventory(history) => take_inventory(store, history),
         Task::Scrub { files, mut unread, bytes } => {
-            TaskOutput::Scrubbed { bad: store.scrub(&files, &mut unread, bytes), unread }
+            let tombstones = store.tombstones().unwrap_or_default().digest();
+            TaskOutput::Scrubbed { bad: store.scrub(&files, &mut unread, bytes), unread, tombstones }
         }
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel { scenario, budget_bytes } => {
@@ -234,7 +236,7 @@ fn perform(
             removed: store.tidy(&manifest, completeness).unwrap_or_default(),
         },
         Task::Delete(tombstones) => {
-            TaskOutput::Deleted(store.delete_runs(&tombstones).map_or(Vec::new(), |()| tombstones))
+            TaskOutput::Deleted(store.delete_runs(&tombstones).ok().map(|()| tombstones.digest()))
         }
         Task::TrySpace { bytes } => {
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)

@@ -129,6 +129,13 @@ fn storage_at(path: &Path) -> anyhow::Result<Vec<Box<dyn Storage>>> {
     Ok(vec![Box::new(RealDisk::inside(path))])
 }
 
+/// A deletion may have been cut short.
+fn undeleted_contents(store: PieceStore) -> anyhow::Result<Contents> {
+    let (mut contents, tombstones) = (store.contents()?, store.tombstones()?);
+    contents.manifests.retain(|&(run, _)| !tombstones.contains(run));
+    Ok(contents)
+}
+
 struct Disks(Vec<(Box<dyn Storage>, Contents)>);
 
 impl Disks {
@@ -139,7 +146,7 @@ impl Disks {
             let pass_over =
                 |error: &anyhow::Error| note(format_args!("Passing over {}: {error:#}", path.display()));
             for disk in storage_at(path).inspect_err(pass_over).unwrap_or_default() {
-                let contents = PieceStore(&*disk).contents().map_err(Into::into).inspect_err(pass_over);
+                let contents = undeleted_contents(PieceStore(&*disk)).inspect_err(pass_over);
                 disks.extend(contents.ok().map(|contents| (disk, contents)));
             }
         }

@@ -62,12 +62,13 @@ impl World<'_> {
         let machine = &mut self.machines[id];
         machine.disk.set_full(self.now < machine.full_until);
         machine.disk.set_epoch(self.checker.epochs());
+        let tombstones = machine.disk.tombstones();
         let result = task.run(&machine.disk, &self.catalog);
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
         self.machines[id].tidied.extend(removed);
         if self.deletions.has_begun() {
-            self.check_tombstones(id);
+            self.check_tombstones(id, &tombstones);
         }
         self.read_logs(id);
         result

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Disk, RunId, Tombstone};
+use tidewarp_checkpoint::{Disk, RunId, Tombstone, Tombstones};
 use tidewarp_protocol::{AgentInput, Census, Command, Record, Refusal, RunList};
 
 use super::machine::{Machine, MachineId};
+use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::Mark;
 
@@ -62,8 +63,12 @@ impl World<'_> {
         let run = self.deletions.in_flight.remove(&request).expect("a request is answered once");
         match result {
             Ok(()) => {
-                let name = self.tombstone_name(run);
-                let has_kept = |machine: &&Machine| self.counts_as_copy(machine, &name, 0);
+                let is_hidden =
+                    |ended: &Option<Duration>| ended.is_none_or(|then| self.now < then + SETTLING);
+                let has_kept = |machine: &&Machine| {
+                    machine.disk.tombstones().contains(run)
+                        || machine.tombstones_had.get(&run).is_some_and(is_hidden)
+                };
                 let copies = self.machines.iter().filter(has_kept).count();
                 assert!(
                     copies >= self.plan.settings.copies as usize,
@@ -92,25 +97,31 @@ impl World<'_> {
         self.register.record.as_ref().is_some_and(|record| {
             let is_incomplete =
                 matches!(&record.census, Census::Incomplete { unheard } if !unheard.is_empty());
-            is_incomplete && record.entry(run).is_none() && !record.deleted.contains_key(&run)
+            let is_known = self.machines.iter().any(|machine| machine.disk.tombstones().contains(run));
+            is_incomplete && record.entry(run).is_none() && !record.deleted.contains_key(&run) && !is_known
         })
     }
 
     /// A coordinator that has been replaced, or dies next, must not leave a deletion half done that its successor refuses.
-    pub(super) fn check_tombstones(&self, machine: MachineId) {
-        for name in self.machines[machine].disk.list().unwrap_or_default() {
-            let is_allowed =
-                Tombstone::parse(&name).is_none_or(|it| self.deletions.recorded.contains(&it.run));
-            assert!(is_allowed, "m{machine} has {name}, though no record has held that deletion");
+    /// Nor may a task take a tombstone away. `before` are those that the disk had when the task began.
+    pub(super) fn check_tombstones(&mut self, machine: MachineId, before: &Tombstones) {
+        let now = self.machines[machine].disk.tombstones();
+        assert!(before.iter().all(|it| now.contains(it.run)), "m{machine} has dropped a tombstone");
+        for Tombstone { run, .. } in now.iter() {
+            let is_allowed = self.deletions.recorded.contains(&run);
+            assert!(
+                is_allowed,
+                "m{machine} has a tombstone of {run}, though no record has held that deletion"
+            );
+            self.machines[machine].tombstones_had.insert(run, None);
         }
     }
 
     /// Each acknowledged deletion, with each machine that has its tombstone now.
     pub(super) fn tombstones(&self) -> Vec<(RunId, MachineId)> {
         let holders = |&run: &RunId| {
-            let name = self.tombstone_name(run);
             (0..self.machines.len())
-                .filter(move |&id| self.machines[id].disk.holds(&name))
+                .filter(move |&id| self.machines[id].disk.tombstones().contains(run))
                 .map(move |id| (run, id))
         };
         self.deletions.acknowledged.iter().flat_map(holders).collect()
@@ -128,7 +139,7 @@ impl World<'_> {
             tombstones.iter().filter(|(run, _)| list.entries.iter().any(|it| it.run() == *run))
         {
             let holder = &self.machines[holder];
-            let is_witness = holder.disk.holds(&self.tombstone_name(run))
+            let is_witness = holder.disk.tombstones().contains(run)
                 && self.owed_a_hearing(record).any(|machine| machine.address == holder.address);
             assert!(
                 !is_witness || list.unheard.contains(&holder.address),
@@ -144,15 +155,14 @@ impl World<'_> {
         let disks =
             || self.machines.iter().filter(|machine| !machine.is_destroyed).map(|machine| &machine.disk);
         let is_complete = |&run: &RunId| {
-            let (name, prefix) = (self.tombstone_name(run), run.to_string());
-            let is_clear =
-                |files: Vec<String>| files.iter().filter(|file| file.starts_with(&prefix)).eq([&name]);
-            !disks().any(|disk| disk.holds(&name)) || disks().all(|disk| disk.list().is_ok_and(is_clear))
+            let is_clear = |files: Vec<String>| !files.iter().any(|file| file.starts_with(&run.to_string()));
+            !disks().any(|disk| disk.tombstones().contains(run))
+                || disks().all(|disk| disk.tombstones().contains(run) && disk.list().is_ok_and(is_clear))
         };
-        self.deletions.unanswered.is_empty() && self.deletions.asked.iter().all(is_complete)
-    }
-
-    fn tombstone_name(&self, run: RunId) -> String {
-        Tombstone { run, copies: self.plan.settings.copies }.to_string()
+        let has_left_the_record = self.survivors().len() < self.machines.len()
+            || self.register.record.iter().all(|record| record.deleted.is_empty());
+        self.deletions.unanswered.is_empty()
+            && self.deletions.asked.iter().all(is_complete)
+            && has_left_the_record
     }
 }

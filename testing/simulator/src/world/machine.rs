@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceStore};
+use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceStore, RunId};
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask, MEMBER_SILENCE};
 
@@ -54,6 +54,8 @@ pub struct Machine {
     pub told_saved: Vec<Arc<Manifest>>,
     /// The files that its agents have deleted, each of which was found to have been replaced.
     pub tidied: BTreeSet<String>,
+    /// The tombstones that its disk has had, each with the time when the agent that counted on it ended, if it has.
+    pub tombstones_had: BTreeMap<RunId, Option<Duration>>,
     /// Of its latest agent.
     pub incarnation: u64,
     lives: u32,
@@ -158,6 +160,7 @@ impl World<'_> {
             self.mark_times(Mark::TaskCutShort, (changes > 0).into());
         }
         self.machines[id].disk.expose_losses(self.now);
+        self.machines[id].tombstones_had.values_mut().for_each(|ended| _ = ended.get_or_insert(self.now));
         if has_power {
             for peer in self.living_agents() {
                 let delay = self.latency(id, peer.machine);

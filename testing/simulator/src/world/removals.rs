@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Manifest, PieceId, RunId, Tombstone, manifest_name};
+use tidewarp_checkpoint::{Manifest, PieceId, RunId, TOMBSTONES_FILE, manifest_name};
 use tidewarp_protocol::Entry;
 
 use super::machine::MachineId;
@@ -13,9 +13,7 @@ impl World<'_> {
     /// Only what the machine's own agent was told is saved counts as a replacement. A checkpoint that was complete long
     /// ago, elsewhere, may have had its last copy here.
     pub(super) fn check_removals(&mut self, machine: MachineId, removed: &[String]) {
-        let is_of = |name: &String, run: &RunId| {
-            name.starts_with(&run.to_string()) && Tombstone::parse(name).is_none()
-        };
+        let is_of = |name: &String, run: &RunId| name.starts_with(&run.to_string());
         let is_late =
             removed.iter().any(|name| self.deletions.acknowledged.iter().any(|run| is_of(name, run)));
         self.mark_times(Mark::DeletedLate, is_late.into());
@@ -43,7 +41,7 @@ impl World<'_> {
                     || self.register.record.iter().flat_map(|record| &record.runs).any(is_named);
                 (complete().any(covers) || told.iter().any(restates)) && !is_in_use
             } else {
-                Tombstone::parse(name).is_none()
+                name != TOMBSTONES_FILE
             };
             assert!(is_allowed, "m{machine} deleted {name}, which nothing replaces");
         }

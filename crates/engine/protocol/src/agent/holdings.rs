@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_checkpoint::{
     Address, CheckpointId, DiskSummary, EpochId, FileId, Manifest, ManifestSummary, PieceId, RunId, Share,
-    Tombstone,
 };
 
+use crate::tombstone_news::TombstoneReport;
 use crate::{Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings, Standing};
 
 pub struct Holdings {
@@ -23,7 +23,6 @@ struct Run {
     /// Those of their files that are missing or damaged, and how many ever were.
     bad: BTreeSet<FileId>,
     losses: u32,
-    tombstone: Option<Tombstone>,
     is_unreadable: bool,
     changed_at: u64,
 }
@@ -55,38 +54,28 @@ impl Run {
             copysets: share.copysets,
             own_copysets: self.bad_file_of(share).map_or(share.own_copysets.clone(), |_| BTreeSet::new()),
         };
-        let &Self { losses, tombstone, is_unreadable, .. } = self;
-        RunHoldings {
-            manifests: self.readable_shares().map(describe).collect(),
-            losses,
-            tombstone,
-            is_unreadable,
-        }
+        let &Self { losses, is_unreadable, .. } = self;
+        RunHoldings { manifests: self.readable_shares().map(describe).collect(), losses, is_unreadable }
     }
 }
 
 impl Holdings {
-    pub fn new(machine: Address, DiskSummary { shares, tombstones, unreadable, .. }: DiskSummary) -> Self {
+    pub fn new(machine: Address, DiskSummary { shares, unreadable, .. }: DiskSummary) -> Self {
         let mut holdings = Self { machine, runs: BTreeMap::new(), version: 1 };
         shares.into_iter().for_each(|share| holdings.change(share.manifest.history.run).shares.push(share));
-        tombstones.into_iter().for_each(|tombstone| holdings.add_tombstone(tombstone));
         unreadable.into_iter().for_each(|run| holdings.change(run).is_unreadable = true);
         holdings
     }
 
-    pub fn add_tombstone(&mut self, tombstone: Tombstone) {
-        let run = self.change(tombstone.run);
-        *run = Run { tombstone: Some(tombstone), changed_at: run.changed_at, ..Run::default() };
+    /// For a run that has been deleted, which the coordinator forgets by itself.
+    pub fn forget(&mut self, run: RunId) {
+        self.runs.remove(&run);
     }
 
-    pub fn tombstone(&self, run: RunId) -> Option<Tombstone> {
-        self.runs.get(&run)?.tombstone
-    }
-
-    pub fn since(&self, version: u64) -> HoldingsUpdate {
+    pub fn since(&self, version: u64, tombstones: TombstoneReport) -> HoldingsUpdate {
         let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
         let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
-        HoldingsUpdate { since: version, version: self.version, runs }
+        HoldingsUpdate { since: version, version: self.version, runs, tombstones }
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
@@ -117,10 +106,7 @@ impl Holdings {
 
     /// All that should be on the disk, but for what is already known not to be.
     pub fn expected_files(&self) -> Vec<FileId> {
-        let of_run = |run: &Run| {
-            let files = run.files().filter(|file| !run.bad.contains(file));
-            BTreeSet::from_iter(files.chain(run.tombstone.map(FileId::Tombstone)))
-        };
+        let of_run = |run: &Run| BTreeSet::from_iter(run.files().filter(|file| !run.bad.contains(file)));
         self.runs.values().flat_map(of_run).collect()
     }
 

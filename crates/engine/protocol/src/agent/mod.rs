@@ -33,7 +33,7 @@ use holdings::Holdings;
 use member::Member;
 use prober::Prober;
 use scrubber::Scrubber;
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId, Tombstone};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId};
 use tidewarp_model::WorkerId;
 
 use crate::election::Election;
@@ -150,12 +150,12 @@ impl Agent {
             election: Election::new(config.clone()),
             builds: Builds::new(&config),
             epoch: disk.epoch,
+            deleter: Deleter::new(disk.tombstones.clone()),
             holdings: Holdings::new(config.address.clone(), disk),
             scrubber: Scrubber::new(),
             config,
             prober: Prober::default(),
             members: BTreeMap::new(),
-            deleter: Deleter::default(),
             disk: DiskHealth::default(),
             health: Health::default(),
             ailment_told: None,
@@ -259,7 +259,7 @@ impl Agent {
     /// What a client may be told of a run. `record` must come from a read begun after the client asked.
     pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
         match record.entry(run) {
-            _ if self.tombstone(run).is_some() => Err(NoAnswer::Deleted),
+            _ if self.deleter.is_deleted(run) => Err(NoAnswer::Deleted),
             Some(entry) => self.vouch_for(entry),
             None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
             None => Err(record.explain_absence(run)),
@@ -275,7 +275,7 @@ impl Agent {
             Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
             _ => return Err(NoAnswer::CensusUnderWay),
         };
-        let kept = record.runs.iter().filter(|entry| self.tombstone(entry.run()).is_none());
+        let kept = record.runs.iter().filter(|entry| !self.deleter.is_deleted(entry.run()));
         let entries = kept.map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
         Ok(RunList { entries, unheard })
     }
@@ -311,11 +311,6 @@ impl Agent {
         }
     }
 
-    /// Whether or not it is on the disk yet.
-    fn tombstone(&self, run: RunId) -> Option<Tombstone> {
-        self.holdings.tombstone(run).or(self.deleter.tombstone(run))
-    }
-
     fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
         if self.holdings.is_ahead_of(entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry.clone()) }
     }
@@ -325,7 +320,7 @@ impl Agent {
         let address = self.config.address.clone();
         loop {
             self.send_heartbeat_if_due(now);
-            if let Some(task) = self.deleter.next_task() {
+            if let Some(task) = self.deleter.next_task(now) {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
             self.election.advance(now, &mut self.outbox);
@@ -358,11 +353,11 @@ impl Agent {
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
-            deleting: self.deleter.unwritten(),
+            tombstones_written: self.deleter.written(),
             echo: self.echo,
         };
         self.heartbeat.note_sent(now, &heartbeat);
-        let holdings = self.holdings.since(self.holdings_told);
+        let holdings = self.holdings.since(self.holdings_told, self.deleter.report());
         self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
     }
 
@@ -381,7 +376,7 @@ impl Agent {
                 self.prober.start(now, probe, timeout, from, machines, outbox)
             }
             Message::Enrol { epoch, history }
-                if epoch > self.epoch && self.holdings.tombstone(history.run).is_none() =>
+                if epoch > self.epoch && !self.deleter.is_deleted(history.run) =>
             {
                 self.epoch = epoch;
                 self.health.note_enrolment(now, outbox);
@@ -411,10 +406,12 @@ impl Agent {
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
             self.holdings_told = version;
         }
-        for tombstone in heartbeat.to_delete {
-            if self.tombstone(tombstone.run).is_none() {
-                self.deleter.add(tombstone);
-            }
+        self.deleter.take_answer(now, &heartbeat.tombstones);
+        if self.deleter.is_comparing() {
+            self.heartbeat.bring_forward(now);
+        }
+        for tombstone in heartbeat.tombstones.missing {
+            self.holdings.forget(tombstone.run);
             if let Some(mut member) = self.members.remove(&tombstone.run) {
                 member.leave(&mut self.outbox);
             }
@@ -450,10 +447,7 @@ impl Agent {
     }
 
     fn note_bad(&mut self, file: FileId) {
-        match file {
-            FileId::Tombstone(tombstone) => self.deleter.add(tombstone),
-            _ => self.holdings.note_bad(file),
-        }
+        self.holdings.note_bad(file);
         self.check_share(file.run());
     }
 
@@ -477,8 +471,8 @@ impl Agent {
     fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output, bytes_written }: TaskResult) {
         bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes));
         // A write that was under way when its run was deleted may have outlasted the deletion.
-        if let Some(tombstone) = output.run_written().and_then(|run| self.tombstone(run)) {
-            return self.deleter.add(tombstone);
+        if output.run_written().is_some_and(|run| self.deleter.is_deleted(run)) {
+            return self.deleter.delete_again(now);
         }
         match &mut output {
             TaskOutput::EpochKept(Err(reason)) => {
@@ -497,7 +491,8 @@ impl Agent {
                     self.outbox.push(AgentOutput::PartKept(*piece));
                 }
             }
-            TaskOutput::Scrubbed { bad, unread } => {
+            TaskOutput::Scrubbed { bad, unread, tombstones } => {
+                self.deleter.note_found(now, *tombstones);
                 self.scrubber.note_done(std::mem::take(unread));
                 bad.iter().for_each(|&file| self.note_bad(file));
             }
@@ -519,10 +514,9 @@ impl Agent {
                 self.disk.note_recovery();
                 self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);
             }
-            TaskOutput::Deleted(tombstones) => {
-                self.deleter.note_done();
-                for tombstone in tombstones {
-                    self.holdings.add_tombstone(*tombstone);
+            TaskOutput::Deleted(written) => {
+                self.deleter.note_done(now, *written);
+                if written.is_some() {
                     self.heartbeat.bring_forward(now);
                     self.disk.test_soon(now);
                 }

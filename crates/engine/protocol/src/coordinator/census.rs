@@ -18,7 +18,6 @@ pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<
         let found: Vec<_> = roster.manifests(run).filter(|found| found.id.epoch.lineage != lineage).collect();
         let submitted_in = found.first()?.submitted_in;
         let entry = match record.entry(run) {
-            None if record.deleted.contains_key(&run) => return None,
             None => first_entry(&found)?,
             Some(old) => revised_entry(old, &found, lineage)?,
         };

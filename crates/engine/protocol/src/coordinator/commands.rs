@@ -66,7 +66,7 @@ impl Coordinator {
 
     pub(super) fn known(&self, run: RunId) -> Result<&Entry, Refusal> {
         self.record.entry(run).ok_or_else(|| match self.record.explain_absence(run) {
-            NoAnswer::Deleted => Refusal::Deleted(run),
+            _ if self.tombstone(run).is_some() => Refusal::Deleted(run),
             NoAnswer::UnknownRun => Refusal::UnknownRun(run),
             unsure => Refusal::NotYet(unsure.to_string()),
         })
@@ -84,7 +84,7 @@ impl Coordinator {
     fn submit(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         let run = history.run;
         match (self.record.entry(run), self.jobs.get(&run)) {
-            _ if self.record.deleted.contains_key(&run) => Err(Refusal::Deleted(run)),
+            _ if self.tombstone(run).is_some() => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
             (Some(_), _) => Ok(Accepted::AwaitsDisks),
             (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Outcome, RunId};
 
 use super::Coordinator;
-use crate::{Refusal, RunHoldings, timing};
+use crate::{AgentHeartbeat, Refusal, RunHoldings, timing};
 
 pub struct Confirmation {
     pub request: u64,
@@ -29,19 +29,24 @@ impl Coordinator {
     }
 
     fn check_disks(&self, run: RunId, since: Duration) -> Result<(), Refusal> {
-        let count = |shows: &dyn Fn(&RunHoldings) -> bool| {
+        let count = |shows: &dyn Fn(&AgentHeartbeat, Option<&RunHoldings>) -> bool| {
             let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| {
                 heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
             });
-            fresh.filter(|(_, held)| held.is_some_and(shows)).count()
+            fresh.filter(|&(heartbeat, held)| shows(heartbeat, held)).count()
         };
-        let (what, disks, copies) = if let Some(tombstone) = self.record.deleted.get(&run) {
-            ("the deletion has begun, but", count(&|held| held.tombstone.is_some()), tombstone.copies)
+        let (what, disks, copies) = if let Some(tombstone) = self.tombstone(run) {
+            let with_it = self.tombstones.contains(run).then(|| self.tombstones.digest());
+            let disks = count(&|heartbeat, _| Some(heartbeat.tombstones_written) == with_it);
+            ("the deletion has begun, but", disks, tombstone.copies)
         } else {
             let entry = self.known(run)?;
-            let disks = count(&|held| {
-                let own =
-                    held.manifests.iter().map(|it| &it.summary).filter(|it| it.history == entry.history);
+            let disks = count(&|_, held| {
+                let own = held
+                    .into_iter()
+                    .flat_map(|held| &held.manifests)
+                    .map(|it| &it.summary)
+                    .filter(|it| it.history == entry.history);
                 // What an earlier record wrote, another may have overruled since. A repair writes it afresh.
                 own.filter(|it| it.id.epoch.lineage == self.record.lineage())
                     .any(|it| entry.outcome == Outcome::Running || it.outcome == entry.outcome)

@@ -1,7 +1,7 @@
-//! Deletes runs. The record lists them, and each machine is told of them in its heartbeats until it shows a tombstone.
+//! Deletes runs. A tombstone goes first into the record, and from there to every disk. The record then keeps only their count.
 //!
-//! Every machine gets every tombstone, whether or not it holds the run. So after the record is lost, any one disk that was
-//! there since the deletion overrules all the old ones that still have the run.
+//! Every machine gets every tombstone, whether or not it holds the run. So any one disk that was there since the deletion
+//! overrules all the old ones that still have the run.
 
 use std::time::Duration;
 
@@ -9,63 +9,126 @@ use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstone};
 
 use super::Coordinator;
 use crate::outbox::Outbox;
-use crate::{Record, Refusal};
+use crate::tombstone_news::{PAGE, TombstoneAnswer, TombstonePage};
+use crate::{Census, Entry, Record, Refusal};
 
-const MOST_IN_A_HEARTBEAT: usize = 256;
+/// While some machine lacks them, the record keeps this many tombstones as one more copy.
+const MOST_KEPT_FOR_THE_ABSENT: usize = 256;
 
 impl Coordinator {
+    pub(super) fn tombstone(&self, run: RunId) -> Option<Tombstone> {
+        self.tombstones.get(run).or_else(|| self.record.deleted.get(&run).copied())
+    }
+
     pub(super) fn delete(&mut self, run: RunId) -> Result<(), Refusal> {
-        if !self.record.deleted.contains_key(&run) {
-            let (is_running, copies) = match self.known(run) {
-                Ok(entry) => (entry.outcome == Outcome::Running, entry.demand.copies),
-                Err(unknown @ Refusal::UnknownRun(_)) => {
-                    // A submission that was refused may have got as far as its first manifest.
-                    let lineage = self.record.lineage();
-                    let left = self.roster.manifests(run).find(|it| it.id.epoch.lineage == lineage);
-                    (false, left.ok_or(unknown)?.demand.copies)
-                }
-                Err(refusal) => return Err(refusal),
-            };
-            if is_running || self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
-                return Err(Refusal::Unfinished(run));
+        let (is_running, copies) = match self.known(run) {
+            Ok(entry) => (entry.outcome == Outcome::Running, entry.demand.copies),
+            Err(Refusal::Deleted(_)) => return Ok(()),
+            Err(unknown @ Refusal::UnknownRun(_)) => {
+                // A submission that was never confirmed may have got as far as its first manifest.
+                let lineage = self.record.lineage();
+                let left = self.roster.manifests(run).find(|it| it.id.epoch.lineage == lineage);
+                (false, left.ok_or(unknown)?.demand.copies)
             }
-            self.enter_tombstone(Tombstone { run, copies });
+            Err(refusal) => return Err(refusal),
+        };
+        if is_running || self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
+            return Err(Refusal::Unfinished(run));
+        }
+        self.enter_tombstone(Tombstone { run, copies });
+        // A lone machine has no rival, and its register may be on the very disk that is to be freed.
+        if self.roster.known().count() == 1 {
+            self.tombstones.insert(Tombstone { run, copies });
         }
         Ok(())
     }
 
-    pub(super) fn enter_tombstone(&mut self, tombstone: Tombstone) {
+    fn enter_tombstone(&mut self, tombstone: Tombstone) {
         let run = tombstone.run;
-        if !self.record.deleted.contains_key(&run) {
-            self.record.delete(tombstone);
-            self.unrecorded_deletion = Some(self.record.revision);
-            self.end_job(run);
-            self.answer(run, Err(Refusal::Deleted(run)));
-            self.repairs.forget(run);
-            self.telemetry.remove(&run);
-        }
+        self.record.delete(tombstone);
+        self.end_job(run);
+        self.answer(run, Err(Refusal::Deleted(run)));
+        self.repairs.forget(run);
+        self.roster.forget(run);
+        self.telemetry.remove(&run);
     }
 
+    /// An agent may know of deletions that an earlier coordinator, or an earlier record, made.
+    pub(super) fn take_page(&mut self, page: &TombstonePage) -> TombstoneAnswer {
+        page.tombstones.iter().for_each(|&tombstone| _ = self.tombstones.insert(tombstone));
+        let runs = self.record.runs.iter().map(Entry::run).chain(self.jobs.keys().copied());
+        let deleted: Vec<_> = runs.filter_map(|run| self.tombstones.get(run)).collect();
+        deleted.into_iter().for_each(|tombstone| self.enter_tombstone(tombstone));
+        page.answer(&self.tombstones)
+    }
+
+    /// A coordinator that may have been replaced must delete nothing, so the register has each tombstone first.
     pub(super) fn spread_recorded_deletions(
         &mut self,
         now: Duration,
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
-        if self.unrecorded_deletion.take_if(|revision| *revision <= recorded.revision).is_some() {
-            self.roster
-                .alive()
-                .into_iter()
-                .for_each(|(machine, _)| self.send_heartbeat(now, machine, outbox));
+        if std::mem::replace(&mut self.spread_revision, recorded.revision) == recorded.revision {
+            return;
+        }
+        if recorded.deleted.values().filter(|&&tombstone| self.tombstones.insert(tombstone)).count() > 0 {
+            for (machine, _) in self.roster.alive() {
+                self.send_heartbeat(now, machine, self.latest_deletions(machine), outbox);
+            }
         }
     }
 
-    /// A coordinator that may have been replaced must delete nothing, so the register has each tombstone first. A lone
-    /// machine has no rival, and its register may be on the very disk that is to be freed.
-    pub(super) fn to_delete(&self, machine: &Address) -> Vec<Tombstone> {
-        if self.unrecorded_deletion.is_some() && self.roster.known().count() > 1 {
-            return Vec::new();
+    pub(super) fn latest_deletions(&self, machine: &Address) -> TombstoneAnswer {
+        let digest = self.tombstones.digest();
+        let is_behind = self.roster.heartbeat(machine).is_some_and(|it| it.tombstones_written != digest);
+        let latest =
+            self.record.deleted.keys().take_while(|_| is_behind).filter_map(|&run| self.tombstones.get(run));
+        TombstoneAnswer { digest, missing: latest.take(PAGE).collect(), next_page: None }
+    }
+
+    /// Takes out of the record the tombstones that are on enough disks.
+    pub(super) fn leave_tombstones_to_disks(&mut self) {
+        // A record that counts tombstones is of a version that earlier builds cannot read.
+        if !self.roster.has_most_hosts_on_its_build() {
+            return;
         }
-        self.roster.missing_tombstones(machine, &self.record.deleted).take(MOST_IN_A_HEARTBEAT).collect()
+        if !self.record.deleted.is_empty() {
+            let has_all = |machine: &&Address| {
+                self.roster
+                    .heartbeat(machine)
+                    .is_some_and(|it| it.tombstones_written == self.tombstones.digest())
+            };
+            let disks = self.roster.known().filter(has_all).count();
+            let may_go =
+                disks == self.roster.known().count() || self.record.deleted.len() > MOST_KEPT_FOR_THE_ABSENT;
+            let is_safe = |it: &Tombstone| it.copies as usize <= disks && self.tombstones.contains(it.run);
+            if may_go && self.record.deleted.values().any(is_safe) {
+                self.record.change().deleted.retain(|_, tombstone| !is_safe(tombstone));
+            }
+        }
+        if self.tombstones_on_disks() > self.record.tombstones_on_disks {
+            self.record.change().tombstones_on_disks = self.tombstones_on_disks();
+        }
+    }
+
+    /// Says whether runs that are found on the disks may be entered. If the machines that have spoken lack some of the
+    /// tombstones that the record has counted, it can no longer vouch for its list, and the census is taken again.
+    pub(super) fn account_for_tombstones(&mut self, now: Duration) -> bool {
+        let found = self.tombstones_on_disks();
+        if found < self.record.tombstones_on_disks && self.roster.is_ready_for_census(now) {
+            let record = self.record.change();
+            (record.tombstones_on_disks, record.census) = (found, Census::NotTaken);
+        }
+        found >= self.record.tombstones_on_disks
+    }
+
+    /// Of those that it knows, how many are not in the record.
+    fn tombstones_on_disks(&self) -> u64 {
+        let in_record = self.record.deleted.keys().filter(|&&run| self.tombstones.contains(run)).count();
+        (self.tombstones.count() - in_record) as u64
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -47,11 +47,12 @@ use queue::Queue;
 use repairs::Repairs;
 use roster::Roster;
 use telemetry::Telemetry;
-use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason};
+use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
 
 use crate::message::Stamp;
 use crate::model_info::ModelInfo;
 use crate::outbox::Outbox;
+use crate::tombstone_news::TombstoneAnswer;
 use crate::{
     AgentConfig, AgentHeartbeat, AgentOutput, Broadcast, Census, Entry, HoldingsUpdate, LeaderHeartbeat,
     Message, Overview, Record, Refusal, ToAgent, Turn, timing,
@@ -72,8 +73,10 @@ pub(crate) struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
-    /// The revision with the latest tombstone, until the register holds it.
-    unrecorded_deletion: Option<u64>,
+    /// Every deletion that some register has held, as far as it has heard.
+    tombstones: Tombstones,
+    /// The last revision whose deletions it has taken into those.
+    spread_revision: u64,
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
@@ -100,6 +103,8 @@ impl Coordinator {
             roster.note_contest(now);
         }
         let coordinator = Self {
+            tombstones: record.deleted.values().copied().collect(),
+            spread_revision: record.revision,
             record,
             budget_bytes: config.budget_bytes,
             roster,
@@ -109,14 +114,15 @@ impl Coordinator {
             repairs: Repairs::default(),
             requests: Vec::new(),
             confirmations: Vec::new(),
-            unrecorded_deletion: None,
             answers: Vec::new(),
             abdicating_until: None,
             is_short: false,
             is_review_due: true,
             messages: 0,
         };
-        config.hosts.iter().for_each(|host| coordinator.send_heartbeat(now, host, outbox));
+        for host in &config.hosts {
+            coordinator.send_heartbeat(now, host, coordinator.latest_deletions(host), outbox);
+        }
         coordinator
     }
 
@@ -180,8 +186,9 @@ impl Coordinator {
         self.messages += 1;
         match message {
             Message::AgentHeartbeat(heartbeat, holdings) => {
+                let answer = holdings.tombstones.page.as_ref().map(|page| self.take_page(page));
                 self.hear_agent(now, from, heartbeat, holdings);
-                self.send_heartbeat(now, from, outbox);
+                self.send_heartbeat(now, from, answer.unwrap_or_else(|| self.latest_deletions(from)), outbox);
             }
             Message::Probed { probe, unreachable } => {
                 self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
@@ -241,7 +248,7 @@ impl Coordinator {
         }
     }
 
-    fn send_heartbeat(&self, now: Duration, to: &Address, outbox: &mut Outbox) {
+    fn send_heartbeat(&self, now: Duration, to: &Address, tombstones: TombstoneAnswer, outbox: &mut Outbox) {
         let heartbeat = LeaderHeartbeat {
             term: self.record.term,
             sent: Stamp { incarnation: self.record.incarnation, time: now },
@@ -249,7 +256,7 @@ impl Coordinator {
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.patience_with(to),
-            to_delete: self.to_delete(to),
+            tombstones,
         };
         outbox.send(to, Message::LeaderHeartbeat(heartbeat));
     }
@@ -259,7 +266,7 @@ impl Coordinator {
         now: Duration,
         from: &Address,
         heartbeat: AgentHeartbeat,
-        holdings: HoldingsUpdate,
+        mut holdings: HoldingsUpdate,
     ) {
         if self.record.has_forgotten(heartbeat.highest_epoch) {
             tracing::error!(
@@ -275,9 +282,10 @@ impl Coordinator {
         }
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
-        let written = holdings.runs.iter().filter_map(|(_, held)| held.tombstone);
-        written.chain(heartbeat.deleting.iter().copied()).for_each(|it| self.enter_tombstone(it));
-        self.roster.hear(now, from, heartbeat, holdings);
+        holdings.runs.retain(|&(run, _)| self.tombstone(run).is_none());
+        // A machine must not count as heard before its tombstones are known.
+        let is_complete = holdings.since > 0 || holdings.tombstones.digest == self.tombstones.digest();
+        self.roster.hear(now, from, heartbeat, is_complete.then_some(holdings));
     }
 
     /// Brings the record up to date with the machines, and starts the jobs that are due.
@@ -285,19 +293,27 @@ impl Coordinator {
         if self.record.census == Census::NotTaken && !self.roster.is_ready_for_census(now) {
             return;
         }
-        let changed = self.roster.take_changed_runs();
-        self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
-        for run in census::take(now, &mut self.record, &self.roster, changed) {
-            // The job was begun on what the record said before.
-            self.end_job(run);
-            self.answer(run, Err(Refusal::NotCoordinator));
-            self.repairs.forget(run);
+        if self.account_for_tombstones(now) {
+            self.leave_tombstones_to_disks();
+            self.take_census(now);
         }
         self.serve_queue(now);
         if !self.jobs.values().any(Job::is_repair) {
             let repair =
                 self.repairs.next(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
             self.jobs.extend(repair.map(|job| (job.run(), job)));
+        }
+    }
+
+    fn take_census(&mut self, now: Duration) {
+        let mut changed = self.roster.take_changed_runs();
+        changed.retain(|&run| self.tombstone(run).is_none());
+        self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
+        for run in census::take(now, &mut self.record, &self.roster, changed) {
+            // The job was begun on what the record said before.
+            self.end_job(run);
+            self.answer(run, Err(Refusal::NotCoordinator));
+            self.repairs.forget(run);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId, Tombstone};
+use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId};
 
 use super::lateness::Lateness;
 use super::triage;
@@ -51,8 +51,6 @@ struct Machine {
     holdings: BTreeMap<RunId, RunHoldings>,
     /// 0 until they have come.
     holdings_version: u64,
-    /// How many of its holdings are tombstones.
-    tombstones: usize,
 }
 
 impl Machine {
@@ -93,7 +91,7 @@ impl Roster {
         now: Duration,
         from: &Address,
         mut heartbeat: AgentHeartbeat,
-        update: HoldingsUpdate,
+        update: Option<HoldingsUpdate>,
     ) {
         self.other_builds.remove(from);
         self.suspects.extend((heartbeat.ailment == Some(Ailment::Suspect)).then(|| from.clone()));
@@ -120,15 +118,13 @@ impl Roster {
         };
         self.changes += u64::from(!same.as_ref().is_some_and(is_as_before));
 
-        let (mut holdings, mut holdings_version, mut tombstones) =
-            same.map(|old| (old.holdings, old.holdings_version, old.tombstones)).unwrap_or_default();
-        if update.since <= holdings_version {
+        let (mut holdings, mut holdings_version) =
+            same.map(|old| (old.holdings, old.holdings_version)).unwrap_or_default();
+        if let Some(update) = update.filter(|update| update.since <= holdings_version) {
             holdings_version = update.version;
             for (run, new) in update.runs {
                 self.changed_runs.insert(run);
-                tombstones += usize::from(new.tombstone.is_some());
-                tombstones -=
-                    usize::from(holdings.insert(run, new).is_some_and(|old| old.tombstone.is_some()));
+                holdings.insert(run, new);
             }
         }
         self.machines.insert(
@@ -141,7 +137,6 @@ impl Roster {
                 restarts,
                 holdings,
                 holdings_version,
-                tombstones,
             },
         );
     }
@@ -339,17 +334,14 @@ impl Roster {
         alive.map(move |machine| (&machine.heartbeat, machine.holdings.get(&run)))
     }
 
-    /// Those of the record's that the machine lacks. The record soon has all of the machine's, so counting them will do.
-    pub fn missing_tombstones(
-        &self,
-        machine: &Address,
-        deleted: &BTreeMap<RunId, Tombstone>,
-    ) -> impl Iterator<Item = Tombstone> {
-        let lacking = self.machines.get(machine).filter(|machine| machine.tombstones < deleted.len());
-        lacking.into_iter().flat_map(|machine| {
-            let has = |run| machine.holdings.get(&run).is_some_and(|held| held.tombstone.is_some());
-            deleted.values().copied().filter(move |tombstone| !has(tombstone.run))
-        })
+    /// For a run that has been deleted.
+    pub fn forget(&mut self, run: RunId) {
+        self.machines.values_mut().for_each(|machine| _ = machine.holdings.remove(&run));
+    }
+
+    /// As far as greetings have shown.
+    pub fn has_most_hosts_on_its_build(&self) -> bool {
+        2 * self.other_builds.keys().filter(|it| self.hosts.contains(it)).count() < self.hosts.len()
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {
@@ -390,7 +382,7 @@ impl Roster {
     }
 
     /// The last heartbeat of a machine that is alive.
-    fn heartbeat(&self, machine: &Address) -> Option<&AgentHeartbeat> {
+    pub fn heartbeat(&self, machine: &Address) -> Option<&AgentHeartbeat> {
         self.machines.get(machine).filter(|machine| machine.is_alive).map(|machine| &machine.heartbeat)
     }
 }

@@ -1,38 +1,7 @@
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-
 use Completeness::*;
-use tidewarp_checkpoint::Storage;
 
 use super::*;
-use crate::fixtures::{FINAL, epoch, manifest};
-
-#[derive(Default)]
-struct Files(RefCell<BTreeMap<String, Bytes>>);
-
-impl Storage for Files {
-    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.0.borrow_mut().insert(name.into(), Bytes::copy_from_slice(bytes));
-        Ok(())
-    }
-
-    fn get(&self, name: &str) -> io::Result<Bytes> {
-        Ok(self.0.borrow().get(name).ok_or(io::ErrorKind::NotFound)?.clone())
-    }
-
-    fn get_start(&self, name: &str, _: usize) -> io::Result<Bytes> {
-        self.get(name)
-    }
-
-    fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.borrow().keys().cloned().collect())
-    }
-
-    fn delete(&self, name: &str) -> io::Result<()> {
-        self.0.borrow_mut().remove(name);
-        Ok(())
-    }
-}
+use crate::fixtures::{FINAL, Files, epoch, manifest};
 
 #[test]
 fn tidying_deletes_only_what_the_saved_checkpoint_replaces() {

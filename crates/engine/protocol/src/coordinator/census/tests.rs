@@ -2,29 +2,11 @@ use tidewarp_checkpoint::{DiskSummary, Manifest, Share};
 
 use super::*;
 use crate::coordinator::Coordinator;
-use crate::fixtures::{BUILD, FINAL, HISTORY, cancelled, entry, epoch, manifest};
+use crate::fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, manifest};
 use crate::outbox::Outbox;
-use crate::{
-    Agent, AgentConfig, AgentHeartbeat, HeldManifest, HoldingsUpdate, NoAnswer, Refusal, RunHoldings,
-};
+use crate::{Agent, AgentHeartbeat, HeldManifest, HoldingsUpdate, NoAnswer, Refusal, RunHoldings};
 
-const HOSTS: [&str; 3] = ["a", "b", "c"];
 const NEW: Lineage = Lineage(2);
-
-fn config() -> AgentConfig {
-    AgentConfig {
-        machine_timeout: crate::MEMBER_SILENCE,
-        is_voter: false,
-        memory_bytes: 0,
-        budget_bytes: 0,
-        address: "a".into(),
-        hosts: HOSTS.map(Into::into).into(),
-        incarnation: 1,
-        build: BUILD,
-        cores: 1,
-        zone: None,
-    }
-}
 
 fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
     let heartbeat = AgentHeartbeat {
@@ -36,12 +18,12 @@ fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
         epochs: Vec::new(),
         disk_fault: None,
         ailment: None,
-        deleting: Vec::new(),
+        tombstones_written: Default::default(),
         echo: Default::default(),
     };
     let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
     let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
-    (heartbeat, HoldingsUpdate { since: 0, version: 1, runs })
+    (heartbeat, HoldingsUpdate { since: 0, version: 1, runs, tombstones: Default::default() })
 }
 
 /// Takes the census after the first few hosts have each told of one manifest.
@@ -49,7 +31,7 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
     let mut roster = Roster::new(Duration::ZERO, &config(), None);
     for (host, manifest) in HOSTS.into_iter().zip(disks) {
         let (heartbeat, holdings) = news_of(manifest);
-        roster.hear(Duration::ZERO, &host.into(), heartbeat, holdings);
+        roster.hear(Duration::ZERO, &host.into(), heartbeat, Some(holdings));
     }
     let runs = roster.take_changed_runs();
     take(Duration::from_secs(60), &mut record, &roster, runs);
