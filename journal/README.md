@@ -45,6 +45,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
+| [keeping-members](keeping-members.md) | When may a host give up its member of etcd? |
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |

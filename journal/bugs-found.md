@@ -367,7 +367,7 @@ of `b731e2d`, which is set on neither etcd's sockets nor the supervisors'.
 The simulation had missed this because its members serve whenever they can reach a majority, leader or not, and connect again at once. A member can now be
 stranded, and `etcd_outlives_a_pause_that_follows_a_cut_between_a_member_and_its_leader` fails on its first seed without the cure.
 
-**What remains.** Giving up a member is a bet that the other two will last until it is replaced. We varied that test, with 20 seeds for each timing and a member
+**What remained.** Giving up a member is a bet that the other two will last until it is replaced. We varied that test, with 20 seeds for each timing and a member
 that stays stranded for 6 s into the pause, which may be longer than a real one would.
 
 | length of the cut | from its end to the pause | seeds that lost etcd |
@@ -377,5 +377,5 @@ that stays stranded for 6 s into the pause, which may be longer than a real one 
 | 16 to 20 s | 0 to 0.5 s | all, since the long wait runs out during the pause |
 | 2 to 20 s | 4 s | none |
 
-Neither case is mended. Both cost time and the run's GVT, as any loss of etcd does. Starting the long wait afresh whenever the reports change should
-cure the second, but a host that keeps restarting could then keep a useless member in place for ever. We did not try it.
+Both cases cost time and the run's GVT, as any loss of etcd does. No choice of waits could cure them, so
+[the rules that held those waits were removed](keeping-members.md).

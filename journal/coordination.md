@@ -44,8 +44,8 @@ them, because an empty disk forgets its promises. What remains rests only on whi
    minority. Members now have the plain URL as well. The simulated etcd had to learn that refusal, so a test checks it
    against the real one.
 4. **One host gone and another restarted** leaves two of three connected, one with a useless member, and no majority to
-   confirm anything. A member without a quorum is now given up after 2 s, but only if its host hears a majority of hosts.
-   Those 2 s were at first [counted from the wrong moment](bugs-found.md#a-member-given-up-as-its-cut-ended).
+   confirm anything. So a member is given up after 2 s if its host hears a majority of hosts, and too few of them have a member
+   in its etcd. At first there were [other reasons too](keeping-members.md), by which cuts and pauses alone could lose the record.
 5. **Stale endpoints** needed nothing. I had planned to check cluster ids, but a member of a replaced etcd has no quorum,
    so it can answer neither a linearizable read nor a write.
 6. **A declaration** of dead hosts takes effect only when every other host has heard it. One declaration alone would be

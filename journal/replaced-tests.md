@@ -120,3 +120,14 @@ Four exemptions were read and left.
 - The first complete list of runs is taken on trust, since a real cluster may have had runs before the history began.
 - `memory` accepts a stop from the first lost machine on. The simulator judges whether memory was truly short.
 - In `relays` any machine may be left out as slow, since 25 machines on a few cores are.
+
+## Members of etcd that are now kept
+
+These came with [keeping members](keeping-members.md), and **have not had their second reading yet**.
+
+| test | change |
+|---|---|
+| `a_member_that_the_others_have_left_behind_is_soon_given_up` | Removed. It demanded that a member which is only cut off from its peers be killed, which was the bug. Two tests take the cases that the rule was for. A member of an older etcd must be replaced within the same 6 s, and must then serve. A hung member must be replaced within 66 s, which is slower than before |
+| The simulation's stranded member | It now reaches itself. That matters only where there is one voter, and no earlier test stranded that one |
+
+`a_member_that_is_killed_or_frozen_under_a_living_host_is_replaced` is unchanged, but now uses about 60 of the 90 s that it allows.

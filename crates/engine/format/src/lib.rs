@@ -27,7 +27,7 @@ pub const REPLACEMENT: Format = Format::new("replacement", 1..=1);
 
 pub const AGENT_GREETING: Format = Format::new("agent-greeting", 1..=1);
 pub const WORKER_GREETING: Format = Format::new("worker-greeting", 2..=2);
-pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 1..=1);
+pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 2..=2);
 
 pub const SUBMISSION: Format = Format::new("submission", 1..=1);
 pub const TIMELINE: Format = Format::new("timeline", 2..=2);

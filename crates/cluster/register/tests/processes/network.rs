@@ -39,6 +39,14 @@ impl Network {
             shell(&self.switch, &format!("ip link set host{host} master {side}"));
         }
     }
+
+    /// While it is blocked, the host sends nothing from this port of its own or to that of another.
+    pub fn block_port(&self, host: usize, port: u16, blocked: bool) {
+        let verb = if blocked { "add" } else { "delete" };
+        for end in ["sport", "dport"] {
+            shell(&self.hosts[host], &format!("ip rule {verb} ipproto tcp {end} {port} blackhole"));
+        }
+    }
 }
 
 /// Keeps a namespace open until the child is dropped, which closes its input.

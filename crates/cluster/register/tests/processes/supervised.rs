@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -79,6 +81,41 @@ fn paused_machines_cost_time_but_not_the_record() {
     rig.signal_machines(&[0, 1], Signal::CONT);
     rig.expect_progress(THREE);
     assert_eq!(rig.records(), 1);
+}
+
+/// The first member is without a quorum for longer than any timeout, while its host hears that the others serve.
+#[test]
+fn a_member_that_cannot_reach_its_peers_is_kept_and_outlasts_a_pause_of_one() {
+    let rig = formed(Rig::in_namespaces(3), THREE);
+    let members = || THREE.iter().map(|&host| rig.member(host)).collect::<Vec<_>>();
+    let (before, network) = (members(), rig.network.as_ref().unwrap());
+    network.block_port(0, PORT + 1, true);
+    rig.expect_progress(&[1, 2]);
+    thread::sleep(Duration::from_secs(65));
+    assert!(!rig.curl(0, "health", &["--http1.1"]).contains(r#""health":"true""#), "the port is not blocked");
+    rig.signal_machines(&[2], Signal::STOP);
+    network.block_port(0, PORT + 1, false);
+    rig.expect_progress(&[0, 1]);
+    rig.signal_machines(&[2], Signal::CONT);
+    rig.expect_progress(THREE);
+    assert_eq!((rig.records(), members()), (1, before));
+}
+
+/// The others join past a frozen peer, which then takes its log from members that it has never heard of.
+#[test]
+fn a_member_that_slept_through_two_replacements_makes_a_quorum_with_them() {
+    let mut rig = formed(Rig::on_loopback(5), FIVE);
+    let sleeper = rig.member(2);
+    rig.signal_machines(&[2], Signal::STOP);
+    for host in [0, 1] {
+        rig.kill(&[host]);
+        rig.start(&[host]);
+        rig.expect_members(&[host]);
+    }
+    rig.kill(&[3, 4]);
+    rig.signal_machines(&[2], Signal::CONT);
+    rig.expect_progress(THREE);
+    assert_eq!((rig.records(), rig.member(2)), (1, sleeper));
 }
 
 #[test]

@@ -52,8 +52,7 @@ fn storm(world: &mut World, victims: &[HostId], wipe_disks: bool) {
             6 => world.cuts.extend((host != other).then_some((host.min(other), host.max(other)))),
             7 => {
                 let side = [host, *world.random.choice(victims).unwrap()];
-                let pairs = (0..world.machines.len()).flat_map(|high| (0..high).map(move |low| (low, high)));
-                world.cuts = pairs.filter(|(low, high)| side.contains(low) != side.contains(high)).collect();
+                world.cut_off(&side);
             }
             8 | 9 => world.cuts.clear(),
             10 => victims.iter().for_each(|&victim| world.boot(victim)),
@@ -126,14 +125,84 @@ fn etcd_outlives_a_pause_that_follows_a_cut_between_a_member_and_its_leader() {
     }
 }
 
+/// The first member is still stranded when the third machine pauses, so for a while no member has a quorum.
 #[test]
-fn a_member_that_the_others_have_left_behind_is_soon_given_up() {
+fn no_timing_of_a_cut_and_a_pause_costs_a_member() {
+    let mut costly = Vec::new();
+    for (seed, cut_s) in (0..).zip((2..=26).step_by(2)) {
+        for gap_ms in (0..=4000).step_by(100) {
+            let mut world = World::new(seed, 3);
+            mend(&mut world, &[0, 1, 2]);
+            let members = world.members();
+            world.cuts.insert((0, 1));
+            world.stranded = Some(0);
+            world.run(Duration::from_secs(cut_s));
+            world.cuts.clear();
+            world.run(Duration::from_millis(gap_ms));
+            world.machines[2].paused = true;
+            world.run(Duration::from_secs(6));
+            world.stranded = None;
+            world.run(Duration::from_secs(70));
+            mend(&mut world, &[0, 1, 2]);
+            if world.members() != members {
+                costly.push((cut_s, gap_ms, world.reigns.len()));
+            }
+        }
+    }
+    assert!(costly.is_empty(), "seconds of cut, milliseconds to the pause, and etcds: {costly:?}");
+}
+
+#[test]
+fn cuts_and_pauses_alone_never_cost_a_member_or_the_record() {
+    for_each_seed(|world| {
+        let everyone = hosts(world);
+        mend(world, &everyone);
+        let members = world.members();
+        world.stragglers = world.random.bool();
+        let longest_calm = world.random.u64(300..90_000);
+        for _ in 0..40 {
+            let [host, other] = [(); 2].map(|()| world.random.usize(..everyone.len()));
+            match world.random.u8(..8) {
+                0 => world.machines[host].paused = true,
+                1 => world.machines[host].paused = false,
+                2 => world.cuts.extend((host != other).then_some((host.min(other), host.max(other)))),
+                3 => world.cut_off(&[host, other]),
+                4 => world.cuts.clear(),
+                5 => world.stranded = Some(host),
+                6 => world.stranded = None,
+                _ => everyone.iter().for_each(|&host| world.machines[host].paused = false),
+            }
+            let calm = world.random.u64(..longest_calm) * world.random.u64(..2);
+            world.run(Duration::from_millis(calm));
+        }
+        world.stranded = None;
+        mend(world, &everyone);
+        assert_eq!(world.reigns.len(), 1);
+        assert_eq!(world.members(), members);
+    });
+}
+
+#[test]
+fn a_member_that_a_new_etcd_has_left_behind_is_soon_given_up() {
     let mut world = World::new(0, 3);
     mend(&mut world, &[0, 1, 2]);
+    world.machines[0].paused = true;
+    world.crash(1);
+    world.boot(1);
+    world.run(TIME_TO_MEND);
     let replacements = world.replacements;
-    world.stranded = Some(0);
+    world.machines[0].paused = false;
     world.run(Duration::from_secs(6));
-    assert_eq!(world.replacements, replacements + 1);
+    assert_eq!((world.replacements, world.serving(0)), (replacements + 1, Some(world.reigns[1])));
+}
+
+#[test]
+fn a_member_that_hangs_under_a_running_host_is_replaced() {
+    let mut world = World::new(0, 3);
+    mend(&mut world, &[0, 1, 2]);
+    world.hung = Some(world.members()[0]);
+    world.run(Duration::from_secs(66));
+    assert_eq!((world.reigns.len(), world.serving(0)), (1, Some(world.reigns[0])));
 }
 
 fn declare_and_return(world: &mut World) {

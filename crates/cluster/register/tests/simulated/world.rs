@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_register::supervisor::{
-    Action, Change, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet,
+    Action, Change, HostId, Identity, MemberList, Report, Standing, Supervisor, TICK, VoterSet,
 };
 
 use crate::etcd::Etcd;
@@ -48,6 +48,8 @@ pub struct World {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// A host whose member exchanges nothing with its peers, whoever its supervisor hears.
     pub stranded: Option<HostId>,
+    /// A member that does nothing at all, though its host runs.
+    pub hung: Option<Identity>,
     /// Whether some messages take seconds, far past any time-out.
     pub stragglers: bool,
     /// By host, or empty.
@@ -67,6 +69,7 @@ impl World {
             machines: (0..hosts).map(|_| Machine::default()).collect(),
             cuts: BTreeSet::new(),
             stranded: None,
+            hung: None,
             stragglers: false,
             zones: Vec::new(),
             etcds: Vec::new(),
@@ -97,6 +100,12 @@ impl World {
         }
     }
 
+    /// These hosts reach only each other, and all other cuts end.
+    pub fn cut_off(&mut self, side: &[HostId]) {
+        let pairs = (0..self.machines.len()).flat_map(|high| (0..high).map(move |low| (low, high)));
+        self.cuts = pairs.filter(|(low, high)| side.contains(low) != side.contains(high)).collect();
+    }
+
     pub fn declare_dead(&mut self, host: HostId, dead: &[HostId]) {
         self.tell(host, |supervisor, now| supervisor.handle_declaration(now, dead));
     }
@@ -113,11 +122,18 @@ impl World {
         }
     }
 
+    pub fn members(&self) -> Vec<Identity> {
+        self.machines.iter().filter_map(|machine| Some(machine.member?.0)).collect()
+    }
+
     /// The etcd in which this host's member can reach a quorum right now.
     pub fn serving(&self, host: HostId) -> Option<usize> {
         let (identity, Some(etcd)) = self.machines[host].member? else { return None };
-        let linked = |peer| self.connected(host, peer) && ![Some(host), Some(peer)].contains(&self.stranded);
-        let reached = |peer: Identity| self.runs(peer, etcd) && linked(peer.host);
+        let is_stranded = |peer| peer != host && [Some(host), Some(peer)].contains(&self.stranded);
+        let linked = |peer| self.connected(host, peer) && !is_stranded(peer);
+        let reached = |peer: Identity| {
+            self.runs(peer, etcd) && linked(peer.host) && ![Some(identity), Some(peer)].contains(&self.hung)
+        };
         (self.etcds[etcd].lists(identity) && self.etcds[etcd].has_quorum(reached)).then_some(etcd)
     }
 
@@ -163,7 +179,12 @@ impl World {
                 .members
                 .iter_mut()
                 .for_each(|member| member.started |= member.identity == identity);
-            self.tell(host, |supervisor, now| supervisor.handle_served(now, identity));
+        }
+        if let Some((identity, Some(_))) = self.machines[host].member
+            && self.hung != Some(identity)
+        {
+            let served = self.serving(host).is_some();
+            self.tell(host, |supervisor, now| supervisor.handle_answer(now, identity, served));
         }
         self.tell(host, Supervisor::handle_tick);
     }
@@ -224,6 +245,11 @@ impl World {
         assert!(
             self.etcds.iter().all(|etcd| !etcd.started.contains(&identity)),
             "{identity:?} started twice"
+        );
+        let report = self.machines[identity.host].supervisor.as_ref().unwrap().report(self.now);
+        assert!(
+            matches!(report.standing, Standing::Member { founders, .. } if founders == self.etcds[etcd].founders),
+            "{identity:?} names another etcd than its own"
         );
         self.etcds[etcd].started.insert(identity);
         self.machines[identity.host].member = Some((identity, Some(etcd)));

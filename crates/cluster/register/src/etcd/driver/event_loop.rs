@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use super::hosts::fingerprint;
-use super::membership::{change_and_list, probe};
+use super::membership::{change_and_list, ping, reach_quorum};
 use super::port::{Caller, Port};
 use super::process::MemberProcess;
 use super::{SupervisionSettings, View};
@@ -33,7 +33,8 @@ enum Outcome {
     Admitted(Option<Box<Caller>>),
     Answered(Option<Report>),
     Consulted(Identity, Option<MemberList>),
-    Probed(Identity, Option<Channel>),
+    /// If the member answered: the connection, and whether it reached a quorum.
+    Probed(Identity, Option<(Channel, bool)>),
 }
 
 pub(super) struct EventLoop {
@@ -121,12 +122,12 @@ impl EventLoop {
             Outcome::Consulted(asker, member_list) => {
                 self.supervisor.handle_member_list(now, asker, member_list)
             }
-            Outcome::Probed(identity, channel) => {
-                if channel.is_some() {
-                    self.supervisor.handle_served(now, identity);
+            Outcome::Probed(identity, answer) => {
+                if let Some((_, served)) = answer {
+                    self.supervisor.handle_answer(now, identity, served);
                 }
                 if self.member.as_ref().is_some_and(|(running, _)| *running == identity) {
-                    self.probe(identity, channel);
+                    self.probe(identity, answer.and_then(|(channel, served)| served.then_some(channel)));
                 }
             }
         }
@@ -204,7 +205,11 @@ impl EventLoop {
         let endpoint = self.endpoint(identity.host);
         self.tasks.spawn(async move {
             sleep(if open.is_some() { PROBE_INTERVAL } else { TICK }).await;
-            Outcome::Probed(identity, in_time(probe(&endpoint, open)).await)
+            let Some(channel) = in_time(ping(&endpoint, open)).await else {
+                return Outcome::Probed(identity, None);
+            };
+            let served = in_time(reach_quorum(&channel)).await.is_some();
+            Outcome::Probed(identity, Some((channel, served)))
         });
     }
 

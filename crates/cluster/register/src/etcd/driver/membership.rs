@@ -36,11 +36,15 @@ pub(super) async fn change_and_list(
     Ok(MemberList { claim, members: members.collect::<Result<_>>()? })
 }
 
-/// Returns the connection for next time, if the member reached a quorum.
-pub(super) async fn probe(endpoint: &Endpoint, open: Option<Channel>) -> Result<Channel> {
+/// Returns the connection if the member answers, which needs no quorum.
+pub(super) async fn ping(endpoint: &Endpoint, open: Option<Channel>) -> Result<Channel> {
     let channel = endpoint.reuse_or_connect(open).await?;
-    channel.get(CLAIM_KEY).await?;
+    channel.call(ListMembers {}).await?;
     Ok(channel)
+}
+
+pub(super) async fn reach_quorum(channel: &Channel) -> Result<()> {
+    channel.get(CLAIM_KEY).await.map(drop)
 }
 
 async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> {

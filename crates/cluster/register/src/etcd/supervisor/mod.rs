@@ -14,6 +14,12 @@
 //!
 //! None of this rests on time or on a disk; the timers only decide how soon things mend. An
 //! operator's declaration changes the voters, and that does rest on its being true (see [`VoterSet`]).
+//!
+//! # Why cuts and pauses cost no member
+//!
+//! The lack of a quorum is never a reason to give a member up, and nor is another host's silence. It takes
+//! a voter's word that it has no member in this etcd, or a member that does not answer its own host. Once
+//! every voter's member has served, no cut and no pause of a machine brings about either.
 
 mod replacement;
 mod report;
@@ -45,9 +51,11 @@ const GRACE: Duration = Duration::from_millis(400);
 const STAGGER: Duration = Duration::from_millis(200);
 /// Time for another host's new member to start, before taking the next turn anyway.
 const TURN: Duration = Duration::from_secs(4);
-/// How long the other hosts' reports must explain why a member has no quorum, before it is given up.
-const EXPLAINED_LOSS_OF_QUORUM: Duration = Duration::from_secs(2);
-/// How long it may be without one in any case: it may be starting, or merely starved.
+/// How long the other hosts' reports must show that a member's etcd has too few members left, before it is given up.
+const DESERTED: Duration = Duration::from_secs(2);
+/// How long a member may take to start, or to answer its own host. One that joins can wait 40 s on a frozen peer.
+const UNRESPONSIVE: Duration = Duration::from_secs(60);
+/// How long a host tries to join through one member.
 const STUCK: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +77,7 @@ enum Phase {
     Introducing { unheard: BTreeSet<HostId>, until: Duration },
     Resting { until: Duration },
     Offering { identity: Identity, majority_since: Option<Duration> },
-    Joining { identity: Identity, via: HostId, since: Duration, consulting: bool },
+    Joining { identity: Identity, via: Identity, founders: Vec<Identity>, since: Duration, consulting: bool },
     Founding { identity: Identity, founders: Vec<Identity>, at: Duration },
     Running(Running),
 }
@@ -78,10 +86,21 @@ struct Running {
     identity: Identity,
     founders: Vec<Identity>,
     served_at: Option<Duration>,
-    /// Since when it has lacked a quorum although a majority of the voters can be heard.
-    doubted_since: Option<Duration>,
-    /// Since when their reports have explained that. The end of a cut can bring an explanation and the cure at once.
-    explained_since: Option<Duration>,
+    /// This and the next are counted in ticks, so that a pause of this host adds nothing to them.
+    deserted_for: Duration,
+    unresponsive_for: Duration,
+}
+
+impl Running {
+    fn new(identity: Identity, founders: Vec<Identity>) -> Self {
+        Self {
+            identity,
+            founders,
+            served_at: None,
+            deserted_for: Duration::ZERO,
+            unresponsive_for: Duration::ZERO,
+        }
+    }
 }
 
 pub struct Supervisor {
@@ -141,12 +160,12 @@ impl Supervisor {
         let standing = match &self.phase {
             Phase::Introducing { .. } | Phase::Resting { .. } | Phase::Joining { .. } => Standing::Aside,
             Phase::Offering { identity, .. } => Standing::Offering(*identity),
-            Phase::Founding { founders, .. } => {
-                Standing::Member { serving: false, founders: founders.clone() }
-            }
-            Phase::Running(member) => {
-                Standing::Member { serving: self.is_serving(now), founders: member.founders.clone() }
-            }
+            Phase::Founding { identity, founders, .. }
+            | Phase::Running(Running { identity, founders, .. }) => Standing::Member {
+                identity: *identity,
+                serving: self.is_serving(now),
+                founders: founders.clone(),
+            },
         };
         Report {
             from: self.me,
@@ -164,8 +183,6 @@ impl Supervisor {
         if self.voter_set.voters().contains(&self.me) && !self.is_serving(now) {
             self.advance(now);
             self.ask(self.voter_set.voters() | self.voter_set.awaited());
-        } else if let Phase::Running(member) = &mut self.phase {
-            (member.doubted_since, member.explained_since) = (None, None);
         }
         if now >= self.next_gossip {
             if self.awaits_zones() && self.voter_set.voters().contains(&self.me) {
@@ -223,32 +240,41 @@ impl Supervisor {
 
     /// `None` if the member that was consulted did not reach a quorum in time.
     pub fn handle_member_list(&mut self, now: Duration, asker: Identity, member_list: Option<MemberList>) {
-        let Phase::Joining { identity, via, since, consulting } = &mut self.phase else { return };
+        let Phase::Joining { identity, via, founders, since, consulting } = &mut self.phase else { return };
         if *identity != asker {
             return;
         }
-        let Some(member_list) = member_list.filter(|_| now < *since + STUCK) else {
+        // A list without `via` is from that host's next member, whose etcd may have other founders.
+        let Some(member_list) = member_list.filter(|list| list.lists(*via) && now < *since + STUCK) else {
             self.phase = Phase::Resting { until: now };
             return;
         };
         match member_list.next_step(asker, now < *since + TURN) {
             Step::Make(change) => {
-                self.actions.push_back(Action::Consult { asker, via: *via, change: Some(change) })
+                self.actions.push_back(Action::Consult { asker, via: via.host, change: Some(change) })
             }
             Step::Wait => *consulting = false,
             Step::Start => {
-                self.start(asker, member_list.members.iter().map(|member| member.identity).collect(), false)
+                let members = member_list.members.iter().map(|member| member.identity).collect();
+                self.actions.push_back(Action::Start { identity: asker, members, founding: false });
+                self.phase = Phase::Running(Running::new(asker, std::mem::take(founders)));
             }
         }
     }
 
-    /// This host's member has answered a linearizable read.
-    pub fn handle_served(&mut self, now: Duration, identity: Identity) {
-        if let Phase::Running(member) = &mut self.phase
-            && member.identity == identity
-        {
-            member.served_at = Some(now);
+    /// This host's member has answered it. It has `served` if it could also answer a linearizable read.
+    pub fn handle_answer(&mut self, now: Duration, identity: Identity, served: bool) {
+        let Phase::Running(member) = &mut self.phase else { return };
+        if member.identity != identity {
+            return;
+        }
+        if served {
+            (member.served_at, member.deserted_for) = (Some(now), Duration::ZERO);
             self.false_starts = 0;
+        }
+        // Until it has served, it may have stalled in its start.
+        if member.served_at.is_some() {
+            member.unresponsive_for = Duration::ZERO;
         }
     }
 
@@ -263,7 +289,7 @@ impl Supervisor {
 
     fn advance(&mut self, now: Duration) {
         if let Phase::Introducing { unheard, until } = &self.phase
-            && (unheard.is_empty() || now >= *until || !self.serving_hosts().is_empty())
+            && (unheard.is_empty() || now >= *until || !self.serving_members().is_empty())
         {
             self.phase = Phase::Resting { until: now };
         }
@@ -275,11 +301,11 @@ impl Supervisor {
             Phase::Offering { .. } => self.join_or_found(now),
             Phase::Joining { identity, via, consulting: consulting @ false, .. } => {
                 *consulting = true;
-                self.actions.push_back(Action::Consult { asker: *identity, via: *via, change: None });
+                self.actions.push_back(Action::Consult { asker: *identity, via: via.host, change: None });
             }
             Phase::Founding { identity, founders, at } if now >= *at => {
                 let (identity, founders) = (*identity, std::mem::take(founders));
-                self.start(identity, founders, true);
+                self.found(identity, founders);
             }
             Phase::Running(_) => self.retire_if_useless(now),
             _ => {}
@@ -287,11 +313,11 @@ impl Supervisor {
     }
 
     fn join_or_found(&mut self, now: Duration) {
-        if let Some(via) = self.random.choice(self.serving_hosts()) {
+        if let Some((via, founders)) = self.random.choice(self.serving_members()) {
             // Not the identity on offer: joining must withdraw that for good.
             let identity = self.draw_identity(self.me);
-            self.phase = Phase::Joining { identity, via, since: now, consulting: true };
-            return self.actions.push_back(Action::Consult { asker: identity, via, change: None });
+            self.phase = Phase::Joining { identity, via, founders, since: now, consulting: true };
+            return self.actions.push_back(Action::Consult { asker: identity, via: via.host, change: None });
         }
         if self.awaits_zones() {
             return;
@@ -314,32 +340,26 @@ impl Supervisor {
             let founders =
                 voters.map(|host| offers.get(&host).copied().unwrap_or_else(|| self.draw_identity(host)));
             let founders = founders.collect();
-            self.start(identity, founders, true);
+            self.found(identity, founders);
         }
     }
 
     /// Killing a member is always safe, but may cost the record. So one that is cut off from most
-    /// hosts is kept for ever: its quorum may be on the other side.
+    /// hosts is kept for ever: its quorum may be on the other side. Among a majority, it is deserted
+    /// only if some of them say that they have no member in its etcd.
     fn retire_if_useless(&mut self, now: Duration) {
-        let majority = self.voter_set.majority();
-        let members = 1 + self
-            .heard
-            .values()
-            .filter(|(_, standing)| matches!(standing, Standing::Member { .. }))
-            .count();
-        let others_serve = self.serving_hosts().len() >= majority;
         let Phase::Running(member) = &mut self.phase else { return };
-        let doubted = 1 + self.heard.len() >= majority;
-        let left_behind = others_serve && member.served_at.is_some();
-        let explained = doubted && (members < majority || left_behind);
-        member.doubted_since = doubted.then(|| member.doubted_since.unwrap_or(now));
-        member.explained_since = explained.then(|| member.explained_since.unwrap_or(now));
+        let majority = self.voter_set.majority();
+        let hears_majority = 1 + self.heard.len() >= majority;
+        let fellows = self.heard.values().filter(|(_, standing)| {
+            matches!(standing, Standing::Member { founders, .. } if *founders == member.founders)
+        });
+        let is_deserted = hears_majority && 1 + fellows.count() < majority;
+        member.deserted_for = if is_deserted { member.deserted_for + TICK } else { Duration::ZERO };
+        member.unresponsive_for =
+            if hears_majority { member.unresponsive_for + TICK } else { Duration::ZERO };
 
-        let has_lasted =
-            |since: Option<Duration>, patience| since.is_some_and(|since| now >= since + patience);
-        if has_lasted(member.explained_since, EXPLAINED_LOSS_OF_QUORUM)
-            || has_lasted(member.doubted_since, STUCK)
-        {
+        if member.deserted_for > DESERTED || member.unresponsive_for > UNRESPONSIVE {
             self.actions.push_back(Action::Stop);
             self.handle_exit(now);
         }
@@ -356,16 +376,9 @@ impl Supervisor {
         self.actions.push_back(Action::Remember(self.voter_set.clone()));
     }
 
-    fn start(&mut self, identity: Identity, members: Vec<Identity>, founding: bool) {
-        let founders = if founding { members.clone() } else { Vec::new() };
-        self.phase = Phase::Running(Running {
-            identity,
-            founders,
-            served_at: None,
-            doubted_since: None,
-            explained_since: None,
-        });
-        self.actions.push_back(Action::Start { identity, members, founding });
+    fn found(&mut self, identity: Identity, founders: Vec<Identity>) {
+        self.actions.push_back(Action::Start { identity, members: founders.clone(), founding: true });
+        self.phase = Phase::Running(Running::new(identity, founders));
     }
 
     fn ask(&mut self, hosts: BTreeSet<HostId>) {
@@ -380,12 +393,15 @@ impl Supervisor {
         matches!(&self.phase, Phase::Running(Running { served_at: Some(at), .. }) if now < *at + FRESH)
     }
 
-    fn serving_hosts(&self) -> Vec<HostId> {
-        let serving = self
-            .heard
-            .iter()
-            .filter(|(_, (_, standing))| matches!(standing, Standing::Member { serving: true, .. }));
-        serving.map(|(&host, _)| host).collect()
+    /// Each with the founders of its etcd.
+    fn serving_members(&self) -> Vec<(Identity, Vec<Identity>)> {
+        let serving = self.heard.iter().filter_map(|(&host, (_, standing))| match standing {
+            Standing::Member { identity, serving: true, founders } if identity.host == host => {
+                Some((*identity, founders.clone()))
+            }
+            _ => None,
+        });
+        serving.collect()
     }
 
     fn draw_identity(&mut self, host: HostId) -> Identity {

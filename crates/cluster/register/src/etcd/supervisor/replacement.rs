@@ -44,9 +44,13 @@ pub(super) enum Step {
 }
 
 impl MemberList {
+    pub(super) fn lists(&self, identity: Identity) -> bool {
+        self.members.iter().any(|member| member.identity == identity)
+    }
+
     pub(super) fn next_step(&self, me: Identity, patient: bool) -> Step {
         let member_on = |host| self.members.iter().find(|member| member.identity.host == host);
-        if self.members.iter().any(|member| member.identity == me) {
+        if self.lists(me) {
             return Step::Start;
         }
         if let Some(claim) = self.claim {

@@ -31,9 +31,10 @@ pub enum Standing {
     /// Confirms that its old member is dead, and offers this identity to a new etcd.
     Offering(Identity),
     Member {
+        identity: Identity,
         /// Whether it reached a quorum just now.
         serving: bool,
-        /// The first members of its etcd, if it is one of them.
+        /// The first members of its etcd, by which one etcd is told from another.
         founders: Vec<Identity>,
     },
 }
