@@ -94,7 +94,7 @@ Three were too lenient, and have been [narrowed](#the-narrowed-exemptions).
 ## The narrowed exemptions
 
 Someone who had written neither the check nor the system narrowed those three, and then read every other exemption against the documents.
-Each row has made-up histories in [`test_exemptions.py`](../testing/blackbox/tests/test_exemptions.py). The judge of `8edb96d` passed all 17 that lie
+Each row has made-up histories in [`test_exemptions.py`](../testing/blackbox/tests/test_exemptions.py). The judge of `8edb96d` passed all 18 that lie
 outside a limit, and the present one fails them. No story's faults, timing, workload or seed changed. **These changes still need a second reader.**
 
 | the judge allowed | it now demands |

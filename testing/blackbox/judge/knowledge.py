@@ -106,11 +106,12 @@ def may_be_harmed(history, entry):
 
 def withdrawn_offers(history, oracle):
     """Returns a test for answers from the time in which a new record offered a harmed checkpoint, before it went back."""
-    losses, spans = history("record lost"), []
-    for loss, statuses in zip(losses, list(between(losses, answers(history, "status")))[1:]):
+    events, spans = setbacks(history), []
+    for event, statuses in zip(events, list(between(events, answers(history, "status")))[1:]):
         change = next((entry for entry in statuses if rows_told(entry) != rows_told(statuses[0])), None)
-        if change and may_be_harmed(history, statuses[0]) and gvt_shown(change, oracle) < gvt_shown(statuses[0], oracle):
-            spans.append((loss.ended, change))
+        is_fall = change and gvt_shown(change, oracle) < gvt_shown(statuses[0], oracle)
+        if event.kind == "record lost" and is_fall and may_be_harmed(history, statuses[0]):
+            spans.append((event.ended, change))
 
     def is_withdrawn(entry):
         return may_be_harmed(history, entry) and any(

@@ -64,6 +64,17 @@ def test_only_a_first_offer_that_was_harmed_may_be_withdrawn(history, harmed_row
 
 
 @within_and_outside
+def test_a_first_offer_that_lasts_until_a_fresh_start_is_not_withdrawn(history, within):
+    harm_up_to(history, 80)
+    lose_the_record_at(history, 80)
+    history.status(80, catching_up=True, state="stopped")
+    history.parts(70 if within else 20, catching_up=True)
+    history.add("resumed", recomputes=True)
+    history.status(0, catching_up=True)
+    assert history.keeps("no_row_is_withdrawn_under_one_record") == within
+
+
+@within_and_outside
 def test_a_listed_part_is_never_denied(history, within):
     harm_up_to(history, 80)
     lose_the_record_at(history, 80)
