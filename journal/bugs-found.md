@@ -312,12 +312,31 @@ the manifest keeps the user's words beside the outcome, and a census that cannot
 earlier record's manifests. We considered letting no finish ever be undone without a user, which needs no new field. But a run whose last manifest was cut short by a
 power cut would then stop beside a whole checkpoint.
 
+The new demand found a second way, once we aimed at it (`cancel-has-a-lower-epoch-than-the-run`). Every epoch of a run at work dated its decision afresh. So a disk that had seen ten
+epochs outranked a cancel that a later record had made in its third, while that disk was away. A run that has only ever been submitted now keeps the date of its submission, which
+every stop must exceed. A resumption on the absent disk can still outrank the cancel, since nothing shows which came first.
+
 ## What a refused submission left
 
 By reading, and then by a test: a submission can be refused after some disks have taken its first manifest. The record has no entry for it,
 so `delete` said that there was no such run. It now deletes a run that has only such manifests, once every host has been heard. The
-coordinator does not do that by itself, because a tombstone is for ever, and a client may submit the same id again. So if nobody deletes
-the run and the record is lost, the next record takes it up. That record cannot tell it from a run that was acknowledged and has since lost a copy.
+coordinator does not do that by itself, because a tombstone is for ever, and a client may submit the same id again. So if nobody deleted
+the run and the record was lost, the next record took it up, although its client had been refused.
+
+No refusal can take back a manifest from a disk that is out of reach. We considered a first manifest that no census counts, but the record names a GVT before a second could
+be written. We also considered entering the run before its first manifest, which would have put an entry with no checkpoint before every reader. Instead the coordinator now
+says what it knows. The record already notes each attempt at a run before anything is written, and that note now stays if a manifest was sent. While it does, a refusal says
+that the outcome is not known, and a repair completes the submission as soon as it can, so the run is listed and queued. The cases are `submission-is-refused-half-saved` and
+`coordinator-dies-with-a-run-half-saved`. A scenario that was written with no manifest after it is no run, and nothing removes it yet.
+
+## A list that forgot the guests
+
+A new record waited only for the listed hosts. If two guests had taken a run while the hosts were away, the list left it out and called itself complete
+(`only-guests-have-the-run`). Yet the hosts' manifests named those guests. Each agent now tells a new coordinator who saved its latest manifest, and the census waits for
+them as it does for hosts, until they are heard or declared dead. That replaced the rule by which a guest on another build was waited for only while it kept greeting.
+
+We did not take the names from every manifest, since a finished run goes on naming a guest that left months ago, and every power cut would then need an operator. Names are also
+ignored on a disk whose own machine has changed its address, as under Slurm. A guest that no disk in reach has heard of cannot be waited for by any rule.
 
 ## A port that had changed hands
 

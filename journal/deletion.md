@@ -52,9 +52,10 @@ return, which nobody can know. So they are still kept for ever, but in one file 
 - **A machine counts as heard only once its digest is the coordinator's.**
 - **An agent tries again until its disk has all that it knows of.** It used to drop a tombstone that it could not write. If it ends first, the digest of its
   successor differs, and that is told again. Only digests of what is written count towards an acknowledgement.
-- **The record keeps a tombstone until every known machine has it.** Our first rule waited only for the machines that were up. In seed 50,011,223 both of those
-  then lost their disks, and the third came back with the run, which the record could have overruled. So that a dead host cannot make the record grow, any
-  beyond 256 go once they have their copies.
+- **The record keeps 256, as one more copy.** Our first rule let a tombstone go once the machines that were up had it. In seed 50,011,223 both of those then lost
+  their disks, and the third came back with the run's files, which nothing would ever have removed. Waiting for every machine met the same end in seed 50,024,104,
+  where three disks were destroyed and the fourth was put back from a backup. So tombstones now leave only to make room, once they have their copies. The price is
+  that no simulated seed deletes enough runs for one to leave, and only the tests beside `coordinator/deletion.rs` reach that.
 - **The record counts those that it has let go.** A new coordinator that finds fewer on the disks in reach takes the census again, and so names the absent hosts.
 
 The test `a_hundred_thousand_deletions_leave_a_small_record_and_overrule_an_old_disk` drives three agents, of which one is away for half of the time.

@@ -33,7 +33,11 @@ At first an agent that had had its turn fell back on the old comparison, of the 
 case failed as soon as a change to the relay shifted the timing: the cut-off machine won the office back, and counted its newcomers
 again. While something is lacking, both sides now count in the same way: the agent itself, and the hosts that it hears.
 
-## What is left
+## A coordinator that is heard, but too slow
 
-A coordinator whose own network stays too slow to enrol anyone, for 15 s beyond the run's patience, can still stop a run. The others hear
-its heartbeats, so nobody challenges it.
+Nobody challenges a coordinator whose heartbeats keep coming. If they come two seconds late, it can enrol no other machine in time, and it stopped a run that lacked
+nothing (`coordinator-is-too-slow-to-enrol`, in eight attempts of eight). Our first case did not show this, since a delay that begins at once leaves a gap in the
+heartbeats, and that brings a challenge. The delay must grow slowly.
+
+Waiting longer for the enrolment would keep the slow machine in office, and every round of GVT would then take four seconds. So a coordinator whose patience has run out
+now resigns if it has left out half or more of the machines that it hears. That counts as its turn. If the whole network is that slow, each machine tries once, and then the run stops.

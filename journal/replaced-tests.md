@@ -131,3 +131,15 @@ These came with [keeping members](keeping-members.md), and **have not had their 
 | The simulation's stranded member | It now reaches itself. That matters only where there is one voter, and no earlier test stranded that one |
 
 `a_member_that_is_killed_or_frozen_under_a_living_host_is_replaced` is unchanged, but now uses about 60 of the 90 s that it allows.
+
+## Changed with the last gaps in the promises
+
+These have not yet had a second reader.
+
+| test | what changed |
+|---|---|
+| The simulator's checker | It has four new demands. No epoch has work while a member shows a cancel. No submission that may be on a disk is refused outright. Every run with a whole checkpoint is listed in the end. A guest that a heard host's latest manifest names is owed a hearing |
+| Its checks of deletion | They read the file of tombstones, where they looked for an empty file by name. A tombstone that a disk has lost counts for as long as before. No task may drop one. `awaits_destroyed_host` also asks the disks, since the record may no longer list a deletion |
+| `a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision` | One row demanded the bug: that a finish on one disk overrule a later cancel. It now demands the cancel, and there are two more rows |
+| `a_guest_on_another_build_is_unheard_for_as_long_as_it_greets` | Its successor demands that the guest stay unheard after it has stopped greeting |
+| The planted bug `hide-an-unwritten-tombstone` | The list that it emptied is gone. Its case is still kept, and `count-an-unwritten-tombstone` plants the opposite mistake |

@@ -94,7 +94,7 @@ pub enum Mark {
     RecordRestored,
     /// It had not heard from every host.
     HostUnheard,
-    /// It named as unheard a machine that is not a host, and runs another build.
+    /// It named as unheard a machine that is not a host.
     GuestUnheard,
     /// A run was entered and copied between an agent's reading of the record and its answer.
     CopiedDuringAnswer,
@@ -120,6 +120,8 @@ pub enum Mark {
     DeadlyRunStopped,
     AgentUnsure,
     ReusedIdRefused,
+    /// A submission was refused after its first manifest had been sent.
+    RefusedHalfSaved,
     /// The seed went on until the register had long been left alone.
     Rested,
 }

@@ -66,6 +66,8 @@ pub struct PlannedFault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fault {
     SlowNetwork,
+    /// All that one machine sends or is sent comes later and later, up to two seconds, with no gap. It is never drawn.
+    DistantMachine,
     SlowDisk,
     BrokenLink,
     BrokenChannel,

@@ -65,7 +65,7 @@ impl Manifest {
     }
 
     /// Whether the run is to go or to stay, for as long as it is not proved to have finished.
-    fn decision(&self) -> Outcome {
+    pub fn decision(&self) -> Outcome {
         match (&self.outcome, self.cancellation.clone()) {
             (Outcome::Finished, Some(note)) => Outcome::Stopped { reason: StopReason::Cancelled(note) },
             (Outcome::Finished, None) => Outcome::Running,

@@ -44,6 +44,7 @@ pub struct DiskSummary {
     /// The highest that the machine has taken part in.
     pub epoch: EpochId,
     pub shares: Vec<Share>,
+    pub latest: Option<Manifest>,
     pub tombstones: Tombstones,
     /// The runs that are in a format which this build does not read.
     pub unreadable: Vec<RunId>,
@@ -86,13 +87,12 @@ impl PieceStore<'_> {
         let (Contents { epoch, mut manifests, unreadable, .. }, tombstones) =
             (self.contents()?, self.tombstones()?);
         manifests.retain(|&(run, _)| !tombstones.contains(run));
-        let intact = manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok());
-        Ok(DiskSummary {
-            epoch,
-            shares: intact.map(|manifest| Share::of(&manifest, machine)).collect(),
-            tombstones,
-            unreadable: unreadable.into_keys().collect(),
-        })
+        let (mut shares, mut latest) = (Vec::new(), None);
+        for manifest in manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok()) {
+            shares.push(Share::of(&manifest, machine));
+            latest = latest.into_iter().chain([manifest]).max_by_key(|manifest: &Manifest| manifest.id);
+        }
+        Ok(DiskSummary { epoch, shares, latest, tombstones, unreadable: unreadable.into_keys().collect() })
     }
 
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.

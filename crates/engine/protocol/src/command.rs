@@ -24,7 +24,7 @@ pub enum Command {
         settings: Option<Settings>,
         /// Whether to compute again any pieces that have no copy left.
         recompute: bool,
-        /// Hosts that are gone for good, with whatever runs they held.
+        /// Machines that are gone for good, with whatever runs they held.
         dead: Vec<Address>,
     },
     Cancel {
@@ -62,4 +62,10 @@ pub enum Refusal {
     /// The run could not begin, as for want of machines.
     #[error("{0}")]
     Stopped(StopReason),
+    /// The same for a submission, if this try or an earlier one may have reached a disk.
+    #[error(
+        "{0}. It is not known whether the run was saved first. If it was, it will be listed and queued as soon as \
+         enough disks can take it"
+    )]
+    Unconfirmed(StopReason),
 }

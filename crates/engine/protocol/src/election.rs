@@ -173,6 +173,12 @@ impl Election {
         if *tenure == Tenure::Held {
             coordinator.advance(now, recorded, self.has_had_turn, outbox);
         }
+        // The answer to a request that is under way would be taken for a follower's.
+        if coordinator.is_resigning && self.request.is_none() {
+            // The record still names this agent, which must not claim it again before the others can.
+            (self.has_had_turn, self.next_request) = (true, now + timing::SUCCESSION);
+            return self.resign(outbox);
+        }
         if self.request.is_some() || now < self.next_request {
             return;
         }

@@ -135,6 +135,8 @@ pub struct HoldingsUpdate {
     pub since: u64,
     pub version: u64,
     pub runs: Vec<(RunId, RunHoldings)>,
+    /// Those that saved its latest manifest, so that a new record waits for them too. Only a first update names them.
+    pub members: Vec<Address>,
     pub tombstones: TombstoneReport,
 }
 

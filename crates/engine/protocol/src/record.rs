@@ -28,10 +28,10 @@ pub struct Record {
     pub census: Census,
     /// Oldest first, which is also the order of the queue. A run drops out only when the user deletes it.
     pub runs: Vec<Entry>,
-    /// The deletions that are not yet on the disks.
+    /// The deletions that are not yet on the disks, and a few that are.
     pub deleted: BTreeMap<RunId, Tombstone>,
     pub attempts: Vec<Attempt>,
-    /// How many earlier deletions there have been. It is all that version 2 adds, so version 1 is written until there is one.
+    /// How many other deletions there have been. It is all that version 2 adds, so version 1 is written until there is one.
     #[serde(skip)]
     pub tombstones_on_disks: u64,
 }

@@ -20,7 +20,7 @@ pub struct Options {
     /// Computes again any saved piece that has no copy left, and checks it against the saved digests
     #[arg(long)]
     recompute: bool,
-    /// Declares that these hosts' etcd members are gone for good, so that the rest may form a new etcd
+    /// Declares that these machines are gone for good, so that the rest may form a new etcd and list their runs without them
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     dead: Vec<String>,
     #[command(flatten)]

@@ -1,9 +1,9 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
 use tidewarp_checkpoint::{Address, Lineage, Manifest, Outcome, RunId, manifest_name};
-use tidewarp_protocol::{Command, NoAnswer, Record, RunList};
+use tidewarp_protocol::{Census, Command, NoAnswer, Record, Refusal, RunList};
 
-use super::machine::Machine;
+use super::machine::{Machine, MachineId, machine_at};
 use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::Mark;
@@ -44,6 +44,41 @@ impl World<'_> {
         self.checker.taken_on.extend(self.register.record.iter().map(|record| (run, record.lineage())));
         if !self.checker.acknowledged.contains(&run) {
             self.checker.acknowledged.push(run);
+        }
+    }
+
+    /// A run that no record has entered may be refused outright only if it has left nothing that could be taken up. A
+    /// coordinator that has been replaced cannot know what its successor has done with another try.
+    pub(super) fn check_refusal(&mut self, coordinator: MachineId, run: RunId, refusal: &Refusal) {
+        let is_in_office =
+            self.register.record.iter().any(|it| it.incarnation == self.machines[coordinator].incarnation);
+        let was_entered = self.checker.taken_on.iter().any(|&(other, _)| other == run);
+        if is_in_office && !was_entered && self.checker.manifests_of(run).next().is_some() {
+            assert!(
+                !matches!(refusal, Refusal::Stopped(_)),
+                "run {run} was refused outright, but may be on a disk"
+            );
+            self.mark_times(Mark::RefusedHalfSaved, matches!(refusal, Refusal::Unconfirmed(_)).into());
+        }
+    }
+
+    /// Called as a swap takes effect. A host that a new record has heard must tell it of the guests in its latest manifest.
+    pub(super) fn note_named_guests(&mut self, record: &Record) {
+        let is_first = self.register.record.as_ref().is_some_and(|old| old.census == Census::NotTaken);
+        let unheard = match &record.census {
+            Census::Incomplete { unheard } if is_first => &unheard[..],
+            Census::Complete if is_first => &[],
+            _ => return,
+        };
+        let born = self.checker.lineages[&record.lineage()];
+        let hosts = self.machines[..self.plan.cluster.machines].iter();
+        for host in hosts.filter(|host| host.disk_changed_at <= born && !unheard.contains(&host.address)) {
+            let name = |manifest: &Manifest| manifest_name(manifest.run(), manifest.id);
+            let all = self.checker.manifests.values().chain(self.checker.other_manifests.values());
+            let had = all.filter(|it| host.disk.holds(&name(it)) || host.disk.has_lost(&name(it), 0));
+            let latest = had.max_by_key(|it| it.id).filter(|it| host.disk.holds(&name(it)));
+            let members = latest.into_iter().flat_map(|manifest| &manifest.scenario.holders);
+            self.checker.named.extend(members.map(|member| (record.lineage(), machine_at(member))));
         }
     }
 
@@ -106,12 +141,14 @@ impl World<'_> {
             .filter(move |it| is_taken_on || Some(it.submitted_in.lineage) != lineage)
     }
 
-    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not a
-    /// listed host, or that has been given another disk since, until that has had time to speak.
+    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is neither
+    /// listed nor named by a host's disk, or that has been given another disk since, until that has had time to speak.
     pub(super) fn owed_a_hearing(&self, record: &Record) -> impl Iterator<Item = &Machine> {
         let born = self.checker.lineages[&record.lineage()];
+        let lineage = record.lineage();
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
-            (id < self.plan.cluster.machines && machine.disk_changed_at <= born) || self.is_sound(machine)
+            let is_known = id < self.plan.cluster.machines || self.checker.named.contains(&(lineage, id));
+            (is_known && machine.disk_changed_at <= born) || self.is_sound(machine)
         });
         owed.map(|(_, machine)| machine)
     }

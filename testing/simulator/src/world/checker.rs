@@ -42,6 +42,8 @@ pub struct Checker {
     pub acknowledged: Vec<RunId>,
     /// Each run, with each record that has had an entry for it or under which it was confirmed.
     pub taken_on: BTreeSet<(RunId, Lineage)>,
+    /// Each record, with each machine that the hosts' disks named when its census began.
+    pub named: BTreeSet<(Lineage, MachineId)>,
     pub wish: Wish,
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
@@ -135,6 +137,7 @@ impl World<'_> {
         );
         self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation), self.now);
         self.checker.taken_on.extend(record.runs.iter().map(|entry| (entry.run(), record.lineage())));
+        self.note_named_guests(record);
         self.check_queue(record);
         self.note_checkpoints(record);
         for other in record.runs.iter().filter(|entry| entry.run() != RUN) {

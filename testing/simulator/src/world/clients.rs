@@ -7,6 +7,7 @@ use tidewarp_checkpoint::{Address, Manifest, PieceRef, PieceStore, RunId};
 use tidewarp_model::{ModelSpec, Time};
 use tidewarp_protocol::{AgentInput, Record};
 
+use super::checker::is_whole;
 use super::folder::Folder;
 use super::machine::{Life, MachineId, machine_at};
 use super::{Event, RUN, World};
@@ -102,12 +103,15 @@ impl World<'_> {
         }
     }
 
-    /// Whether every agent lists every run that some disk still has.
+    /// Whether every agent lists every run that some disk still has, even one whose submission was never confirmed.
     pub(super) fn are_all_runs_listed(&self) -> bool {
         let Some(record) = &self.register.record else { return false };
         let kept = self.checker.acknowledged.iter().filter(|&&run| self.has_manifest(run));
         let mut agents = self.machines.iter().flat_map(|machine| &machine.agent);
-        kept.copied().all(|run| record.entry(run).is_some())
+        let is_held = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
+        let whole = self.checker.other_manifests.values().filter(|manifest| is_whole(manifest, is_held));
+        let whole = whole.map(|manifest| manifest.run()).filter(|run| !self.deletions.recorded.contains(run));
+        kept.copied().chain(whole).all(|run| record.entry(run).is_some())
             && agents.all(|agent| agent.state.all_published(record).is_ok())
     }
 

@@ -85,7 +85,7 @@ impl World<'_> {
 
     pub(super) fn hear_of_deadly_run(&mut self, result: &Result<(), Refusal>) {
         assert!(result.is_err(), "a run was accepted though its model was never built");
-        if matches!(result, Err(Refusal::Stopped(_))) {
+        if matches!(result, Err(Refusal::Stopped(_) | Refusal::Unconfirmed(_))) {
             self.deadly_run.asks_until = Duration::ZERO;
         }
     }

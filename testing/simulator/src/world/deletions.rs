@@ -159,10 +159,6 @@ impl World<'_> {
             !disks().any(|disk| disk.tombstones().contains(run))
                 || disks().all(|disk| disk.tombstones().contains(run) && disk.list().is_ok_and(is_clear))
         };
-        let has_left_the_record = self.survivors().len() < self.machines.len()
-            || self.register.record.iter().all(|record| record.deleted.is_empty());
-        self.deletions.unanswered.is_empty()
-            && self.deletions.asked.iter().all(is_complete)
-            && has_left_the_record
+        self.deletions.unanswered.is_empty() && self.deletions.asked.iter().all(is_complete)
     }
 }

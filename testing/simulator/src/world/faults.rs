@@ -115,6 +115,7 @@ impl World<'_> {
         let worker = self.rng.pick_any(machine.workers.values().copied());
         match fault {
             Fault::SlowNetwork => extend(self.network.slow_until.entry(victim).or_default(), until),
+            Fault::DistantMachine => self.network.distant = Some((victim, self.now..until)),
             Fault::SlowDisk => extend(&mut machine.slow_disk_until, until),
             Fault::FullDisk => extend(&mut machine.full_until, until),
             Fault::CutFromRegister => extend(&mut machine.cut_from_register_until, until),

@@ -1,6 +1,7 @@
 //! Agents' links. Like TCP, they wait out a short partition and break in a long one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -15,6 +16,7 @@ use crate::streams::Streams;
 
 const LOOPBACK: Duration = Duration::from_micros(50);
 const SLOW_LATENCY: Duration = Duration::from_millis(250);
+const DISTANT_LATENCY: Duration = Duration::from_secs(2);
 const LOSSY_LATENCY: Duration = Duration::from_millis(20);
 pub const RETRANSMISSION: Duration = Duration::from_millis(200);
 
@@ -35,6 +37,7 @@ pub struct Network {
     links: Streams<Link, Packet>,
     cut_until: BTreeMap<(MachineId, MachineId), Duration>,
     pub slow_until: BTreeMap<MachineId, Duration>,
+    pub distant: Option<(MachineId, Range<Duration>)>,
     pub lossy_until: Duration,
     /// How long a link outlasts a partition.
     link_patience: Duration,
@@ -48,6 +51,7 @@ impl Network {
             links: Streams::new(),
             cut_until: BTreeMap::new(),
             slow_until: BTreeMap::new(),
+            distant: None,
             lossy_until: Duration::ZERO,
             link_patience: Duration::from_millis(rng.pick(&[300, 3000, 3000, 60_000])),
             encodes: rng.one_in(10),
@@ -71,6 +75,12 @@ impl World<'_> {
         if from != to && self.now < self.network.lossy_until {
             let losses = (0..).take_while(|_| self.rng.one_in(100)).count();
             extra = LOSSY_LATENCY + (RETRANSMISSION + 2 * LOSSY_LATENCY) * ((1 << losses) - 1);
+        }
+        if let Some((machine, time)) = &self.network.distant
+            && (from == *machine) != (to == *machine)
+            && time.contains(&self.now)
+        {
+            extra += DISTANT_LATENCY.min((self.now - time.start) / 10);
         }
         extra
             + self.rng.around(match () {

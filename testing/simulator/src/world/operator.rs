@@ -175,7 +175,12 @@ impl World<'_> {
             }
             (DEADLY_REQUEST, _) => self.hear_of_deadly_run(&result),
             (DELETION_REQUEST..REUSED_ID_REQUEST, _) => self.hear_of_deletion(request, &result),
-            (..OTHER_RUN_REQUEST, Err(Refusal::Stopped(reason))) => {
+            (OTHER_RUN_REQUEST.., Err(refusal)) => self.check_refusal(coordinator, RunId(request), refusal),
+            (
+                ..OTHER_RUN_REQUEST,
+                Err(refusal @ (Refusal::Stopped(reason) | Refusal::Unconfirmed(reason))),
+            ) => {
+                self.check_refusal(coordinator, RUN, refusal);
                 self.check_reason(coordinator, RUN, reason)
             }
             _ => {}

@@ -71,15 +71,19 @@ pub(super) async fn resume(
 ) -> Result<Response, Failure> {
     let Resumption { settings, recompute, dead } = json(&request.body)?;
     let identity = &api.context.identity;
-    let position = |host: &String| {
-        let position = identity.position_of(host);
-        position.ok_or_else(|| Failure::bad_input(format!("{host} is not one of the cluster's hosts")))
-    };
-    let dead: Vec<usize> = dead.iter().map(position).collect::<Result<_, _>>()?;
-    if !dead.is_empty() && !request.was_passed_on() {
-        api.context.coordination.declare_dead(&dead).await.map_err(Failure::unsure)?;
+    let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();
+    // Any other name may be a guest's. But while etcd is down, it is more likely that of a host, mistyped.
+    if let Some(other) = dead.iter().find(|name| identity.position_of(name).is_none())
+        && api.record().await.is_err()
+    {
+        return Err(Failure::bad_input(format!("{other} is not one of the cluster's hosts")));
     }
-    let dead = dead.into_iter().map(|position| identity.hosts[position].clone()).collect();
+    if !hosts.is_empty() && !request.was_passed_on() {
+        api.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
+    }
+    let address =
+        |name: String| identity.position_of(&name).map_or(name.into(), |at| identity.hosts[at].clone());
+    let dead = dead.into_iter().map(address).collect();
     api.command(Command::Resume { run, settings, recompute, dead }, &request).await
 }
 
@@ -116,7 +120,7 @@ impl Api {
             | Refusal::RecordFull => StatusCode::CONFLICT,
             Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
-            Refusal::Stopped(_) => StatusCode::GONE,
+            Refusal::Stopped(_) | Refusal::Unconfirmed(_) => StatusCode::GONE,
         };
         Err(Failure::new(status, refusal))
     }

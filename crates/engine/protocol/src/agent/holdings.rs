@@ -12,6 +12,8 @@ use crate::{Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings, Standing};
 pub struct Holdings {
     machine: Address,
     runs: BTreeMap<RunId, Run>,
+    /// The latest manifest, and the members that saved it.
+    latest: (CheckpointId, Vec<Address>),
     /// Rises with every change, so that a heartbeat need carry only what the coordinator lacks.
     version: u64,
 }
@@ -60,8 +62,9 @@ impl Run {
 }
 
 impl Holdings {
-    pub fn new(machine: Address, DiskSummary { shares, unreadable, .. }: DiskSummary) -> Self {
-        let mut holdings = Self { machine, runs: BTreeMap::new(), version: 1 };
+    pub fn new(machine: Address, DiskSummary { shares, latest, unreadable, .. }: DiskSummary) -> Self {
+        let mut holdings = Self { machine, runs: BTreeMap::new(), latest: Default::default(), version: 1 };
+        latest.iter().for_each(|manifest| holdings.note_members(manifest));
         shares.into_iter().for_each(|share| holdings.change(share.manifest.history.run).shares.push(share));
         unreadable.into_iter().for_each(|run| holdings.change(run).is_unreadable = true);
         holdings
@@ -75,12 +78,21 @@ impl Holdings {
     pub fn since(&self, version: u64, tombstones: TombstoneReport) -> HoldingsUpdate {
         let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
         let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
-        HoldingsUpdate { since: version, version: self.version, runs, tombstones }
+        let members = if version == 0 { self.latest.1.clone() } else { Vec::new() };
+        HoldingsUpdate { since: version, version: self.version, runs, members, tombstones }
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
         let share = Share::of(manifest, &self.machine);
         self.change(manifest.run()).shares.push(share);
+        self.note_members(manifest);
+    }
+
+    /// Every member has the scenario. If this machine had another address then, the others' are out of date too.
+    fn note_members(&mut self, manifest: &Manifest) {
+        if manifest.id > self.latest.0 && manifest.scenario.holders.contains(&self.machine) {
+            self.latest = (manifest.id, manifest.scenario.holders.clone());
+        }
     }
 
     pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {

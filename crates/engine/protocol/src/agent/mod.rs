@@ -212,7 +212,7 @@ impl Agent {
             }
             AgentInput::OtherBuild { peer, build } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_other_build(now, &peer);
+                    coordinator.note_other_build(&peer);
                 }
                 self.builds.hear_other(now, peer, build, outbox);
             }

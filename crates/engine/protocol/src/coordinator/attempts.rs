@@ -1,4 +1,8 @@
 //! Finds a run that ends every coordinator which takes it up, as a model that exhausts the memory would.
+//!
+//! An attempt at a run with no entry is also the only sign that its submission may have reached a disk.
+
+use std::collections::BTreeSet;
 
 use tidewarp_checkpoint::{RunId, StopReason};
 
@@ -25,11 +29,19 @@ pub fn forget(record: &mut Record, run: RunId) {
     }
 }
 
+/// The runs whose submissions were never confirmed, and may be on some disk.
+pub fn unconfirmed(record: &Record) -> BTreeSet<RunId> {
+    record.attempts.iter().map(|attempt| attempt.run).filter(|&run| record.entry(run).is_none()).collect()
+}
+
 /// For a process that takes office again. Its jobs ended with its last term, and nothing must wait for them.
 pub fn forget_own(record: &mut Record) {
     let incarnation = record.incarnation;
     if record.attempts.iter().any(|attempt| attempt.incarnation == incarnation) {
+        let before = unconfirmed(record);
         record.change().attempts.retain(|attempt| attempt.incarnation != incarnation);
+        let forgotten: Vec<_> = before.difference(&unconfirmed(record)).copied().collect();
+        forgotten.into_iter().for_each(|run| note(record, run));
     }
 }
 

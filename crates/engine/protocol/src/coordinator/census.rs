@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{EpochId, Lineage, ManifestSummary, Outcome, RunId};
+use tidewarp_checkpoint::{CheckpointId, EpochId, Lineage, ManifestSummary, Outcome, RunId};
 
 use super::roster::Roster;
 use crate::{Census, Entry, Record, Standing, Turn};
 
 /// Takes in what the machines have lately said of these runs, and names those whose entries have changed.
-pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<RunId>) -> Vec<RunId> {
+pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTreeSet<RunId>) -> Vec<RunId> {
     let lineage = record.lineage();
     let revise = |run| {
         let found: Vec<_> = roster.manifests(run).filter(|found| found.id.epoch.lineage != lineage).collect();
@@ -29,11 +29,11 @@ pub fn take(now: Duration, record: &mut Record, roster: &Roster, runs: BTreeSet<
     entries.into_iter().for_each(|(_, entry)| record.enter(entry));
 
     let awaited = match &record.census {
-        Census::NotTaken => roster.hosts(),
+        Census::NotTaken => &roster.hosts().to_vec(),
         Census::Incomplete { unheard } => unheard,
         Census::Complete => return changed,
     };
-    let unheard = roster.unheard(now, awaited);
+    let unheard = roster.take_unheard(awaited);
     let is_complete = unheard.is_empty() && roster.has_settled(now);
     let census = if is_complete { Census::Complete } else { Census::Incomplete { unheard } };
     if census != record.census {
@@ -49,6 +49,11 @@ pub fn begin_again(record: &mut Record, lineage: Lineage) {
     for entry in record.runs.iter_mut().filter(|entry| entry.outcome != Outcome::Finished) {
         entry.standing = Standing::CatchingUp;
     }
+}
+
+/// The entry that an unconfirmed submission would have, if some disk has it. Only a repair may put it in the record.
+pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
+    Some(Entry { settled: CheckpointId::default(), ..first_entry(&Vec::from_iter(roster.manifests(run)))? })
 }
 
 fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {

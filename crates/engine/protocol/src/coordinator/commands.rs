@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
 
-use super::Coordinator;
 use super::confirmation::Confirmation;
 use super::job::{Intent, Job};
-use super::stage::Stage;
+use super::{Coordinator, attempts};
 use crate::outbox::Outbox;
 use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, timing};
 
@@ -110,7 +109,9 @@ impl Coordinator {
                     history.run,
                     Err(Refusal::NotYet("a later command has taken this one's place".into())),
                 );
-                self.start_run(now, Job::new(now, history, intent));
+                let mut job = Job::new(now, history, intent);
+                job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&history.run);
+                self.start_run(now, job);
             }
         }
         Ok(Accepted::AwaitsJob)
@@ -127,11 +128,12 @@ impl Coordinator {
     ) -> Result<Accepted, Refusal> {
         let reason = StopReason::Cancelled(note.clone());
         if let Some(job) = self.jobs.get(&run).filter(|job| !job.is_repair()) {
-            if self.record.entry(run).is_none() && matches!(job.stage, Stage::Active(_)) {
-                return Err(Refusal::NotYet("the run is just beginning".into()));
-            }
+            let refusal = job.refusal(reason.clone(), &self.record);
             self.end_job(run);
-            self.answer(run, Err(Refusal::Stopped(reason.clone())));
+            self.answer(run, Err(refusal));
+        }
+        if attempts::unconfirmed(&self.record).contains(&run) && self.roster.manifests(run).next().is_some() {
+            return Err(Refusal::NotYet("the run is half saved, and is not yet listed".into()));
         }
         let entry = self.known(run)?.clone();
         let epoch = self.record.epoch;

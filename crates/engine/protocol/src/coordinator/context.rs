@@ -17,6 +17,8 @@ pub struct JobContext<'a> {
     pub is_review_due: bool,
     /// Epochs are claimed one at a time, so that agents hear of them in order.
     pub may_claim: bool,
+    /// Whether its agent has already given way to another since it last helped to save a checkpoint.
+    pub has_had_turn: bool,
     /// The memory that the coordinator's agent may use.
     pub budget_bytes: u64,
     /// What the coordinator wants the register to hold.
@@ -46,6 +48,8 @@ pub enum JobEvent {
     Failed,
     /// An epoch has found machines, pieces or room to be lacking.
     Short,
+    /// Another coordinator should try before the run is stopped.
+    Resign,
     /// The epoch was abandoned, and its workers are to stop.
     Dismiss(EpochId),
     /// Each of the rest ends the job.

@@ -1,4 +1,4 @@
-//! Deletes runs. A tombstone goes first into the record, and from there to every disk. The record then keeps only their count.
+//! Deletes runs. A tombstone goes first into the record, and from there to every disk. The record keeps a few, and counts the rest.
 //!
 //! Every machine gets every tombstone, whether or not it holds the run. So any one disk that was there since the deletion
 //! overrules all the old ones that still have the run.
@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstone};
 
-use super::Coordinator;
+use super::{Coordinator, attempts};
 use crate::outbox::Outbox;
 use crate::tombstone_news::{PAGE, TombstoneAnswer, TombstonePage};
 use crate::{Census, Entry, Record, Refusal};
 
-/// While some machine lacks them, the record keeps this many tombstones as one more copy.
-const MOST_KEPT_FOR_THE_ABSENT: usize = 256;
+/// So many tombstones stay there as one more copy, in case the disks that have them are lost together.
+const KEPT_IN_THE_RECORD: usize = 256;
 
 impl Coordinator {
     pub(super) fn tombstone(&self, run: RunId) -> Option<Tombstone> {
@@ -47,6 +47,7 @@ impl Coordinator {
         let run = tombstone.run;
         self.record.delete(tombstone);
         self.end_job(run);
+        attempts::forget(&mut self.record, run);
         self.answer(run, Err(Refusal::Deleted(run)));
         self.repairs.forget(run);
         self.roster.forget(run);
@@ -87,25 +88,18 @@ impl Coordinator {
         TombstoneAnswer { digest, missing: latest.take(PAGE).collect(), next_page: None }
     }
 
-    /// Takes out of the record the tombstones that are on enough disks.
+    /// Makes room in the record, by taking out tombstones that are on enough disks.
     pub(super) fn leave_tombstones_to_disks(&mut self) {
         // A record that counts tombstones is of a version that earlier builds cannot read.
         if !self.roster.has_most_hosts_on_its_build() {
             return;
         }
-        if !self.record.deleted.is_empty() {
-            let has_all = |machine: &&Address| {
-                self.roster
-                    .heartbeat(machine)
-                    .is_some_and(|it| it.tombstones_written == self.tombstones.digest())
-            };
-            let disks = self.roster.known().filter(has_all).count();
-            let may_go =
-                disks == self.roster.known().count() || self.record.deleted.len() > MOST_KEPT_FOR_THE_ABSENT;
-            let is_safe = |it: &Tombstone| it.copies as usize <= disks && self.tombstones.contains(it.run);
-            if may_go && self.record.deleted.values().any(is_safe) {
-                self.record.change().deleted.retain(|_, tombstone| !is_safe(tombstone));
-            }
+        if let Some(excess @ 1..) = self.record.deleted.len().checked_sub(KEPT_IN_THE_RECORD) {
+            let digest = self.tombstones.digest();
+            let disks = self.roster.alive().iter().filter(|(_, it)| it.tombstones_written == digest).count();
+            let written = self.record.deleted.keys().filter_map(|&run| self.tombstones.get(run));
+            let leaving: Vec<_> = written.filter(|it| it.copies as usize <= disks).take(excess).collect();
+            leaving.iter().for_each(|tombstone| _ = self.record.change().deleted.remove(&tombstone.run));
         }
         if self.tombstones_on_disks() > self.record.tombstones_on_disks {
             self.record.change().tombstones_on_disks = self.tombstones_on_disks();

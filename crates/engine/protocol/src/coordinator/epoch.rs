@@ -127,6 +127,11 @@ impl Epoch {
         !matches!(&self.saving, Saving::Publishing(publication) if publication.is_opening())
     }
 
+    pub fn has_sent_a_manifest(&self) -> bool {
+        self.has_opened()
+            || !matches!(&self.saving, Saving::Publishing(publication) if publication.awaits_pieces())
+    }
+
     /// Whether it has lasted long enough for a worker to have timed out.
     pub fn may_have_timed_out(&self, now: Duration) -> bool {
         now >= self.began + self.worker_timeout

@@ -12,7 +12,7 @@ use super::planning::Plan;
 use super::recovery::{Base, Findings, Goal, Launch, Model, Needs, plan_epoch};
 use super::stage::Stage;
 use crate::model_info::ModelInfo;
-use crate::{AgentOutput, Ailment, Entry, Refusal, Standing, Turn, timing};
+use crate::{AgentOutput, Ailment, Entry, Record, Refusal, Standing, Turn, timing};
 
 /// The run stops after this many bursts of failures with no checkpoint between, if they have also used up its patience twice.
 const MOST_FAILURES: u32 = 10;
@@ -63,6 +63,8 @@ impl Intent {
 pub struct Job {
     pub history: HistoryId,
     pub stage: Stage,
+    /// Whether a manifest of the run may have been written, by this job or an earlier one.
+    pub may_be_saved: bool,
     intent: Intent,
     /// Known once a manifest has been read, if not before.
     settings: Option<Settings>,
@@ -109,6 +111,7 @@ impl Job {
         Self {
             history,
             stage: Stage::Waiting { until: now },
+            may_be_saved: !matches!(intent, Intent::Submit { standing: Standing::Current, .. }),
             settings: intent.settings().cloned(),
             model: match &intent {
                 Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
@@ -157,7 +160,9 @@ impl Job {
     }
 
     pub fn advance(&mut self, context: &mut JobContext) {
-        let Err(end) = self.step(context) else { return };
+        let result = self.step(context);
+        self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
+        let Err(end) = result else { return };
         if let Intent::Repair { lost_since, .. } = self.intent {
             return self.fail_to_repair(end, lost_since, context);
         }
@@ -199,8 +204,8 @@ impl Job {
                 let goal = match self.intent {
                     Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
                     Intent::Resume { recompute: true, .. } => Goal::Recompute,
-                    // A queued run keeps the checkpoint that it would go on from.
-                    Intent::Repair { .. } if !entry.is_some_and(Entry::is_queued) => Goal::Repair,
+                    // A run that is queued, or is about to be, keeps the checkpoint that it would go on from.
+                    Intent::Repair { .. } if !entry.is_none_or(Entry::is_queued) => Goal::Repair,
                     _ => Goal::GoOn,
                 };
                 let base = findings.choose_base(goal, entry, context.roster)?;
@@ -314,19 +319,29 @@ impl Job {
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), why);
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
         let deadline = lost_since.unwrap_or(context.now) + self.patience();
-        let (entry, reason) = match (context.record.entry(self.run()), end) {
-            (Some(entry), EpochEnd::Shortage(reason))
+        let reason = match end {
+            EpochEnd::Shortage(reason)
                 if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
             {
-                (entry, reason)
+                reason
             }
-            (_, end) => return context.events.push(JobEvent::RepairFailed(end)),
+            end => return context.events.push(JobEvent::RepairFailed(end)),
         };
-        if !matches!(entry.outcome, Outcome::Stopped { .. }) {
+        let entry = context.record.entry(self.run());
+        if let Some(entry) = entry.filter(|entry| !matches!(entry.outcome, Outcome::Stopped { .. })) {
             context.outbox.push(AgentOutput::Stopping { run: self.run(), reason: reason.clone() });
             context.events.push(JobEvent::Enter(entry.after_stopping(reason.clone(), context.record.epoch)));
         }
         context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
+    }
+
+    /// For the commands that wait for a job which ends early.
+    pub fn refusal(&self, reason: StopReason, record: &Record) -> Refusal {
+        if self.may_be_saved && record.entry(self.run()).is_none() {
+            Refusal::Unconfirmed(reason)
+        } else {
+            Refusal::Stopped(reason)
+        }
     }
 
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {
@@ -343,7 +358,7 @@ impl Job {
             StopReason::BadScenario(problem) if matches!(self.intent, Intent::Submit { .. }) => {
                 Refusal::BadInput(problem)
             }
-            reason => Refusal::Stopped(reason),
+            reason => self.refusal(reason, context.record),
         }));
     }
 }

@@ -83,6 +83,8 @@ pub(crate) struct Coordinator {
     abdicating_until: Option<Duration>,
     /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
     is_short: bool,
+    /// Whether a job has asked that it give up its office.
+    pub is_resigning: bool,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
     /// Since its load was last noted.
@@ -117,6 +119,7 @@ impl Coordinator {
             answers: Vec::new(),
             abdicating_until: None,
             is_short: false,
+            is_resigning: false,
             is_review_due: true,
             messages: 0,
         };
@@ -209,8 +212,8 @@ impl Coordinator {
         }
     }
 
-    pub fn note_other_build(&mut self, now: Duration, peer: &Address) {
-        self.roster.other_builds.insert(peer.clone(), now);
+    pub fn note_other_build(&mut self, peer: &Address) {
+        self.roster.hear_other_build(peer);
     }
 
     pub fn link_broke(&mut self, peer: &Address) {
@@ -238,7 +241,7 @@ impl Coordinator {
         self.face_challenge(now, recorded, has_had_turn);
         let mut next = self.jobs.keys().next().copied();
         while let Some(run) = next {
-            self.advance_job(now, run, is_review_due, recorded, outbox);
+            self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
             next = self.jobs.range((Excluded(run), Unbounded)).next().map(|(&run, _)| run);
         }
         self.spread_recorded_deletions(now, recorded, outbox);
@@ -309,7 +312,7 @@ impl Coordinator {
         let mut changed = self.roster.take_changed_runs();
         changed.retain(|&run| self.tombstone(run).is_none());
         self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
-        for run in census::take(now, &mut self.record, &self.roster, changed) {
+        for run in census::take(now, &mut self.record, &mut self.roster, changed) {
             // The job was begun on what the record said before.
             self.end_job(run);
             self.answer(run, Err(Refusal::NotCoordinator));
@@ -343,9 +346,12 @@ impl Coordinator {
     fn end_job(&mut self, run: RunId) -> Option<Job> {
         let job = self.jobs.remove(&run);
         self.repairs.is_look_due = true;
-        if job.as_ref().is_some_and(|job| !job.is_repair()) {
+        if let Some(job) = job.as_ref().filter(|job| !job.is_repair()) {
             self.queue.end(run);
             attempts::forget(&mut self.record, run);
+            if job.may_be_saved && self.record.entry(run).is_none() {
+                attempts::note(&mut self.record, run);
+            }
             self.is_review_due = true;
             let ended = self
                 .telemetry
@@ -369,6 +375,7 @@ impl Coordinator {
         now: Duration,
         run: RunId,
         is_review_due: bool,
+        has_had_turn: bool,
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
@@ -377,6 +384,7 @@ impl Coordinator {
         let mut context = JobContext {
             now,
             is_review_due,
+            has_had_turn,
             budget_bytes: self.budget_bytes,
             may_claim: self.abdicating_until.is_none() && record.epoch == recorded.epoch,
             record,
@@ -408,6 +416,7 @@ impl Coordinator {
                 self.record.enter(Entry { turn, ..entry });
             }
             JobEvent::Short => self.is_short = true,
+            JobEvent::Resign => self.is_resigning = true,
             JobEvent::Opened => {
                 self.is_short = false;
                 self.answer(run, Ok(()));
@@ -421,6 +430,7 @@ impl Coordinator {
             JobEvent::Done => _ = self.end_job(run),
             JobEvent::Repaired => {
                 self.is_short = false;
+                attempts::forget(&mut self.record, run);
                 self.end_job(run);
                 self.answer(run, Ok(()));
                 self.repairs.note_end(now, run, None);

@@ -120,6 +120,10 @@ impl Publication {
         self.manifest.id.sequence == 0
     }
 
+    pub fn awaits_pieces(&self) -> bool {
+        matches!(self.step, Step::Pieces(_))
+    }
+
     pub fn awaits_members(&self) -> bool {
         !matches!(self.step, Step::Record)
     }

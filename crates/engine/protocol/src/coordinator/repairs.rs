@@ -2,6 +2,7 @@
 //!
 //! It works only from what the machines now say that they hold. So a new coordinator, or a machine that keeps coming
 //! and going, sets nothing back. A repair is an epoch with no workers, whose opening manifest names the new holders.
+//! It also completes a submission that was left half saved.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tidewarp_checkpoint::{HistoryId, Outcome, RunId};
 use super::context::EpochEnd;
 use super::job::{Intent, Job};
 use super::roster::Roster;
+use super::{attempts, census};
 use crate::copysets::Rule;
 use crate::timing::{REPAIR_GAP, REST_WHILE_SHORT};
 use crate::{Entry, HeldManifest, Record};
@@ -75,7 +77,9 @@ impl Repairs {
         }
         self.next_look = now + REPAIR_GAP;
         let (mut old, mut due) = (std::mem::take(&mut self.cases), Vec::new());
-        for entry in record.runs.iter().filter(|entry| !has_job(entry.run())) {
+        let unconfirmed = attempts::unconfirmed(record).into_iter();
+        let unconfirmed: Vec<_> = unconfirmed.filter_map(|run| census::unsaved_entry(run, roster)).collect();
+        for entry in record.runs.iter().chain(&unconfirmed).filter(|entry| !has_job(entry.run())) {
             let Some(Breach { is_slight, copies, facts }) = find_breach(entry, record, roster) else {
                 continue;
             };

@@ -13,8 +13,10 @@ use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, RunHold
 
 pub struct Roster {
     pub build: u64,
-    /// Machines that ran another build when they were last heard, and when that was.
-    pub other_builds: BTreeMap<Address, Duration>,
+    /// Machines that ran another build when they were last heard.
+    other_builds: BTreeSet<Address>,
+    /// The machines that it has learnt of since the census last asked: from their own word, or from another's disk.
+    mentioned: BTreeSet<Address>,
     hosts: Vec<Address>,
     /// The machines that have been heard from and are not among the hosts.
     guests: BTreeSet<Address>,
@@ -67,7 +69,8 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
-            other_builds: BTreeMap::new(),
+            other_builds: BTreeSet::new(),
+            mentioned: BTreeSet::new(),
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
             predecessor,
@@ -98,6 +101,7 @@ impl Roster {
         let old = self.machines.remove(from);
         if old.is_none() {
             self.last_arrival = now;
+            self.mentioned.insert(from.clone());
             self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
         }
         let mut restarts = old.as_ref().map_or([None; 2], |old| old.restarts);
@@ -122,6 +126,7 @@ impl Roster {
             same.map(|old| (old.holdings, old.holdings_version)).unwrap_or_default();
         if let Some(update) = update.filter(|update| update.since <= holdings_version) {
             holdings_version = update.version;
+            self.mentioned.extend(update.members);
             for (run, new) in update.runs {
                 self.changed_runs.insert(run);
                 holdings.insert(run, new);
@@ -139,6 +144,12 @@ impl Roster {
                 holdings_version,
             },
         );
+    }
+
+    pub fn hear_other_build(&mut self, from: &Address) {
+        if self.other_builds.insert(from.clone()) {
+            self.mentioned.insert(from.clone());
+        }
     }
 
     /// These machines had all answered a poll by this time.
@@ -296,7 +307,7 @@ impl Roster {
     pub fn absent(&self) -> Absent {
         let describe = |address: &Address| match self.machines.get(address).filter(|machine| machine.is_alive)
         {
-            None if self.other_builds.contains_key(address) => {
+            None if self.other_builds.contains(address) => {
                 Some(format!("{address} (a different build)").into())
             }
             None => Some(address.clone()),
@@ -341,7 +352,7 @@ impl Roster {
 
     /// As far as greetings have shown.
     pub fn has_most_hosts_on_its_build(&self) -> bool {
-        2 * self.other_builds.keys().filter(|it| self.hosts.contains(it)).count() < self.hosts.len()
+        2 * self.other_builds.iter().filter(|it| self.hosts.contains(it)).count() < self.hosts.len()
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {
@@ -353,14 +364,11 @@ impl Roster {
         self.machines.get(machine).is_some_and(|machine| machine.is_alive && machine.holdings_version > 0)
     }
 
-    /// Those that have yet to say what they hold: of the `awaited`, and of the guests that cannot, being on another build.
-    /// Only a host can be declared dead, so a guest is waited for only while it keeps greeting.
-    pub fn unheard(&self, now: Duration, awaited: &[Address]) -> Vec<Address> {
-        let guests = self.other_builds.keys().filter(|it| !self.hosts.contains(it) && !awaited.contains(it));
-        let is_present =
-            |guest| now < *self.other_builds.get(guest).unwrap_or(&self.last_arrival) + timing::LONG_GRACE;
-        let silent = awaited.iter().chain(guests).filter(|it| !self.has_holdings_of(it));
-        silent.filter(|&it| self.hosts.contains(it) || is_present(it)).cloned().collect()
+    /// Those that have yet to say what they hold: of the `awaited`, and of the guests that have been mentioned since.
+    pub fn take_unheard(&mut self, awaited: &[Address]) -> Vec<Address> {
+        let mut guests = std::mem::take(&mut self.mentioned);
+        guests.retain(|it| !self.hosts.contains(it) && !awaited.contains(it));
+        awaited.iter().chain(&guests).filter(|it| !self.has_holdings_of(it)).cloned().collect()
     }
 
     /// The machine's incarnation, and the version of its holdings.

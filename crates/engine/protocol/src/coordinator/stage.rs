@@ -63,9 +63,15 @@ impl Stage {
     /// needs a user to undo it, so it is put off while a successor or another try may find more than this one did.
     pub fn bears_shortage(&self, deadline: Duration, context: &mut JobContext) -> bool {
         context.events.push(JobEvent::Short);
-        let has_left_out =
-            matches!(self, Self::Recovering(recovery) if recovery.has_left_out(context.roster));
-        let extension = if has_left_out { timing::FURTHER_TRIES } else { Duration::ZERO };
+        let left_out =
+            if let Self::Recovering(recovery) = self { recovery.left_out(context.roster) } else { 0 };
+        // If it cannot enrol half of those that it hears, the fault is likely its own, though nobody challenges it.
+        let has_failed_most = left_out > 0 && 2 * left_out >= context.roster.alive().len();
+        if context.now >= deadline && has_failed_most && !context.has_had_turn {
+            context.events.push(JobEvent::Resign);
+            return true;
+        }
+        let extension = if left_out > 0 { timing::FURTHER_TRIES } else { Duration::ZERO };
         context.now < deadline + extension || context.roster.is_contested(context.now)
     }
 

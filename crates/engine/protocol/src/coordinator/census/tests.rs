@@ -23,7 +23,10 @@ fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
     };
     let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
     let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
-    (heartbeat, HoldingsUpdate { since: 0, version: 1, runs, tombstones: Default::default() })
+    (
+        heartbeat,
+        HoldingsUpdate { since: 0, version: 1, runs, members: Vec::new(), tombstones: Default::default() },
+    )
 }
 
 /// Takes the census after the first few hosts have each told of one manifest.
@@ -34,7 +37,7 @@ fn census(mut record: Record, disks: &[Manifest]) -> Record {
         roster.hear(Duration::ZERO, &host.into(), heartbeat, Some(holdings));
     }
     let runs = roster.take_changed_runs();
-    take(Duration::from_secs(60), &mut record, &roster, runs);
+    take(Duration::from_secs(60), &mut record, &mut roster, runs);
     record
 }
 
@@ -112,19 +115,23 @@ fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
 }
 
 #[test]
-fn a_guest_on_another_build_is_unheard_for_as_long_as_it_greets() {
-    let mut roster = Roster::new(Duration::ZERO, &config(), None);
-    roster.other_builds.insert("guest".into(), Duration::from_secs(59));
-    let mut record = Record::new(NEW);
-    for (seconds, unheard) in
-        [(60, &["a", "b", "c", "guest"][..]), (61, &["a", "b", "c", "guest"]), (90, &HOSTS)]
-    {
-        take(Duration::from_secs(seconds), &mut record, &roster, BTreeSet::new());
+fn a_guest_that_greets_or_that_a_disk_names_is_unheard_until_it_speaks() {
+    let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
+    let (heartbeat, holdings) = news_of(&manifest(2, 50));
+    let naming = HoldingsUpdate { members: vec!["a".into(), "named".into()], ..holdings.clone() };
+    roster.hear_other_build(&"greeting".into());
+    roster.hear(Duration::ZERO, &"a".into(), heartbeat.clone(), Some(naming));
+    let mut check = |roster: &mut Roster, seconds, unheard: &[&str]| {
+        take(Duration::from_secs(seconds), &mut record, roster, BTreeSet::new());
         assert_eq!(
             record.census,
             Census::Incomplete { unheard: unheard.iter().map(|&it| it.into()).collect() }
         );
-    }
+    };
+    check(&mut roster, 60, &["b", "c", "greeting", "named"]);
+    check(&mut roster, 90, &["b", "c", "greeting", "named"]);
+    roster.hear(Duration::from_secs(91), &"named".into(), heartbeat, Some(holdings));
+    check(&mut roster, 91, &["b", "c", "greeting"]);
 }
 
 #[test]

@@ -126,9 +126,10 @@ fn a_hundred_thousand_deletions_leave_a_small_record_and_overrule_an_old_disk() 
 #[test]
 fn a_record_that_outlives_every_tombstone_in_reach_names_the_hosts_that_may_have_them() {
     let mut cluster = Cluster::default();
-    cluster.add_runs([HISTORY.run].into_iter(), 3);
-    cluster.delete([HISTORY.run].into_iter());
+    cluster.add_runs((0..1000).map(RunId), 3);
+    cluster.delete((0..1000).map(RunId));
     cluster.wait(timing::LONG_GRACE);
+    assert!(!cluster.record().deleted.contains_key(&HISTORY.run));
     (0..2).for_each(|at| cluster.put_back_old_disk(at, &manifest(1, FINAL)));
     cluster.restart(2);
     cluster.wait(2 * timing::LONG_GRACE);

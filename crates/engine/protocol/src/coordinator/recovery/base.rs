@@ -77,6 +77,10 @@ pub fn choose(
     let has_scenario = manifests.iter().any(|manifest| is_held(&manifest.scenario.id));
     let mut standing = match goal {
         Goal::Begin(standing) => standing,
+        // A submission that was never confirmed has only its first manifest, which shows the standing that it was given.
+        _ if entry.is_none() && manifests.iter().all(|it| it.published_gvt() == Some(it.spec.start)) => {
+            Standing::Current
+        }
         _ => entry.map_or(Standing::CatchingUp, |entry| entry.standing),
     };
     let may_go_on_from = |best: &Manifest| best.gvt >= choices.published || standing == Standing::Recomputing;

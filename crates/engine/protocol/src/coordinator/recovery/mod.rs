@@ -82,11 +82,11 @@ impl Recovery {
         }
     }
 
-    /// Whether what it has found omits a machine that is alive.
-    pub fn has_left_out(&self, roster: &Roster) -> bool {
-        let Step::Fetching { findings, .. } = &self.step else { return false };
+    /// How many of the machines that are alive are not among those that it has found.
+    pub fn left_out(&self, roster: &Roster) -> usize {
+        let Step::Fetching { findings, .. } = &self.step else { return 0 };
         let enrolled: BTreeSet<_> = findings.machines.iter().map(|machine| &machine.address).collect();
-        roster.alive().iter().any(|(machine, _)| !enrolled.contains(machine))
+        roster.alive().iter().filter(|(machine, _)| !enrolled.contains(machine)).count()
     }
 
     /// Gives what it has found, once that is everything, and again at each call.

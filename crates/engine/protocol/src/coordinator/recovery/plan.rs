@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Manifest, Outcome, PieceId, PieceKind, Settings, Statistics, StopReason,
+    Address, CheckpointId, EpochId, Manifest, Outcome, PieceId, PieceKind, Settings, Statistics, StopReason,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, TileGeometry, WorkerId};
@@ -17,7 +17,7 @@ use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
 use crate::message::DiskFault;
 use crate::model_info::ModelInfo;
 use crate::tree::Tree;
-use crate::{Source, Standing, Turn, Work, copysets};
+use crate::{Record, Source, Standing, Turn, Work, copysets};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
@@ -88,10 +88,7 @@ pub fn plan_epoch(
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
     (manifest.outcome, manifest.cancellation) = (base.outcome, base.cancellation);
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
-    // A decision made under this record is dated afresh, so that it outranks any from before that the machines know of.
-    let decided_in = context.record.entry(findings.history.run).map(|entry| entry.decided_in);
-    let inherited = decided_in.filter(|epoch| !base.is_commanded && epoch.lineage != findings.epoch.lineage);
-    manifest.decided_in = inherited.unwrap_or(findings.epoch);
+    manifest.decided_in = date_of_decision(&manifest, base.is_commanded, findings, context.record);
     if let Some(launch) = &launch {
         let (old, new) = (&manifest.settings, &launch.settings);
         if (old.workers, old.machines) != (new.workers, new.machines) {
@@ -140,6 +137,25 @@ pub fn plan_epoch(
         holders: findings.holders.clone(),
         scenario_piece,
     })
+}
+
+/// A decision made under this record is dated afresh, so that it outranks any from before that the machines know of. A
+/// submission that nothing has followed keeps its date, so that any stop outranks it, even under a record with lower numbers.
+fn date_of_decision(
+    manifest: &Manifest,
+    is_commanded: bool,
+    findings: &Findings,
+    record: &Record,
+) -> EpochId {
+    let is_only_submitted = manifest.decision() == Outcome::Running
+        && findings.manifests.iter().all(|other| other.decided_in == manifest.submitted_in);
+    match record.entry(manifest.run()).map(|entry| entry.decided_in) {
+        None if is_only_submitted => manifest.submitted_in,
+        Some(_) if is_commanded => findings.epoch,
+        Some(epoch) if is_only_submitted && epoch == manifest.submitted_in => epoch,
+        Some(epoch) if epoch.lineage != findings.epoch.lineage => epoch,
+        _ => findings.epoch,
+    }
 }
 
 /// The manifest of the model's start, and the scenario's bytes unless they are on the disks already.
