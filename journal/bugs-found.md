@@ -338,6 +338,11 @@ them as it does for hosts, until they are heard or declared dead. That replaced 
 We did not take the names from every manifest, since a finished run goes on naming a guest that left months ago, and every power cut would then need an operator. Names are also
 ignored on a disk whose own machine has changed its address, as under Slurm. A guest that no disk in reach has heard of cannot be waited for by any rule.
 
+## One host on another build
+
+In seed 50,042,509 (`last-host-has-another-build`) two of three hosts were destroyed, and the third was restarted on another build. Two guests had all that the run needed. But
+their build had no host, so they stood aside, and the host stopped the run for too few machines. A guest now counts itself, as it does in a challenge, and so ties with one host.
+
 ## A port that had changed hands
 
 Once, among many tests at the same time, a local `resume` ended with "the token is missing or wrong". The client asks only its own agents.

@@ -142,4 +142,5 @@ These have not yet had a second reader.
 | Its checks of deletion | They read the file of tombstones, where they looked for an empty file by name. A tombstone that a disk has lost counts for as long as before. No task may drop one. `awaits_destroyed_host` also asks the disks, since the record may no longer list a deletion |
 | `a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision` | One row demanded the bug: that a finish on one disk overrule a later cancel. It now demands the cancel, and there are two more rows |
 | `a_guest_on_another_build_is_unheard_for_as_long_as_it_greets` | Its successor demands that the guest stay unheard after it has stopped greeting |
+| `lost-run-is-submitted-again-in-vain` | Its path ends in a finished run, where it ended with nothing left, since a half-saved submission is now completed |
 | The planted bug `hide-an-unwritten-tombstone` | The list that it emptied is gone. Its case is still kept, and `count-an-unwritten-tombstone` plants the opposite mistake |

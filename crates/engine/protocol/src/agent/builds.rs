@@ -50,7 +50,8 @@ impl Builds {
         for &build in self.hosts.iter().filter_map(|host| self.heard.get(host)) {
             *hosts_of.entry(build).or_default() += 1;
         }
-        let own = hosts_of.remove(&self.own).unwrap_or(0);
+        // A guest counts itself, so that one host which can do nothing alone does not shut out all the guests.
+        let own = hosts_of.remove(&self.own).unwrap_or(1);
         let rival = hosts_of.into_values().max().unwrap_or(0);
         if rival > own && !self.is_outnumbered {
             tracing::warn!(

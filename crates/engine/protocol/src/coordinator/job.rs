@@ -227,9 +227,9 @@ impl Job {
                 } else {
                     None
                 };
-                let is_commanded = self.intent != Intent::Continue && !is_repair;
+                let is_resumed = matches!(self.intent, Intent::Resume { .. });
                 let base =
-                    Base { is_commanded, cancellation: self.intent.cancellation(entry, findings), ..base };
+                    Base { is_resumed, cancellation: self.intent.cancellation(entry, findings), ..base };
                 self.machines_tried = findings.working();
                 let plan = plan_epoch(findings, base, launch, context)?;
                 context.events.extend(plan.started());

@@ -31,8 +31,8 @@ pub struct Base {
     pub ahead: Option<Arc<Manifest>>,
     pub outcome: Outcome,
     pub standing: Standing,
-    /// Whether a client has just asked for the run to go.
-    pub is_commanded: bool,
+    /// Whether a client has just asked for the run to go on.
+    pub is_resumed: bool,
     /// See [`Manifest::cancellation`].
     pub cancellation: Option<String>,
 }
@@ -104,7 +104,7 @@ pub fn choose(
         ahead: ahead.cloned(),
         outcome,
         standing,
-        is_commanded: false,
+        is_resumed: false,
         cancellation: None,
     })
 }

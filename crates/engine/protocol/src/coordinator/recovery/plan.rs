@@ -88,7 +88,7 @@ pub fn plan_epoch(
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
     (manifest.outcome, manifest.cancellation) = (base.outcome, base.cancellation);
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
-    manifest.decided_in = date_of_decision(&manifest, base.is_commanded, findings, context.record);
+    manifest.decided_in = date_of_decision(&manifest, base.is_resumed, findings, context.record);
     if let Some(launch) = &launch {
         let (old, new) = (&manifest.settings, &launch.settings);
         if (old.workers, old.machines) != (new.workers, new.machines) {
@@ -141,17 +141,12 @@ pub fn plan_epoch(
 
 /// A decision made under this record is dated afresh, so that it outranks any from before that the machines know of. A
 /// submission that nothing has followed keeps its date, so that any stop outranks it, even under a record with lower numbers.
-fn date_of_decision(
-    manifest: &Manifest,
-    is_commanded: bool,
-    findings: &Findings,
-    record: &Record,
-) -> EpochId {
+fn date_of_decision(manifest: &Manifest, is_resumed: bool, findings: &Findings, record: &Record) -> EpochId {
     let is_only_submitted = manifest.decision() == Outcome::Running
         && findings.manifests.iter().all(|other| other.decided_in == manifest.submitted_in);
     match record.entry(manifest.run()).map(|entry| entry.decided_in) {
         None if is_only_submitted => manifest.submitted_in,
-        Some(_) if is_commanded => findings.epoch,
+        Some(_) if is_resumed => findings.epoch,
         Some(epoch) if is_only_submitted && epoch == manifest.submitted_in => epoch,
         Some(epoch) if epoch.lineage != findings.epoch.lineage => epoch,
         _ => findings.epoch,
