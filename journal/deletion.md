@@ -69,6 +69,7 @@ There is no rule that deletes runs by age. A study deletes its own earlier itera
 
 ## A full disk
 
-A submission used to wait out its patience and then blame "too few machines". It is now refused at once if enough machines answer
-but too few of their disks take writes, and the reason names them. A disk counts as full only once it has refused a write, so a
+A submission used to wait out its patience and then blame "too few machines". It is now refused at once if every machine answers
+but too few of their disks take writes, and the reason names them. At first it sufficed that enough answered, and in seed 51,006,720 a cut of a quarter
+of a second had a run refused (`full-disk-beside-a-brief-cut`). A disk counts as full only once it has refused a write, so a
 run that is accepted can still fill it. After a deletion, a full disk is tried again at once.

@@ -296,8 +296,10 @@ impl Job {
                 Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
             }
             // Nothing is lost by refusing a new run, and its client need not wait for disks that only the user can free.
+            // But a machine that is absent may bring the room.
             EpochEnd::Shortage(reason @ StopReason::DisksFull { .. })
-                if context.record.entry(self.history.run).is_none() =>
+                if context.record.entry(self.history.run).is_none()
+                    && self.stage.has_found_all(context.roster) =>
             {
                 Err(reason)
             }

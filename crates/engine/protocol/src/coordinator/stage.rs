@@ -8,6 +8,7 @@ use super::context::{JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::members::Members;
 use super::recovery::{Needs, Recovery};
+use super::roster::Roster;
 use crate::{ToCoordinator, timing};
 
 #[expect(clippy::large_enum_variant, reason = "there are only a few")]
@@ -59,12 +60,19 @@ impl Stage {
         }
     }
 
+    pub fn has_found_all(&self, roster: &Roster) -> bool {
+        self.left_out(roster) == 0 && roster.alive().len() == roster.known().count()
+    }
+
+    fn left_out(&self, roster: &Roster) -> usize {
+        if let Self::Recovering(recovery) = self { recovery.left_out(roster) } else { 0 }
+    }
+
     /// Whether to go on waiting for what this stage has found lacking, when the run's patience ends at `deadline`. A stop
     /// needs a user to undo it, so it is put off while a successor or another try may find more than this one did.
     pub fn bears_shortage(&self, deadline: Duration, context: &mut JobContext) -> bool {
         context.events.push(JobEvent::Short);
-        let left_out =
-            if let Self::Recovering(recovery) = self { recovery.left_out(context.roster) } else { 0 };
+        let left_out = self.left_out(context.roster);
         // If it cannot enrol half of those that it hears, the fault is likely its own, though nobody challenges it.
         let has_failed_most = left_out > 0 && 2 * left_out >= context.roster.alive().len();
         if context.now >= deadline && has_failed_most && !context.has_had_turn {
