@@ -33,7 +33,7 @@ and that a run with few LPs and a very distant end counts as small.
 
 ## Side by side, or overlapping
 
-Both are settings of a run, so that they can be compared without restarting a cluster. `--runs-at-once K` overlaps K runs on all
+At first the user had to choose, and the default was two runs overlapping. Both are settings of a run, so that they can be compared without restarting a cluster. `--runs-at-once K` overlaps K runs on all
 the machines. Adding `--machines M` gives each its own.
 
 A run on fewer machines still has all of them as members, and the others have no workers. We considered leaving them out of the
@@ -41,7 +41,7 @@ epoch. A machine that comes back with a later checkpoint would then need a rule 
 replace a lost one. As it is, the idle members help to make the parts, and the price is that they carry every run's polls and
 that the loss of any machine interrupts every run.
 
-`benchmarks/cluster/nights.py` measures both against one night after another, and checks that every seed gives the same digests
+`benchmarks/cluster/nights.py` measures each way against one night after another, and checks that every seed gives the same digests
 in each way.
 
 ## What the simulator checks
@@ -55,3 +55,38 @@ ends too. Before, a seed was over as soon as the watched run was.
 Four nights with different seeds, two at a time on all machines, gave 358 nights an hour. That is 0.91x what one after another gave on
 400 workers, with the same digests. It is one short trial, before the later work on the kernel. Side by side on fewer machines has not
 been run, but a night on 50 machines takes 13.5 s against 9.2 s on 100, which would be 1.36x.
+
+## The queue shares out the machines
+
+On 100 two-core machines, with no balancer, twenty nights gave these figures.
+
+| way | nights an hour |
+|---|---|
+| One at a time | 392 |
+| Two overlapping on all the machines, which was the default | 416 |
+| Four apart, on 25 machines each | 453 |
+| Ten apart, on 10 machines each | 504 |
+
+A run on fewer machines has fewer borders, and fewer neighbours to wait for. So the best way needed two options and a division, and was
+the worst for a night that came alone. Now a run that gives no options gets an allotment, by a rule in `queue/mod.rs` that has no clock.
+
+- **A lone run takes everything.** The first of twenty is alone when it comes, so it takes all the machines for about 9 s, and the rest
+  queue meanwhile. To wait and see whether more are coming would slow every run of a study, each of which comes alone. The price is that a
+  second run waits for a long first one, where before it overlapped.
+- **Waves are equal.** Nineteen go as ten and nine, and eleven as six and five. The runs that are going count as part of the wave. Without
+  that, the third of nineteen would see 17 runs and room for 8, and take a sixth of what is left.
+- **A wave waits for the end of the last.** Ten runs do not end at one moment. If each of the next nine took the ten machines that had just
+  come free, a tenth of the cluster would stay idle. By the table, twenty nights would then take about 152 s, where an even division takes
+  about 146 s. So the machines of runs in the last quarter of their virtual time count as free, and are waited for. We considered
+  letting runs grow when machines come free, but each step costs a recovery, and at the end of a wave there would be one for every run that ends.
+- **The least allotment** is a tenth of the cluster, since nothing smaller was measured. It is also two machines, and a core for every 131,072
+  LPs, which for the main job is 16 workers. That is only a guess at the state's size, so a run that finds no room has its allotment doubled.
+- **An allotment is a number, and not a list.** Each epoch takes that many of the least busy machines, so a lost machine needs no rule. The
+  number is in the manifest, where a new coordinator finds it. Until it has, it starts no other run of that class.
+
+The record's layout is unchanged: a limit of 0 stands for none. A run with `--workers` or `--machines` has said how large it is, so it gets no
+allotment and overlaps with one other, as before. A limit now also holds against later runs, where before `--runs-at-once 1` only kept its own run waiting.
+
+In a sixth of the simulator's seeds the watched run waits behind others that leave it to the queue. The checker demands that a lone run has
+every sound machine, and that an allotment does not shrink from one epoch to the next. Two may overlap only after a fault or a lack of
+memory, and then only if no sound machine was unused. A run may stop for lack of room only if all the machines together would lack it.

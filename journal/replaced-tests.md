@@ -144,3 +144,15 @@ These have not yet had a second reader.
 | `a_guest_on_another_build_is_unheard_for_as_long_as_it_greets` | Its successor demands that the guest stay unheard after it has stopped greeting |
 | `lost-run-is-submitted-again-in-vain` | Its path ends in a finished run, where it ended with nothing left, since a half-saved submission is now completed |
 | The planted bug `hide-an-unwritten-tombstone` | The list that it emptied is gone. Its case is still kept, and `count-an-unwritten-tombstone` plants the opposite mistake |
+
+## The queue's new default
+
+These came with [allotments](queue.md#the-queue-shares-out-the-machines), and **have not had their second reading yet**.
+
+| test | change |
+|---|---|
+| The kept cases that named no `runs_at_once`, the simulator's plain plans, `harm_an_earlier_run` in the black-box check, and `a_deletion_reaches_a_machine_that_was_away_until_after_etcd_was_lost` | They relied on the old default of two runs at once, and now ask for it. Their workloads are the same |
+| The simulator's drawn plans | A third of the seeds now set no limit, and about half of those have more machines and more runs. The rest draw what they drew |
+| The simulator's count of started runs | It is as before where there is a limit. Where there is none, it allows a run for every two machines, or two runs |
+| The simulator's excuse for a queued run that saves nothing | It is as before where there is a limit. Where there is none, it holds while too few sound machines are free, or another run is in its last quarter or has had no epoch under a living coordinator |
+| The simulator's judgement of "no room" | Stricter for a run with an allotment, whose idle members now count with all their cores |

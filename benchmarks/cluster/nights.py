@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Submits many nights of the main job at once, each with its own seed, and reports nights an hour under each way of sharing.
 
-    benchmarks/cluster/nights.py --cluster https://alpha:7400 --credentials DIR --machines 100 serial overlap-2 apart-2
+    benchmarks/cluster/nights.py --cluster https://alpha:7400 --credentials DIR --machines 100 serial default apart-10
 
-`serial` runs one night at a time. `overlap-K` runs K at once, each on all the machines, and `apart-K` gives each of the K
-its own share of the machines. A night has a worker for each core, or as many as follow the name, as in `serial=600`.
-Every way must give each
-seed the same digests, and the scenario's own seed the pinned ones.
+`default` gives no options, and so leaves it to the queue. `serial` runs one night at a time. `overlap-K` runs K at once,
+each on all the machines, and `apart-K` splits the machines K ways by hand. A night has a worker for each core, or as many
+as follow the name, as in `serial=600`. Every way must give each seed the same digests, and the scenario's own seed the
+pinned ones.
 
 The time is from the first submission until the last night is saved on the cluster. The tables are not copied, since one
 client's link would then be what is measured. Each night is deleted afterwards.
@@ -30,7 +30,7 @@ PINNED = "38ff4c2c0e93688d/c309b3557841ad94"
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("ways", nargs="+", help="serial, overlap-K or apart-K; or WAY=WORKERS for each night")
+    parser.add_argument("ways", nargs="+", help="default, serial, overlap-K or apart-K; or WAY=WORKERS for each night")
     parser.add_argument("--cluster", required=True)
     parser.add_argument("--credentials", type=Path, required=True)
     parser.add_argument("--machines", type=int, required=True, help="how many the cluster has")
@@ -59,6 +59,8 @@ class Cluster:
 
 
 def settings_of(way, machines):
+    if way == "default":
+        return {}
     name, _, workers = way.partition("=")
     kind, _, count = name.partition("-")
     settings = {"runs_at_once": int(count or 1), "workers": int(workers) if workers else None}
@@ -76,10 +78,14 @@ def measure(cluster, options, way, seeds):
         scenario = {"file": options.scenario.name, "model": tomllib.loads(text)["model"], "text": text, "files": {}}
         scenario["overrides"] = [*options.set, f"seed={seed}"]
         cluster.ask("PUT", path, {"scenario": scenario, "settings": settings_of(way, options.machines)})
-    while any(run["state"] in ["queued", "running"] for run in cluster.ask("GET", "/runs") if f"/runs/{run['run']}" in paths):
+    ended = {}
+    while len(ended) < len(paths):
         time.sleep(0.1)
-    seconds = time.monotonic() - began
-    nights = [cluster.ask("GET", path) for path in paths]
+        for run in cluster.ask("GET", "/runs"):
+            if f"/runs/{run['run']}" in paths and run["state"] not in ["queued", "running"]:
+                ended.setdefault(f"/runs/{run['run']}", time.monotonic() - began)
+    seconds = max(ended.values())
+    nights = [cluster.ask("GET", path) | {"ended_s": ended[path]} for path in paths]
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda path: cluster.ask("DELETE", path), paths))
     return seconds, nights
@@ -101,7 +107,8 @@ def main():
             digests = f"{night['digest']}/{night['event_digest']}"
             is_right = night["state"] == "finished" and expected.setdefault(seed, digests) == digests
             wrong |= not is_right
-            print(f"    seed {seed} {digests} {night['state']} {night['reason'] or ''}{'' if is_right else ' WRONG'}", flush=True)
+            ending = f"{night['state']} at {night['ended_s']:.1f} s {night['reason'] or ''}"
+            print(f"    seed {seed} {digests} {ending}{'' if is_right else ' WRONG'}", flush=True)
         # The disks are still freeing the last way's space.
         time.sleep(2)
     sys.exit(wrong)

@@ -173,7 +173,7 @@ def harm_an_earlier_run(trial):
     trial.finish_run()
     earlier = trial.run
     trial.start_run()
-    endless = small_runs.start_endless(trial)
+    endless = small_runs.start_endless(trial, runs_at_once=2)
     trial.run.advance()
     with trial.cluster.down(*trial.cluster.machines):
         trial.cluster.machines[0].wipe()

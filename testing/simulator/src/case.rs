@@ -20,6 +20,8 @@ pub struct Case {
     pub path: Vec<Mark>,
     faults: Vec<AimedFault>,
     earlier_runs: u64,
+    #[serde(default)]
+    runs_ahead: u64,
     zones: usize,
     cluster: Cluster,
     settings: Settings,
@@ -57,7 +59,8 @@ impl Case {
     pub fn capture(seed: u64) -> Self {
         let mut recorder = Recorder(Vec::new());
         catch_unwind(AssertUnwindSafe(|| simulate(Plan::draw(seed), &mut recorder, false))).ok();
-        let Plan { subject, settings, cluster, faults, earlier_runs, zones, .. } = Plan::draw(seed);
+        let Plan { subject, settings, cluster, faults, earlier_runs, runs_ahead, zones, .. } =
+            Plan::draw(seed);
         let faults = faults.into_iter().zip(recorder.0).map(|(planned, Aim { victim, length, chance })| {
             let PlannedFault { after, delay, fault, may_follow_finish } = planned;
             AimedFault { fault, victim, length, after, delay, may_follow_finish, chance }
@@ -67,6 +70,7 @@ impl Case {
             path: Vec::new(),
             faults: faults.collect(),
             earlier_runs,
+            runs_ahead,
             zones,
             cluster,
             settings,
@@ -91,6 +95,7 @@ impl Case {
             cluster: self.cluster.clone(),
             faults: self.faults.iter().map(planned).collect(),
             earlier_runs: self.earlier_runs,
+            runs_ahead: self.runs_ahead,
             awaits_other_runs: true,
             zones: self.zones,
         };

@@ -113,6 +113,11 @@ pub enum Mark {
     Queued,
     /// A machine had workers of two runs.
     RunsOverlap,
+    /// Two runs were at work at once, each on an allotment of the machines.
+    RunsApart,
+    /// A run that had an allotment was given one as large in a later epoch, or a larger.
+    AllotmentKept,
+    AllotmentGrew,
     Deleted,
     DeletionRefused,
     /// A machine that was away, or had an old disk, removed a run after its deletion was acknowledged.

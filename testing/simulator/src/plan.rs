@@ -31,6 +31,8 @@ pub struct Plan {
     pub faults: Vec<PlannedFault>,
     /// Runs that are submitted and cancelled before the one that is watched, and before any fault.
     pub earlier_runs: u64,
+    /// Runs that are submitted after those and left to run, so that the watched one waits for an allotment of the machines.
+    pub runs_ahead: u64,
     /// Whether the other runs must end too, before the seed does.
     pub awaits_other_runs: bool,
     /// 0 if the agents name none.
@@ -218,7 +220,23 @@ impl Plan {
             }
             plan.faults.insert(rng.below(plan.faults.len() + 1), planned);
         }
+        if rng.one_in(3) {
+            plan.settings.runs_at_once = None;
+            if rng.one_in(2) && plan.cluster.machines <= 6 {
+                plan.fill_queue(rng);
+            }
+        }
         plan
+    }
+
+    /// A burst of runs that leave it to the queue, on machines enough for several allotments.
+    fn fill_queue(&mut self, rng: &mut Rng) {
+        (self.settings.workers, self.settings.machines) = (None, None);
+        self.cluster.machines = self.cluster.machines.max(rng.within(4..=8) as usize);
+        self.runs_ahead = rng.within(1..=4);
+        for _ in 0..rng.within(1..=2) {
+            self.faults.insert(0, draw_fault(rng, &[Fault::OtherRun]));
+        }
     }
 
     pub fn has_grid(&self) -> bool {
@@ -235,7 +253,7 @@ impl Plan {
 
     /// Other runs come, wait their turn or overlap, and are deleted.
     fn share(&mut self, rng: &mut Rng) {
-        self.settings.runs_at_once = rng.pick(&[1, 1, 2, 3]);
+        self.settings.runs_at_once = Some(rng.pick(&[1, 1, 2, 3]));
         self.settings.machines = rng.one_in(6).then(|| rng.within(1..=3) as u32);
         let mut kinds = Vec::new();
         if rng.one_in(4) {
@@ -283,7 +301,17 @@ impl Plan {
         let mut faults: Vec<_> =
             (0..rng.pick(&[0, 1, 2, 3, 3, 4, 5, 6, 8, 12])).map(|_| draw_fault(rng, &kinds)).collect();
         faults.extend((0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 2])).map(|_| draw_fault(rng, &Fault::OF_UPGRADES)));
-        Self { seed, subject, settings, cluster, faults, earlier_runs: 0, awaits_other_runs: true, zones: 0 }
+        Self {
+            seed,
+            subject,
+            settings,
+            cluster,
+            faults,
+            earlier_runs: 0,
+            runs_ahead: 0,
+            awaits_other_runs: true,
+            zones: 0,
+        }
     }
 
     /// Many machines on a map form a grid, and workers that share cores take turns.
@@ -324,6 +352,7 @@ fn draw_settings(rng: &mut Rng, cluster: &Cluster) -> Settings {
     let is_small = cluster.machines < 100;
     Settings {
         workers: (is_small && rng.one_in(3)).then(|| rng.within(1..=9) as u32),
+        runs_at_once: Some(2),
         balancer: rng.pick(&[Metric::Committed, Metric::Committed, Metric::CpuTime, Metric::None]),
         cell: rng.pick(&[None, Some(2)]),
         placement: rng.pick(&[Placement::Auto, Placement::Compact, Placement::Scatter]),
@@ -361,7 +390,11 @@ fn draw_fault(rng: &mut Rng, kinds: &[Fault]) -> PlannedFault {
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         writeln!(formatter, "{}\n{:?}\n{:?}", self.subject.scenario.text, self.cluster, self.settings)?;
-        writeln!(formatter, "{} earlier runs, {} zones", self.earlier_runs, self.zones)?;
+        writeln!(
+            formatter,
+            "{} earlier runs, {} ahead, {} zones",
+            self.earlier_runs, self.runs_ahead, self.zones
+        )?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "{fault:?}"))
     }
 }

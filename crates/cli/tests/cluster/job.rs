@@ -31,7 +31,7 @@ pub fn settings() -> Settings {
 pub const ENDLESS: &str = "phold.work_ns=10_000_000";
 
 fn model(overrides: &[&str]) -> Phold {
-    let overrides: Vec<_> = overrides.iter().filter(|&&setting| setting != SLOW).collect();
+    let overrides: Vec<_> = overrides.iter().filter(|setting| ![SLOW, ENDLESS].contains(setting)).collect();
     Phold::from_scenario(&Scenario::new("test.toml", SCENARIO, &overrides).unwrap()).unwrap()
 }
 

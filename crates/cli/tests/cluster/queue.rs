@@ -1,21 +1,34 @@
 //! Many runs on one cluster: the queue, deletion, and runs that cannot fit.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Output;
 
 use reqwest::{Method, StatusCode};
+use serde_json::json;
 use tidewarp_checkpoint::Settings;
 
-use crate::job::{Job, command, settings};
+use crate::job::{ENDLESS, Job, SLOW, command, settings};
 use crate::rig::{Cluster, eventually};
 
 fn one_at_a_time() -> Settings {
-    Settings { runs_at_once: 1, ..settings() }
+    Settings { runs_at_once: Some(1), ..settings() }
 }
 
 fn state(cluster: &Cluster, job: &Job) -> String {
     let ask = |machine| cluster.api.json(machine, &job.path);
     eventually("a state", || cluster.running().into_iter().find_map(ask))["state"].as_str().unwrap().into()
+}
+
+/// Those that have its workers.
+fn machines_of(cluster: &Cluster, job: &Job) -> BTreeSet<String> {
+    eventually("a run's workers", || {
+        let ask = |machine| cluster.api.json(machine, &format!("{}/overview", job.path));
+        let overview = cluster.running().into_iter().find_map(ask)?;
+        let working = overview["machines"].as_array()?.iter().filter(|machine| machine["workers"] != 0);
+        Some(working.map(|machine| machine["address"].to_string()).collect())
+            .filter(|it| *it != BTreeSet::new())
+    })
 }
 
 fn id(job: &Job) -> &str {
@@ -60,7 +73,7 @@ fn runs_on_fewer_machines_each_take_different_ones() {
     let cluster = Cluster::start(3);
     let apart = Settings { machines: Some(1), ..settings() };
     let (mut first, hold) = Job::held(&cluster, &apart);
-    let mut second = Job::submit(&cluster, &[crate::job::SLOW], &apart);
+    let mut second = Job::submit(&cluster, &[SLOW], &apart);
     let busy = || (0..3).filter(|&machine| !cluster.workers(machine).is_empty()).count();
     eventually("workers on two machines", || (busy() == 2).then_some(()));
     assert_eq!(second.finish(&cluster).statistics.machines, 1);
@@ -69,10 +82,41 @@ fn runs_on_fewer_machines_each_take_different_ones() {
 }
 
 #[test]
+fn a_lone_run_has_every_machine_and_those_that_waited_share_them_out() {
+    let cluster = Cluster::start(4);
+    let (mut lone, hold) = Job::held(&cluster, &settings());
+    let endless = ["seed=6", "seed=7"].map(|seed| Job::submit(&cluster, &[seed, ENDLESS], &settings()));
+    let mut last = Job::submit(&cluster, &["seed=8"], &one_at_a_time());
+    assert_eq!(machines_of(&cluster, &lone).len(), 4);
+    assert!(endless.iter().all(|job| state(&cluster, job) == "queued"));
+    hold.release();
+    lone.finish(&cluster);
+
+    let [one, other] = endless.each_ref().map(|job| machines_of(&cluster, job));
+    assert!(one.len() == 2 && other.len() == 2 && one.is_disjoint(&other), "{one:?} and {other:?}");
+    assert_eq!(state(&cluster, &last), "queued");
+    endless.iter().for_each(|job| job.order(&cluster, "cancel", json!({ "reason": "enough" })));
+    assert_eq!(last.finish(&cluster).statistics.machines, 4);
+}
+
+#[test]
+fn a_run_that_is_to_be_alone_keeps_later_ones_out_though_machines_are_free() {
+    let cluster = Cluster::start(3);
+    let (mut first, hold) = Job::held(&cluster, &Settings { machines: Some(1), ..one_at_a_time() });
+    let later = [None, Some(5)]
+        .map(|runs_at_once| Job::submit(&cluster, &["seed=6"], &Settings { runs_at_once, ..settings() }));
+    assert!(later.iter().all(|job| state(&cluster, job) == "queued"));
+    hold.release();
+    first.finish(&cluster);
+    later.into_iter().for_each(|mut job| _ = job.finish(&cluster));
+}
+
+#[test]
 fn a_deletion_reaches_a_machine_that_was_away_until_after_etcd_was_lost() {
     let mut cluster = Cluster::start(3);
-    let (mut kept, hold) = Job::held(&cluster, &settings());
-    let mut deleted = Job::submit(&cluster, &["seed=6"], &settings());
+    let overlapping = Settings { runs_at_once: Some(2), ..settings() };
+    let (mut kept, hold) = Job::held(&cluster, &overlapping);
+    let mut deleted = Job::submit(&cluster, &["seed=6"], &overlapping);
     deleted.finish(&cluster);
     let refusal = client(&cluster, "delete", &[id(&kept)]);
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("cancel it first"), "{refusal:?}");
@@ -136,6 +180,6 @@ fn what_cannot_fit_is_refused_with_the_figures() {
         assert!(message.contains("no room") && message.contains(figure), "{message}");
         assert_eq!(output.status.code(), Some(3));
     }
-    assert_eq!(eventually("the list", || cluster.api.json(0, "/runs")), serde_json::json!([]));
+    assert_eq!(eventually("the list", || cluster.api.json(0, "/runs")), json!([]));
     assert_eq!(pids(), before);
 }

@@ -20,7 +20,7 @@ pub struct Manifest {
     pub spec: ModelSpec,
     #[serde(with = "tolerant")]
     pub settings: Settings,
-    /// The machines among which `settings.workers` were shared out.
+    /// The machines among which `settings.workers` were shared out, or the allotment that the queue gave the run.
     pub machines_planned: u32,
     pub outcome: Outcome,
     /// When the run was last started or stopped. Of two manifests that disagree on that, the later decision holds.
@@ -168,13 +168,28 @@ pub struct ManifestSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
     pub lps: u32,
-    pub runs_at_once: u32,
+    /// `None` if the run takes an allotment of the machines.
+    #[serde(with = "none_as_zero")]
+    pub runs_at_once: Option<u32>,
     pub copies: u32,
 }
 
 impl Demand {
     pub fn of(spec: &ModelSpec, settings: &Settings) -> Self {
-        Self { lps: spec.lps, runs_at_once: settings.runs_at_once, copies: settings.copies }
+        Self { lps: spec.lps, runs_at_once: settings.most_runs_at_once(), copies: settings.copies }
+    }
+}
+
+/// Keeps the record's layout as it was when every run had a limit.
+mod none_as_zero {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(count: &Option<u32>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(count.unwrap_or(0))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
+        Ok(Some(u32::deserialize(deserializer)?).filter(|&count| count > 0))
     }
 }
 

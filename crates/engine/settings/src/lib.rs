@@ -13,10 +13,10 @@ use tidewarp_model::Time;
 pub struct Settings {
     /// Worker processes in all. `None` gives each machine one for each core.
     pub workers: Option<u32>,
-    /// The workers go on this many machines, the least busy ones. `None` is all of them.
+    /// The workers go on this many machines, the least busy ones. `None` is all of them, or the run's allotment.
     pub machines: Option<u32>,
-    /// The run waits in the queue while this many others of about its size are running.
-    pub runs_at_once: u32,
+    /// The most runs of about its size, itself among them, that may go on while it does. See `most_runs_at_once`.
+    pub runs_at_once: Option<u32>,
     pub balancer: Metric,
     pub placement: Placement,
     /// The side of a machine's cell, in tiles. With `None` the pattern of machines repeats about ten times across the map.
@@ -49,7 +49,7 @@ impl Default for Settings {
         Self {
             workers: None,
             machines: None,
-            runs_at_once: 2,
+            runs_at_once: None,
             balancer: Metric::Committed,
             placement: Placement::Auto,
             cell: None,
@@ -74,6 +74,12 @@ impl Settings {
         self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })
     }
 
+    /// `None` leaves it to the queue, which gives the run an allotment of the machines. One that says itself how many workers or
+    /// machines it has cannot be given an allotment, and overlaps with one other.
+    pub fn most_runs_at_once(&self) -> Option<u32> {
+        self.runs_at_once.or(self.workers.or(self.machines).map(|_| 2))
+    }
+
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), &'static str> {
         let day = Duration::from_secs(86_400);
@@ -86,7 +92,10 @@ impl Settings {
         let rules = [
             (self.workers.is_none_or(|count| (1..=100_000).contains(&count)), "workers must be 1 to 100000"),
             (self.machines != Some(0), "machines must be at least 1"),
-            ((1..=100).contains(&self.runs_at_once), "runs at once must be 1 to 100"),
+            (
+                self.runs_at_once.is_none_or(|count| (1..=100).contains(&count)),
+                "runs at once must be 1 to 100",
+            ),
             (self.memory >= 16 << 20, "memory must be at least 16MiB"),
             (self.copies >= 2, "copies must be at least 2"),
             (self.step != Some(0), "step must be at least 1"),

@@ -26,10 +26,11 @@ pub struct EngineOptions {
     #[arg(long, value_name = "N")]
     workers: Option<u32>,
     /// Agents to start on this machine, each with a data folder of its own [default: as many as --copies]. On a cluster,
-    /// how many of its machines run the workers [default: all]
+    /// how many of its machines run the workers [default: all, or an allotment if runs are waiting]
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=1000))]
     machines: Option<u32>,
-    /// Waits in a cluster's queue while this many other runs of about its size are running [default: 2]
+    /// On a cluster, the most runs of about its size that go on at once while it does, itself among them [default: the
+    /// queue shares out the machines; 2 with --workers or --machines]
     #[arg(long, value_name = "N")]
     runs_at_once: Option<u32>,
     /// What the balancer evens out [default: committed]
@@ -81,7 +82,7 @@ impl EngineOptions {
         let settings = Settings {
             workers: self.workers.or(base.workers),
             machines: base.machines,
-            runs_at_once: self.runs_at_once.unwrap_or(base.runs_at_once),
+            runs_at_once: self.runs_at_once.or(base.runs_at_once),
             balancer: self.balancer.unwrap_or(base.balancer),
             placement: self.placement.unwrap_or(base.placement),
             cell: self.cell.or(base.cell),

@@ -43,6 +43,7 @@ fn plan(seed: u64) -> Plan {
         cluster,
         faults: vec![fault],
         earlier_runs: 0,
+        runs_ahead: 0,
         awaits_other_runs: false,
         zones: 0,
     }

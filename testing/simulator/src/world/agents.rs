@@ -80,6 +80,7 @@ impl World<'_> {
             match output {
                 AgentOutput::Send { to, message } => {
                     self.observe_message(&message);
+                    self.observe_sharing(life, &message);
                     self.send_message(life, machine_at(&to), message);
                 }
                 AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),

@@ -19,6 +19,7 @@ use tidewarp_rows::RowDigest;
 
 use super::cancels::Wish;
 use super::machine::{Machine, MachineId, machine_at};
+use super::sharing::Allotments;
 use super::{RUN, World};
 use crate::Mark;
 
@@ -65,6 +66,7 @@ pub struct Checker {
     pub run_of_epoch: BTreeMap<EpochId, RunId>,
     /// That of each run's latest epoch that had any.
     pub work: BTreeMap<RunId, Arc<Work>>,
+    pub allotments: Allotments,
 }
 
 impl Checker {
@@ -178,12 +180,7 @@ impl World<'_> {
             "a run was deleted unasked"
         );
         self.deletions.recorded.extend(record.deleted.keys());
-        let started =
-            record.runs.iter().filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued());
-        assert!(
-            started.count() <= self.plan.settings.runs_at_once as usize,
-            "too many runs are going at once"
-        );
+        self.check_started_runs(record);
         self.mark_times(Mark::Queued, record.runs.iter().any(Entry::is_queued).into());
     }
 

@@ -18,6 +18,7 @@ mod quiet;
 mod register;
 mod relays;
 mod removals;
+mod sharing;
 mod sickness;
 mod situations;
 mod stops;

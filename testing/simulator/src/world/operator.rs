@@ -6,11 +6,12 @@ use std::time::Duration;
 use tidewarp_checkpoint::{
     CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
-use tidewarp_protocol::{AgentInput, Command, Entry, Refusal};
+use tidewarp_protocol::{AgentInput, Command, Refusal};
 
 use super::deadly_run::DEADLY_REQUEST;
 use super::deletions::DELETION_REQUEST;
 use super::machine::{Life, Machine, MachineId, machine_at};
+use super::sharing::settings_of;
 use super::stops::{CANCELLED, SETTLING};
 use super::{Event, RUN, World};
 use crate::{Ending, Mark, Plan};
@@ -51,8 +52,9 @@ impl Operator {
         let earlier = (1..=plan.earlier_runs).map(RunId);
         let earlier = earlier
             .flat_map(|run| [submission(plan, run), Command::Cancel { run, reason: CANCELLED.into() }]);
+        let ahead = (1..=plan.runs_ahead).map(|place| submission(plan, RunId(plan.earlier_runs + place)));
         Self {
-            errands: earlier.chain([submission(plan, RUN)]).collect(),
+            errands: earlier.chain(ahead).chain([submission(plan, RUN)]).collect(),
             resumed_by: None,
             has_cancelled: false,
             command: None,
@@ -67,7 +69,7 @@ impl Operator {
 }
 
 fn submission(plan: &Plan, run: RunId) -> Command {
-    let (scenario, settings) = (plan.subject.scenario.clone(), plan.settings.clone());
+    let (scenario, settings) = (plan.subject.scenario.clone(), settings_of(plan, run));
     Command::Submit { history: HistoryId::of(run, &scenario), scenario, settings, first_tried_under: None }
 }
 
@@ -231,14 +233,6 @@ impl World<'_> {
             }
             _ => {}
         }
-    }
-
-    /// Whether the run is queued behind others that leave it no room.
-    fn waits_its_turn(&self) -> bool {
-        let runs = self.register.record.iter().flat_map(|record| &record.runs);
-        let started = runs.filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued()).count();
-        self.register.entry().is_some_and(Entry::is_queued)
-            && started >= self.plan.settings.runs_at_once as usize
     }
 
     fn is_running(&self) -> bool {

@@ -113,7 +113,11 @@ impl World<'_> {
     /// Whether the tiles would overfill the workers of so many machines, each having as many as in the last epoch.
     fn would_overfill(&self, run: RunId, machines: usize) -> bool {
         let (subject, Some(work)) = (&self.plan.subject, self.checker.work.get(&run)) else { return false };
-        let fewest = work.workers_per_machine.iter().copied().min().unwrap_or(0);
+        // A run that has an allotment must be given the other machines too, before it may stop.
+        let fewest = match work.settings.most_runs_at_once() {
+            Some(_) => work.workers_per_machine.iter().copied().min().unwrap_or(0),
+            None => self.plan.cluster.cores,
+        };
         let places = work.workers_per_machine.iter().copied().filter(|&it| it > 0).chain(repeat(fewest));
         let workers: u32 = places.take(machines).sum();
         let tiles_each = subject.truth.spec.tiles().div_ceil(workers.max(1));

@@ -40,7 +40,16 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Cured,
     ];
     let balancing = [NewGrid, GaveWay];
-    let sharing = [Queued, RunsOverlap, Deleted, DeletionRefused, DeletedLate, DeadlyRunStopped];
+    let sharing = [
+        Queued,
+        RunsOverlap,
+        RunsApart,
+        AllotmentKept,
+        Deleted,
+        DeletionRefused,
+        DeletedLate,
+        DeadlyRunStopped,
+    ];
     let struck = [&Fault::ALL.map(Struck)[..], &Fault::OF_COPIES.map(Struck)].concat();
     for mark in [&endings[..], &sharing, &balancing, &stops, &kernel, &faults, &recoveries, &struck].concat()
     {

@@ -67,6 +67,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
         cluster,
         faults: Vec::new(),
         earlier_runs: 0,
+        runs_ahead: 0,
         awaits_other_runs: true,
         zones: 0,
     }

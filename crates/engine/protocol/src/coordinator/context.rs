@@ -38,7 +38,11 @@ pub enum JobEvent {
     /// The coordinator is about to build the run's model and start it.
     Attempt,
     /// The run has workers on these machines.
-    Started(Demand, Vec<Address>),
+    Started {
+        demand: Demand,
+        allotment: u32,
+        machines: Vec<Address>,
+    },
     Enter(Entry),
     /// The epoch's opening manifest is saved and recorded, and with it whatever a client had asked for.
     Opened,

@@ -9,6 +9,7 @@ use super::attempts;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::planning::Plan;
+use super::queue::{ALL_MACHINES, Pool};
 use super::recovery::{Base, Findings, Goal, Launch, Model, Needs, plan_epoch};
 use super::stage::Stage;
 use crate::model_info::ModelInfo;
@@ -76,6 +77,9 @@ pub struct Job {
     /// How many machines were to run workers in the last epoch, and the most that have been found to lack the memory.
     machines_tried: usize,
     machines_too_few: usize,
+    /// The same for allotments: the last one, and the least that may have the memory.
+    allotment_tried: u32,
+    least_allotment: u32,
 }
 
 /// Since the run last saved a checkpoint.
@@ -122,6 +126,8 @@ impl Job {
             intent,
             machines_tried: 0,
             machines_too_few: 0,
+            allotment_tried: ALL_MACHINES,
+            least_allotment: 0,
         }
     }
 
@@ -215,9 +221,17 @@ impl Job {
                     };
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
-                    let may_start = context.queue.may_start(self.history.run, demand, context.record);
+                    let (run, pool) = (self.history.run, Pool::of(context.roster));
+                    let planned = findings.latest().map_or(0, |manifest| manifest.machines_planned);
+                    let allotment = (context.queue.allotment_of(run, planned, pool))
+                        .or_else(|| context.queue.offer(run, demand, context.record, pool));
+                    self.allotment_tried = match (allotment, demand.runs_at_once) {
+                        (Some(allotment), None) => allotment.max(self.least_allotment),
+                        _ => ALL_MACHINES,
+                    };
                     Some(Launch {
-                        turn: if may_start { Turn::Started } else { Turn::Queued },
+                        turn: if allotment.is_some() { Turn::Started } else { Turn::Queued },
+                        allotment: self.allotment_tried,
                         scenario,
                         info,
                         settings,
@@ -294,6 +308,13 @@ impl Job {
                     return Err(StopReason::RepeatedFailures { last, absent: context.roster.absent() });
                 }
                 Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
+            }
+            // The run may have to overlap with others, but a stop would need a user to undo it.
+            EpochEnd::Shortage(StopReason::NoRoom(_)) | EpochEnd::Fatal(StopReason::NoRoom(_))
+                if (self.allotment_tried as usize) < self.machines_tried =>
+            {
+                self.least_allotment = 2 * self.allotment_tried;
+                Ok(Duration::ZERO)
             }
             // Nothing is lost by refusing a new run, and its client need not wait for disks that only the user can free.
             // But a machine that is absent may bring the room.

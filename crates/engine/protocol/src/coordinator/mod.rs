@@ -43,7 +43,7 @@ use std::time::Duration;
 use confirmation::Confirmation;
 use context::{JobContext, JobEvent};
 use job::{Intent, Job};
-use queue::Queue;
+use queue::{Pool, Queue};
 use repairs::Repairs;
 use roster::Roster;
 use telemetry::Telemetry;
@@ -327,19 +327,20 @@ impl Coordinator {
             self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
             idle.cloned().partition(|entry| entry.turn == Turn::Started);
-        for entry in started.into_iter().chain(queued) {
-            let run = entry.run();
-            if entry.turn == Turn::Started {
-                self.start_run(now, Job::after_failure(now, entry.history));
-            } else if !self.queue.at_end.contains(&run)
-                && self.queue.may_start(run, entry.demand, &self.record)
+        for entry in started {
+            self.start_run(now, Job::after_failure(now, entry.history));
+            self.queue.start(entry.run(), entry.demand, None, Vec::new());
+        }
+        self.jobs.iter().for_each(|(&run, job)| self.queue.note_progress(run, job.stage.fraction_done()));
+        let pool = Pool::of(&self.roster);
+        for entry in queued {
+            if !self.queue.at_end.contains(&entry.run())
+                && let Some(allotment) = self.queue.offer(entry.run(), entry.demand, &self.record, pool)
             {
                 self.start_run(now, Job::new(now, entry.history, Intent::Continue));
-                self.record.enter(Entry { turn: Turn::Started, ..entry.clone() });
-            } else {
-                continue;
+                self.queue.start(entry.run(), entry.demand, Some(allotment), Vec::new());
+                self.record.enter(Entry { turn: Turn::Started, ..entry });
             }
-            self.queue.start(run, entry.demand, Vec::new());
         }
     }
 
@@ -406,7 +407,9 @@ impl Coordinator {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::LeftOutMachine => self.repairs.note_exclusion(run),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
-            JobEvent::Started(demand, machines) => self.queue.start(run, demand, machines),
+            JobEvent::Started { demand, allotment, machines } => {
+                self.queue.start(run, demand, Some(allotment), machines)
+            }
             JobEvent::Enter(entry) => {
                 if entry.settled.sequence > 0 {
                     attempts::forget(&mut self.record, run);

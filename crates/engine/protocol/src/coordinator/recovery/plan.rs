@@ -26,6 +26,8 @@ const GREATEST_TIMEOUT_FACTOR: u32 = 9;
 pub struct Launch {
     /// A run that is queued is only saved.
     pub turn: Turn,
+    /// The most machines that the queue lets it have workers on.
+    pub allotment: u32,
     pub scenario: Scenario,
     pub info: ModelInfo,
     pub settings: Settings,
@@ -54,8 +56,11 @@ pub struct EpochPlan {
 impl EpochPlan {
     pub fn started(&self) -> Option<JobEvent> {
         let machines = self.tree.members.iter().zip(&self.start.as_ref()?.work.workers_per_machine);
-        let machines = machines.filter(|&(_, &workers)| workers > 0).map(|(machine, _)| machine.clone());
-        Some(JobEvent::Started(self.manifest.summary().demand, machines.collect()))
+        let machines: Vec<_> =
+            machines.filter(|&(_, &workers)| workers > 0).map(|(machine, _)| machine.clone()).collect();
+        let demand = self.manifest.summary().demand;
+        let allotment = demand.runs_at_once.map_or(self.manifest.machines_planned, |_| machines.len() as u32);
+        Some(JobEvent::Started { demand, allotment, machines })
     }
 }
 
@@ -94,7 +99,9 @@ pub fn plan_epoch(
         if (old.workers, old.machines) != (new.workers, new.machines) {
             manifest.machines_planned = 0;
         }
-        if manifest.machines_planned == 0 && launch.turn == Turn::Started {
+        if new.most_runs_at_once().is_none() {
+            manifest.machines_planned = if launch.turn == Turn::Started { launch.allotment } else { 0 };
+        } else if manifest.machines_planned == 0 && launch.turn == Turn::Started {
             manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(working as u32);
         }
         (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
@@ -113,8 +120,10 @@ pub fn plan_epoch(
             StopReason::TooFewMachines { present, copies, absent }
         }));
     }
-    let start =
-        launch.map(|launch| (launch, workers_per_machine(&manifest, &members, working, context.queue)));
+    let start = launch.map(|launch| {
+        let workers = workers_per_machine(&manifest, &members, working, launch.allotment, context.queue);
+        (launch, workers)
+    });
     if let Some((launch, workers)) = &start {
         check_fit(launch, &members, workers)
             .map_err(|reason| EpochEnd::no_room(reason, working, context.roster))?;

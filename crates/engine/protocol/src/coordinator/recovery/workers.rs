@@ -17,11 +17,12 @@ pub fn workers_per_machine(
     manifest: &Manifest,
     members: &[&Machine],
     working: usize,
+    allotment: u32,
     queue: &Queue,
 ) -> Vec<u32> {
-    let wanted = manifest.settings.machines.unwrap_or(u32::MAX).min(working as u32);
+    let wanted = manifest.settings.machines.unwrap_or(allotment).min(working as u32);
     let addresses: Vec<_> = members[..working].iter().map(|member| &member.address).collect();
-    let is_chosen = queue.choose_machines(manifest.run(), &addresses, wanted as usize);
+    let is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize);
     // A queued run has no plan yet.
     let planned = if manifest.machines_planned == 0 { wanted } else { manifest.machines_planned };
     let mut workers_per_machine = vec![0; members.len()];

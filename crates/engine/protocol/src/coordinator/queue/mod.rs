@@ -1,0 +1,166 @@
+//! Which runs may have workers, and on which machines.
+//!
+//! The queue itself is the record's list of runs. Runs are put in classes by size, and each class is served in order and
+//! apart from the others. So a small run does not wait for a large one, and no stream of small ones can hold up a large one.
+//!
+//! A run wastes less of a few machines than of many. So runs that set no limit of their own each get an *allotment* of the
+//! machines, which no other of their class has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewarp_checkpoint::{Address, Demand, Manifest, RunId};
+
+use super::roster::Roster;
+use crate::validation::MOST_WORKERS_ON_A_MACHINE;
+use crate::{Record, Turn};
+
+/// The allotment of a run that has the cluster to itself, and so takes in any machine that joins.
+pub const ALL_MACHINES: u32 = u32::MAX;
+const MOST_ALLOTMENTS: u32 = 10;
+const FEWEST_MACHINES: u32 = 2;
+/// The default budget then has 4 KiB for an LP, and one of road traffic needs about 1 KiB.
+const MOST_LPS_ON_A_CORE: u32 = 1 << 17;
+
+/// The classes end at 4,096, 65,536 and 1,048,576 LPs.
+fn size_class(demand: Demand) -> u32 {
+    demand.lps.max(1).ilog(16).clamp(2, 5)
+}
+
+/// The machines that are fit to run workers, and their cores in all.
+#[derive(Clone, Copy)]
+pub struct Pool {
+    machines: u32,
+    cores: u32,
+}
+
+impl Pool {
+    pub fn of(roster: &Roster) -> Self {
+        let fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
+        let cores: Vec<_> =
+            fit.map(|(_, heartbeat)| heartbeat.cores.min(MOST_WORKERS_ON_A_MACHINE)).collect();
+        Self { machines: cores.len() as u32, cores: cores.iter().sum() }
+    }
+
+    fn least_allotment(self, demand: Demand) -> u32 {
+        let cores_each = (self.cores / self.machines.max(1)).max(1);
+        let for_memory = demand.lps.div_ceil(MOST_LPS_ON_A_CORE).div_ceil(cores_each);
+        self.machines.div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    started: BTreeMap<RunId, Started>,
+    /// Runs whose last checkpoint has been found on too few disks. They need a repair and no workers, so nobody waits
+    /// behind them.
+    pub at_end: BTreeSet<RunId>,
+}
+
+struct Started {
+    demand: Demand,
+    /// `None` if another coordinator started the run, until its manifest has been read.
+    allotment: Option<u32>,
+    /// Those that have its workers, once it has had an epoch.
+    machines: Vec<Address>,
+    is_in_last_quarter: bool,
+}
+
+impl Queue {
+    pub fn turn(&self, run: RunId) -> Turn {
+        if self.started.contains_key(&run) { Turn::Started } else { Turn::Queued }
+    }
+
+    /// The allotment that a run which has not started may start with now, if any.
+    pub fn offer(&self, run: RunId, demand: Demand, record: &Record, pool: Pool) -> Option<u32> {
+        let mut queued = record.runs.iter().filter(|entry| {
+            entry.is_queued()
+                && size_class(entry.demand) == size_class(demand)
+                && (entry.run() == run || !self.at_end.contains(&entry.run()))
+        });
+        if queued.next().is_some_and(|first| first.run() != run) {
+            return None;
+        }
+        let limits = self.class_of(demand).map(|other| other.demand).chain([demand]);
+        let limit = limits.filter_map(|demand| demand.runs_at_once).min().unwrap_or(u32::MAX);
+        let room = limit.saturating_sub(self.class_of(demand).count() as u32);
+        let waiting = 1 + queued.take_while(|entry| entry.demand.runs_at_once.is_none()).count() as u32;
+        match demand.runs_at_once {
+            _ if room == 0 => None,
+            Some(_) => Some(ALL_MACHINES),
+            None => self.even_allotment(demand, waiting.min(room), pool),
+        }
+    }
+
+    /// Cuts the runs into as few waves as will fit, all of about one size, and divides the machines within the first.
+    ///
+    /// The runs of a wave do not end at the same moment. If their machines were handed on one allotment at a time, a smaller
+    /// wave would leave some idle. So those of runs that will soon end are counted in, and waited for.
+    fn even_allotment(&self, demand: Demand, waiting: u32, pool: Pool) -> Option<u32> {
+        let running = || self.class_of(demand);
+        let staying = || running().filter(|other| !other.is_in_last_quarter);
+        let without =
+            |left: u32, other: &Started| left.saturating_sub(other.allotment.unwrap_or(ALL_MACHINES));
+        let (free, soon_free) =
+            (running().fold(pool.machines, without), staying().fold(pool.machines, without));
+
+        let (least, staying) = (pool.least_allotment(demand), staying().count() as u32);
+        let waves = (staying + waiting).div_ceil((pool.machines / least).max(1));
+        let wave = (staying + waiting).div_ceil(waves);
+        let starting = wave.saturating_sub(staying).min(soon_free / least).max(1);
+        if starting == 1 && running().count() == 0 {
+            return Some(ALL_MACHINES);
+        }
+        Some(soon_free / starting).filter(|allotment| (least..=free).contains(allotment))
+    }
+
+    /// The allotment of a run that has started. `planned` is what its manifest says, which is 0 if its last coordinator was
+    /// lost before it saved one. Then only the least allotment is sure to be free.
+    pub fn allotment_of(&self, run: RunId, planned: u32, pool: Pool) -> Option<u32> {
+        let &Started { demand, allotment, .. } = self.started.get(&run)?;
+        Some(allotment.unwrap_or(match planned {
+            0 if self.class_of(demand).count() == 1 => ALL_MACHINES,
+            0 => pool.least_allotment(demand),
+            _ => planned,
+        }))
+    }
+
+    pub fn start(&mut self, run: RunId, demand: Demand, allotment: Option<u32>, machines: Vec<Address>) {
+        self.started.insert(run, Started { demand, allotment, machines, is_in_last_quarter: false });
+    }
+
+    pub fn note_progress(&mut self, run: RunId, fraction_done: f64) {
+        if let Some(started) = self.started.get_mut(&run) {
+            started.is_in_last_quarter = fraction_done >= 0.75;
+        }
+    }
+
+    pub fn end(&mut self, run: RunId) {
+        self.started.remove(&run);
+    }
+
+    /// Says of each machine whether it is among the `wanted` that the fewest other runs use, those of the run's own
+    /// class counting first. Of equals, the run keeps those that hold its state.
+    pub fn choose_machines(&self, manifest: &Manifest, machines: &[&Address], wanted: usize) -> Vec<bool> {
+        let class = size_class(Demand::of(&manifest.spec, &manifest.settings));
+        let mut users = BTreeMap::<&Address, (u32, u32)>::new();
+        for (_, other) in self.started.iter().filter(|&(&other, _)| other != manifest.run()) {
+            for machine in &other.machines {
+                let (of_class, all) = users.entry(machine).or_default();
+                (*of_class, *all) = (*of_class + u32::from(size_class(other.demand) == class), *all + 1);
+            }
+        }
+        let own: BTreeSet<_> = manifest.state.iter().map(|state| &state.machine).collect();
+        let mut ranks: Vec<usize> = (0..machines.len()).collect();
+        ranks.sort_by_key(|&rank| (users.get(machines[rank]), !own.contains(machines[rank])));
+        let mut is_chosen = vec![false; machines.len()];
+        ranks.into_iter().take(wanted).for_each(|rank| is_chosen[rank] = true);
+        is_chosen
+    }
+
+    fn class_of(&self, demand: Demand) -> impl Iterator<Item = &Started> {
+        self.started.values().filter(move |other| size_class(other.demand) == size_class(demand))
+    }
+}
+
+#[cfg(test)]
+mod tests;

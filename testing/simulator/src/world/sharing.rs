@@ -1,0 +1,172 @@
+//! What the queue owes to runs that share a cluster: that each one's limit holds, that a lone run has every machine, and
+//! that allotments lie apart and keep their sizes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings};
+use tidewarp_model::Time;
+use tidewarp_protocol::{Broadcast, Entry, Message, Poll, Record, ToAgent, Work};
+
+use super::machine::{Life, MachineId};
+use super::{RUN, World};
+use crate::{Fault, Mark, Plan};
+
+#[derive(Default)]
+pub struct Allotments {
+    /// Of each run's latest epoch with workers.
+    latest: BTreeMap<RunId, Allotment>,
+    begun: BTreeSet<EpochId>,
+    /// How many machines each run that is going had when the record last took note of it.
+    recorded: BTreeMap<(RunId, Lineage), usize>,
+}
+
+struct Allotment {
+    epoch: EpochId,
+    coordinator: Life,
+    /// Whether the run left it to the queue.
+    is_given: bool,
+    machines: BTreeSet<MachineId>,
+    /// Whether it left out a sound machine that no other run had.
+    passed_one_over: bool,
+    began: Duration,
+    /// The latest round, when that began, and its GVT.
+    polled: (u64, Duration, Time),
+}
+
+/// Of an even number of runs ahead, the first wants the cluster to itself, though it uses only one machine.
+pub fn settings_of(plan: &Plan, run: RunId) -> Settings {
+    if run.0 == plan.earlier_runs + 1 && plan.runs_ahead > 0 && plan.runs_ahead.is_multiple_of(2) {
+        Settings { runs_at_once: Some(1), machines: Some(1), ..plan.settings.clone() }
+    } else {
+        plan.settings.clone()
+    }
+}
+
+fn started(record: &Record) -> impl Iterator<Item = &Entry> {
+    record.runs.iter().filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued())
+}
+
+impl World<'_> {
+    pub(super) fn check_started_runs(&mut self, record: &Record) {
+        let count = started(record).count();
+        let most_allotments = (self.machines.len() / 2).max(2);
+        for entry in started(record) {
+            let limit = settings_of(&self.plan, entry.run()).runs_at_once;
+            assert!(
+                count <= limit.map_or(most_allotments, |it| it as usize),
+                "too many runs are going at once"
+            );
+        }
+        let Allotments { latest, recorded, .. } = &mut self.checker.allotments;
+        recorded.retain(|&(run, _), _| started(record).any(|entry| entry.run() == run));
+        for entry in started(record) {
+            if let Some(allotment) = latest.get(&entry.run()).filter(|it| it.epoch == entry.settled.epoch) {
+                recorded.insert((entry.run(), allotment.epoch.lineage), allotment.machines.len());
+            }
+        }
+    }
+
+    /// Whether the watched run is queued behind others that leave it no room.
+    pub(super) fn waits_its_turn(&self) -> bool {
+        let Some((record, own)) = self.register.record.as_ref().zip(self.register.entry()) else {
+            return false;
+        };
+        let mut limits = started(record).chain([own]).filter_map(|entry| entry.demand.runs_at_once);
+        let is_at_a_limit = limits.any(|limit| started(record).count() >= limit as usize);
+        own.is_queued()
+            && (is_at_a_limit || own.demand.runs_at_once.is_none() && !self.has_a_free_allotment(record))
+    }
+
+    /// The queue may wait for the machines of a run that is in its last quarter, or whose allotment it does not yet know.
+    fn has_a_free_allotment(&self, record: &Record) -> bool {
+        let spec = &self.plan.subject.truth.spec;
+        let taken = started(record).map(|entry| {
+            let allotment = self.checker.allotments.latest.get(&entry.run())?;
+            let is_known = self.machines[allotment.coordinator.machine].life() == Some(allotment.coordinator);
+            let is_ending = 4 * allotment.polled.2 >= spec.start + 3 * spec.end;
+            (is_known && !is_ending).then_some(allotment.machines.len())
+        });
+        let least = self.machines.len().div_ceil(10).max(2);
+        taken.sum::<Option<usize>>().is_some_and(|it| it == 0 || it + least <= self.sound_machines().count())
+    }
+
+    /// A broadcast is first seen as the coordinator sends it.
+    pub(super) fn observe_sharing(&mut self, sender: Life, message: &Message) {
+        let &Message::ToAgent { epoch, body: ToAgent::Broadcast(ref broadcast) } = message else { return };
+        match broadcast {
+            Broadcast::Begin { work: Some(work), .. } if self.checker.allotments.begun.insert(epoch) => {
+                self.check_allotment(sender, epoch, work)
+            }
+            Broadcast::Poll(poll) => self.check_apart(epoch, poll),
+            _ => {}
+        }
+    }
+
+    fn check_allotment(&mut self, coordinator: Life, epoch: EpochId, work: &Work) {
+        let (run, members) = (self.checker.run_of_epoch[&epoch], &self.checker.members[&epoch]);
+        let with_workers = members.iter().zip(&work.workers_per_machine).filter(|&(_, &workers)| workers > 0);
+        let machines: BTreeSet<_> = with_workers.map(|(&machine, _)| machine).collect();
+        let is_spare =
+            |machine: &MachineId| self.is_sound(&self.machines[*machine]) && !machines.contains(machine);
+        let spare: Vec<_> = members.iter().copied().filter(is_spare).collect();
+
+        let Allotments { latest, recorded, .. } = &self.checker.allotments;
+        let others = || latest.iter().filter(|&(&other, _)| other != run).map(|(_, allotment)| allotment);
+        let passed_one_over = spare.iter().any(|it| others().all(|other| !other.machines.contains(it)));
+        let is_given = work.settings.most_runs_at_once().is_none();
+        if is_given && !spare.is_empty() {
+            let is_lone =
+                self.checker.run_of_epoch.values().all(|it| *it == run || it.0 <= self.plan.earlier_runs);
+            assert!(!is_lone, "a lone run was not given {spare:?}");
+            // A run that is cancelled and resumed is given a new allotment, perhaps before the record has shown the stop.
+            let may_be_new = run == RUN && self.operator.has_cancelled;
+            if let Some(&before) = recorded.get(&(run, epoch.lineage)).filter(|_| !may_be_new) {
+                assert!(
+                    machines.len() >= before,
+                    "run {run} had {before} machines, and now has {machines:?}"
+                );
+                self.mark(if machines.len() > before { Mark::AllotmentGrew } else { Mark::AllotmentKept });
+            }
+        }
+        let polled = (0, Duration::ZERO, work.gvt);
+        let allotment =
+            Allotment { epoch, coordinator, is_given, machines, passed_one_over, began: self.now, polled };
+        self.checker.allotments.latest.insert(run, allotment);
+    }
+
+    /// Two epochs are at work together if each is polled after the other began.
+    fn check_apart(&mut self, epoch: EpochId, poll: &Poll) {
+        let (run, latest) = (self.checker.run_of_epoch[&epoch], &mut self.checker.allotments.latest);
+        let Some(own) = latest.get_mut(&run).filter(|it| it.epoch == epoch && it.polled.0 < poll.round)
+        else {
+            return;
+        };
+        own.polled = (poll.round, self.now, poll.gvt);
+        let (own, latest) = (&self.checker.allotments.latest[&run], &self.checker.allotments.latest);
+        let is_beside =
+            |other: &&Allotment| other.coordinator == own.coordinator && other.polled.1 > own.began;
+        let earlier =
+            latest.values().filter(|other| other.began < own.began && other.is_given && own.is_given);
+        let mut apart = 0;
+        for other in earlier.filter(is_beside) {
+            let is_apart = own.machines.is_disjoint(&other.machines);
+            assert!(
+                is_apart || (self.may_lack_machines() && !own.passed_one_over),
+                "the allotments {:?} and {:?} overlap for no reason",
+                own.machines,
+                other.machines
+            );
+            apart += u64::from(is_apart);
+        }
+        self.mark_times(Mark::RunsApart, apart);
+    }
+
+    /// Whether allotments may have come to add up to more than the machines that there are.
+    fn may_lack_machines(&self) -> bool {
+        self.story.marks.keys().any(|mark| match mark {
+            Mark::Struck(fault) => !matches!(fault, Fault::OtherRun | Fault::Deletion | Fault::Cancel),
+            mark => *mark == Mark::MemoryLacking,
+        })
+    }
+}
