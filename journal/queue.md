@@ -38,8 +38,13 @@ the machines. Adding `--machines M` gives each its own.
 
 A run on fewer machines still has all of them as members, and the others have no workers. We considered leaving them out of the
 epoch. A machine that comes back with a later checkpoint would then need a rule of its own, and so would a machine that is to
-replace a lost one. As it is, the idle members help to make the parts, and the price is that they carry every run's polls and
-that the loss of any machine interrupts every run.
+replace a lost one. As it is, the idle members help to make the parts, and the price is that the loss of any machine interrupts
+every run.
+
+At first the idle members also carried every run's polls. A run of 20 workers is polled about 300 times a second, and a poll costs an agent about
+half a millisecond on the machines that we measured on, so ten such runs could have taken more than a core of each. Now a poll goes only down the branches of the
+tree that lead to workers, unless it orders a cut (`protocol/src/audience.rs`). A member that is left out sends the heartbeats that polls stand in for. A tree of its
+own for each run's workers would spare the one or two idle parents too, but cuts would then need a second tree.
 
 `benchmarks/cluster/nights.py` measures each way against one night after another, and checks that every seed gives the same digests
 in each way.

@@ -5,6 +5,7 @@
 //! same code.
 
 mod agent;
+mod audience;
 mod command;
 mod config;
 mod coordinator;

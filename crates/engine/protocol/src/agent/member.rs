@@ -9,6 +9,7 @@ use tidewarp_model::WorkerId;
 use super::copier::Copier;
 use super::local_workers::LocalWorkers;
 use super::parts::Parts;
+use crate::audience::Audience;
 use crate::laggard::Arrivals;
 use crate::outbox::Outbox;
 use crate::round::Tally;
@@ -26,6 +27,7 @@ pub struct Member {
     pub coordinator: Address,
     /// Its place in the tree. Until it has one, it only hands over what is on its disk.
     place: Option<(Tree, usize)>,
+    pub audience: Audience,
     /// The run's scenario, as far as it is known to be on the disk. Two builds may each have encoded it.
     scenarios: Vec<PieceId>,
     pub local_workers: Option<LocalWorkers>,
@@ -58,6 +60,7 @@ impl Member {
             state: State::Enrolled,
             coordinator,
             place: None,
+            audience: Audience::default(),
             scenarios: Vec::new(),
             local_workers: None,
             tally: None,
@@ -250,12 +253,17 @@ impl Member {
             self.complain(rule.into());
             return None;
         }
-        if let Broadcast::Begin { members, copysets, .. } = &broadcast {
+        if let Broadcast::Begin { members, copysets, work } = &broadcast {
             let tree = Tree::new(members.clone(), copysets.clone());
+            self.audience = Audience::new(&tree, work.as_ref().map_or(&[], |work| &work.workers_per_machine));
             self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
         }
         let (tree, rank) = self.place.clone()?;
-        outbox.broadcast(tree.children(Some(rank)), self.epoch, &broadcast);
+        let children = match &broadcast {
+            Broadcast::Poll(poll) => self.audience.among(tree.children(Some(rank)), poll.cut.is_some()),
+            _ => tree.children(Some(rank)).to_vec(),
+        };
+        outbox.broadcast(&children, self.epoch, &broadcast);
         match broadcast {
             Broadcast::Begin { .. } if matches!(self.state, State::Left) => {}
             Broadcast::Begin { work, .. } => {
@@ -267,7 +275,7 @@ impl Member {
                 outbox.push(AgentOutput::Ports(self.epoch, ports))
             }
             Broadcast::Go { .. } => {}
-            Broadcast::Poll(poll) => self.poll(now, poll, tree.children(Some(rank)).len(), outbox),
+            Broadcast::Poll(poll) => self.poll(now, poll, children.len(), outbox),
             Broadcast::Assemble { tables, orders } => {
                 if let Some(parts) = &mut self.parts {
                     parts.assemble(&tree, rank, &tables, &orders, outbox);

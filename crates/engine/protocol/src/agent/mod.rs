@@ -429,7 +429,10 @@ impl Agent {
         }
         let Some(member) = member_in(&mut self.members, epoch) else { return };
         let (run, outbox) = (member.history.run, &mut self.outbox);
-        if matches!(body, ToAgent::Broadcast(Broadcast::Poll(_))) {
+        // The coordinator counts on rounds only for the members that are in all of them.
+        if matches!(body, ToAgent::Broadcast(Broadcast::Poll(_)))
+            && member.audience.regulars.contains(&outbox.address)
+        {
             self.heartbeat.note_poll(now);
             self.election.hear_poll(now, &member.coordinator);
         }

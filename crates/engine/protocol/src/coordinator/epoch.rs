@@ -15,6 +15,7 @@ use super::publication::{Copies, Publication};
 use super::recovery::EpochPlan;
 use super::rounds::Rounds;
 use super::telemetry::SaveStep;
+use crate::audience::Audience;
 use crate::{Broadcast, Poll, Standing, ToCoordinator, timing};
 
 pub struct Epoch {
@@ -70,7 +71,7 @@ impl Epoch {
             start,
         } = plan;
         let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
-        let members = Members::new(id, tree.clone(), incarnations, working, least_members, context);
+        let mut members = Members::new(id, tree.clone(), incarnations, working, least_members, context);
         let (mut phase, mut work) = (Phase::RepairOnly, None);
         let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
         let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure);
@@ -87,6 +88,7 @@ impl Epoch {
             let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working);
             (phase, worker_timeout) =
                 (Phase::Loading { ports: BTreeMap::new(), rounds }, start.work.settings.worker_timeout);
+            members.audience = Audience::new(&tree, &start.work.workers_per_machine);
             work = Some(Arc::new(start.work));
         }
         members.broadcast(
@@ -254,7 +256,7 @@ impl Epoch {
         }
         // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
         // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
-        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.tree.children(None).len());
+        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.to_poll(cut.is_some()).len());
         self.members.poll(Poll { sent_us: context.telemetry.elapsed_us(now), ..poll }, context);
         Ok(())
     }

@@ -8,6 +8,7 @@ use tidewarp_checkpoint::{Address, EpochId};
 
 use super::context::{EpochEnd, JobContext};
 use super::recovery::probe_number;
+use crate::audience::Audience;
 use crate::debt::Debt;
 use crate::laggard::Arrivals;
 use crate::tree::Tree;
@@ -16,9 +17,10 @@ use crate::{Broadcast, Laggard, Message, Poll, ToAgent, neighbours, timing};
 pub struct Members {
     pub epoch: EpochId,
     pub tree: Tree,
+    pub audience: Audience,
     /// Which process each was when it enrolled, by rank.
     incarnations: Vec<u64>,
-    /// A poll goes out only once every member has answered the last.
+    /// A poll goes out only once all the audience has answered the last.
     pub polled_at: Duration,
     /// The reports of the round under way.
     pub arrivals: Arrivals,
@@ -52,6 +54,7 @@ impl Members {
         Self {
             epoch,
             tree,
+            audience: Audience::default(),
             incarnations,
             polled_at: Duration::ZERO,
             arrivals: Arrivals::default(),
@@ -71,10 +74,19 @@ impl Members {
         context.outbox.broadcast(self.tree.children(None), self.epoch, broadcast);
     }
 
+    /// The coordinator's children in a round.
+    pub fn to_poll(&self, is_cut: bool) -> Vec<Address> {
+        self.audience.among(self.tree.children(None), is_cut)
+    }
+
     /// Begins a round, and has a machine examined if it has held up too many.
     pub fn poll(&mut self, poll: Poll, context: &mut JobContext) {
         self.polled_at = context.now;
-        self.broadcast(&Broadcast::Poll(Arc::new(poll)), context);
+        context.outbox.broadcast(
+            &self.to_poll(poll.cut.is_some()),
+            self.epoch,
+            &Broadcast::Poll(Arc::new(poll)),
+        );
         if let Some(Laggard { rank, margin }) = self.arrivals.take_laggard()
             && let Some(machine) = self.tree.members.get(rank as usize)
             && self.debts.entry(rank).or_default().add(context.now, margin)

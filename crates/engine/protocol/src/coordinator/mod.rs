@@ -179,7 +179,7 @@ impl Coordinator {
 
     pub fn tick(&mut self, now: Duration) {
         for members in self.jobs.values().filter_map(|job| job.stage.members()) {
-            self.roster.vouch_for(&members.tree.members, members.polled_at);
+            self.roster.vouch_for(&members.audience.regulars, members.polled_at);
         }
         self.roster.tick(now);
         self.is_review_due = true;

@@ -153,7 +153,7 @@ impl Roster {
     }
 
     /// These machines had all answered a poll by this time.
-    pub fn vouch_for(&mut self, members: &[Address], at: Duration) {
+    pub fn vouch_for(&mut self, members: &BTreeSet<Address>, at: Duration) {
         for member in members {
             if let Some(machine) = self.machines.get_mut(member).filter(|machine| machine.is_alive) {
                 machine.heard_at = machine.heard_at.max(at);
