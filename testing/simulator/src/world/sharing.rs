@@ -9,6 +9,7 @@ use tidewarp_model::Time;
 use tidewarp_protocol::{Broadcast, Entry, Message, Poll, Record, ToAgent, Work};
 
 use super::machine::{Life, MachineId};
+use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::{Fault, Mark, Plan};
 
@@ -19,6 +20,8 @@ pub struct Allotments {
     begun: BTreeSet<EpochId>,
     /// How many machines each run that is going had when the record last took note of it.
     recorded: BTreeMap<(RunId, Lineage), usize>,
+    /// When each machine last said that it was sick. It may go on saying so for 80 s after the fault, until its next trial.
+    sick_at: BTreeMap<MachineId, Duration>,
 }
 
 struct Allotment {
@@ -91,8 +94,17 @@ impl World<'_> {
         taken.sum::<Option<usize>>().is_some_and(|it| it == 0 || it + least <= self.sound_machines().count())
     }
 
+    fn is_fit(&self, machine: MachineId) -> bool {
+        let is_well =
+            self.checker.allotments.sick_at.get(&machine).is_none_or(|&then| self.now >= then + SETTLING);
+        is_well && self.is_sound(&self.machines[machine])
+    }
+
     /// A broadcast is first seen as the coordinator sends it.
     pub(super) fn observe_sharing(&mut self, sender: Life, message: &Message) {
+        if matches!(message, Message::AgentHeartbeat(heartbeat, _) if heartbeat.ailment.is_some()) {
+            self.checker.allotments.sick_at.insert(sender.machine, self.now);
+        }
         let &Message::ToAgent { epoch, body: ToAgent::Broadcast(ref broadcast) } = message else { return };
         match broadcast {
             Broadcast::Begin { work: Some(work), .. } if self.checker.allotments.begun.insert(epoch) => {
@@ -107,8 +119,7 @@ impl World<'_> {
         let (run, members) = (self.checker.run_of_epoch[&epoch], &self.checker.members[&epoch]);
         let with_workers = members.iter().zip(&work.workers_per_machine).filter(|&(_, &workers)| workers > 0);
         let machines: BTreeSet<_> = with_workers.map(|(&machine, _)| machine).collect();
-        let is_spare =
-            |machine: &MachineId| self.is_sound(&self.machines[*machine]) && !machines.contains(machine);
+        let is_spare = |machine: &MachineId| self.is_fit(*machine) && !machines.contains(machine);
         let spare: Vec<_> = members.iter().copied().filter(is_spare).collect();
 
         let Allotments { latest, recorded, .. } = &self.checker.allotments;
