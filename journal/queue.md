@@ -96,3 +96,4 @@ In a sixth of the simulator's seeds the watched run waits behind others that lea
 every sound machine, and that an allotment does not shrink from one epoch to the next. Two may overlap only after a fault or a lack of
 memory, and then only if no sound machine was unused. A run may stop for lack of room only if all the machines together would lack it. At first it
 also demanded workers on a machine whose fault had ended but which still called itself sick, and 2 seeds in 6,000 failed. Such a machine rightly gets none until its next trial.
+It also found a real fault: a run that was resumed without its `--machines` kept that number as its allotment.

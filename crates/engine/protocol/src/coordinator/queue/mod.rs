@@ -113,15 +113,20 @@ impl Queue {
         Some(soon_free / starting).filter(|allotment| (least..=free).contains(allotment))
     }
 
-    /// The allotment of a run that has started. `planned` is what its manifest says, which is 0 if its last coordinator was
-    /// lost before it saved one. Then only the least allotment is sure to be free.
+    /// The allotment of a run that has started. `planned` is what its manifest says.
+    ///
+    /// It has none yet if it was started with a limit, or by a coordinator that was lost before it saved one. Then it
+    /// takes the least, unless it is alone.
     pub fn allotment_of(&self, run: RunId, planned: u32, pool: Pool) -> Option<u32> {
         let &Started { demand, allotment, .. } = self.started.get(&run)?;
-        Some(allotment.unwrap_or(match planned {
-            0 if self.class_of(demand).count() == 1 => ALL_MACHINES,
-            0 => pool.least_allotment(demand),
-            _ => planned,
-        }))
+        let known = allotment.unwrap_or(planned);
+        Some(if known > 0 && demand.runs_at_once.is_none() {
+            known
+        } else if self.class_of(demand).count() == 1 {
+            ALL_MACHINES
+        } else {
+            pool.least_allotment(demand)
+        })
     }
 
     pub fn start(&mut self, run: RunId, demand: Demand, allotment: Option<u32>, machines: Vec<Address>) {

@@ -113,6 +113,13 @@ fn a_new_coordinator_starts_nothing_until_it_knows_the_allotments() {
 }
 
 #[test]
+fn a_lone_run_that_gives_up_its_own_choice_of_machines_has_them_all() {
+    let mut rig = Rig::new(100, &[]);
+    rig.queue.start(RunId(7), at_once(2), Some(2), Vec::new());
+    assert_eq!(rig.queue.allotment_of(RunId(7), 2, rig.pool), Some(ALL_MACHINES));
+}
+
+#[test]
 fn a_run_avoids_its_own_class_above_all_and_stays_with_its_state() {
     let [a, b, c, d]: [Address; 4] = ["a", "b", "c", "d"].map(Into::into);
     let (mut town, mut queue) = (manifest(1, 0), Queue::default());
