@@ -18,8 +18,8 @@ use crate::{Record, Turn};
 pub const ALL_MACHINES: u32 = u32::MAX;
 const MOST_ALLOTMENTS: u32 = 10;
 const FEWEST_MACHINES: u32 = 2;
-/// The default budget then has 4 KiB for an LP, and one of road traffic needs about 1 KiB.
-const MOST_LPS_ON_A_CORE: u32 = 1 << 17;
+/// With a quarter more, the main job's workers still finish in the default budget, but must undo work to make room.
+const LPS_FOR_A_CORE: u32 = 100_000;
 
 /// The classes end at 4,096, 65,536 and 1,048,576 LPs.
 fn size_class(demand: Demand) -> u32 {
@@ -43,7 +43,7 @@ impl Pool {
 
     fn least_allotment(self, demand: Demand) -> u32 {
         let cores_each = (self.cores / self.machines.max(1)).max(1);
-        let for_memory = demand.lps.div_ceil(MOST_LPS_ON_A_CORE).div_ceil(cores_each);
+        let for_memory = (demand.lps / LPS_FOR_A_CORE).div_ceil(cores_each);
         self.machines.div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
     }
 }
