@@ -85,8 +85,8 @@ the worst for a night that came alone. Now a run that gives no options gets an a
   about 146 s. So the machines of runs in the last quarter of their virtual time count as free, and are waited for. We considered
   letting runs grow when machines come free, but each step costs a recovery, and at the end of a wave there would be one for every run that ends.
 - **The least allotment** is a tenth of the cluster, since nothing smaller was measured. It is also two machines, and a core for every 100,000
-  LPs, which for the main job is the 20 workers that were measured. We first allowed 16. On one busy machine those finished with the right digests, but retreated
-  61 times, and the largest took 599 MiB of a budget of 512. The number of LPs is only a guess at the state's size, so a run that finds no room has its allotment doubled.
+  LPs, which for the main job is the 20 workers that were measured. We first allowed 16. In one run of each on a busy machine, both gave the right digests, but 16
+  moved 2.6 million LPs and took 1,188 core-seconds, where 20 moved 117,000 and took 776. Their largest workers took 599 and 529 MiB, of a budget of 512. The number of LPs is only a guess at the state's size, so a run that finds no room has its allotment doubled.
 - **An allotment is a number, and not a list.** Each epoch takes that many of the least busy machines, so a lost machine needs no rule. The
   number is in the manifest, where a new coordinator finds it. Until it has, it starts no other run of that class.
 

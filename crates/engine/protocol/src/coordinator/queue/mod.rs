@@ -18,7 +18,7 @@ use crate::{Record, Turn};
 pub const ALL_MACHINES: u32 = u32::MAX;
 const MOST_ALLOTMENTS: u32 = 10;
 const FEWEST_MACHINES: u32 = 2;
-/// With a quarter more, the main job's workers still finish in the default budget, but must undo work to make room.
+/// With a quarter more, the main job still fits the default budget, but its tiles keep moving to make room.
 const LPS_FOR_A_CORE: u32 = 100_000;
 
 /// The classes end at 4,096, 65,536 and 1,048,576 LPs.
