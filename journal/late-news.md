@@ -42,4 +42,4 @@ The [rule on copies](repair.md) changed several tests. Someone who had not writt
 | A manifest counts on any disk, and not only on the holders of its scenario | Weaker | The holders are demanded again, unless no copy of the scenario is left |
 
 With these changes, 25,000 fresh seeds from 24,000,000 passed at `4064f5a`. The planted bugs `believe-a-late-heartbeat`,
-`hide-an-unwritten-tombstone` (since replaced by `count-an-unwritten-tombstone`) and `follow-a-restarting-coordinator` are each caught.
+`hide-an-unwritten-tombstone` and `follow-a-restarting-coordinator` are each caught.

@@ -95,7 +95,7 @@ Three were too lenient, and have been [narrowed](#the-narrowed-exemptions).
 
 Someone who had written neither the check nor the system narrowed those three, and then read every other exemption against the documents.
 Each row has made-up histories in [`test_exemptions.py`](../testing/blackbox/tests/test_exemptions.py). The judge of `8edb96d` passed all 18 that lie
-outside a limit, and the present one fails them. No story's faults, timing, workload or seed changed. **These changes still need a second reader.**
+outside a limit, and the present one fails them. No story's faults, timing, workload or seed changed. They have had [a second reading](#the-second-reading-of-those-three-sets).
 
 | the judge allowed | it now demands |
 |---|---|
@@ -123,7 +123,7 @@ Four exemptions were read and left.
 
 ## Members of etcd that are now kept
 
-These came with [keeping members](keeping-members.md), and **have not had their second reading yet**.
+These came with [keeping members](keeping-members.md), and have had [a second reading](#the-second-reading-of-those-three-sets).
 
 | test | change |
 |---|---|
@@ -134,7 +134,7 @@ These came with [keeping members](keeping-members.md), and **have not had their 
 
 ## Changed with the last gaps in the promises
 
-These have not yet had a second reader.
+These have had [a second reading](#the-second-reading-of-those-three-sets).
 
 | test | what changed |
 |---|---|
@@ -144,6 +144,66 @@ These have not yet had a second reader.
 | `a_guest_on_another_build_is_unheard_for_as_long_as_it_greets` | Its successor demands that the guest stay unheard after it has stopped greeting |
 | `lost-run-is-submitted-again-in-vain` | Its path ends in a finished run, where it ended with nothing left, since a half-saved submission is now completed |
 | The planted bug `hide-an-unwritten-tombstone` | The list that it emptied is gone. Its case is still kept, and `count-an-unwritten-tombstone` plants the opposite mistake |
+
+## The second reading of those three sets
+
+Someone who had written none of it read every change to a fault test, a checker or a planted bug from `8edb96d` to `aff5a1f`. The verdicts come from
+reading, except where a row says that something was run.
+
+| change | verdict |
+|---|---|
+| The judge's narrowed exemptions | Stricter. Each excuses a part of what it excused before, and no story's faults or timing changed |
+| The stranded member that had to be given up in 6 s | Rightly removed, since it demanded the bug. A member of an older etcd has the same 6 s, and must now serve as well. **For a hung member the limit is looser,** 66 s for 6 s. That is a slower system and no oversight of the test: no promise gives a time, and guarantees.md states the minute |
+| The stranded member reaches itself; `cut_off` in the storm | As strict. The storm makes the same draws and the same cuts |
+| The simulator's four new demands | Stricter. A refusal as `Unconfirmed` must justify its reason, as one as `Stopped` must |
+| Its checks of deletion | As strict. A lost tombstone counts for no longer than before, and `awaits_destroyed_host` excuses less. The check for a tombstone that no record has held now sees only synced files, which is all of them once a task has ended |
+| The finish that overruled a later cancel | Rightly replaced, and a new row keeps the other order |
+| The guest on another build | Stricter on safety. The demand that it be forgotten once it falls silent is gone on purpose, and guarantees.md says so |
+| `lost-run-is-submitted-again-in-vain` | The same faults, and a better end is demanded. `submission-is-refused-half-saved` has the refusal |
+| `files_of` in the queue's tests; the shared helpers in `disks.rs` | Stricter, since no file of a deleted run is passed over; the same |
+| The planted bug `hide-an-unwritten-tombstone` | **Coverage was lost.** `count-an-unwritten-tombstone` is another mistake, caught by another check, so nothing showed that the kept case could still fail. It is planted again in the new code, and the case caught it on three of its eight attempts |
+| The other planted bugs that were rewritten | Each plants the same mistake as before, and every patch applies. They were not run again |
+
+The four bugs that were [planted in the supervisor](keeping-members.md#the-choice) were not kept as patches.
+
+## Salvage and the published GVT
+
+The black-box seeds 401 and 416 failed. A fault had stopped the run after a manifest reached a disk and before the record named it. `salvage` gave that
+checkpoint's rows, agents went on naming the GVT before it, and the judge saw the GVT fall. Both the system and the test were wrong. **This change still
+needs a second reader.**
+
+**The system.** `salvage` wrote that GVT as `published_gvt`, and said "saved up to" and "Nothing that the run had saved is missing". So a user was told a
+published GVT, and later an earlier one, which breaks promise 3. It now writes `salvaged_gvt`, leaves `published_gvt` null, and speaks only of the furthest
+checkpoint on the disks. Leaving `salvage` out of the judge, as was first proposed, would have hidden this.
+
+**The test.** It took any row for proof that a GVT past it had been published. The promise was about a published GVT and "a row from before it", and these
+rows lay before none. command-line.md already said that `salvage` takes the highest manifest on the disks. Still, "anyone" could be read to
+include its user, so guarantees.md now states the limit. No system could keep the wider reading.
+
+| option | verdict |
+|---|---|
+| `salvage` gives only what a disk can prove was published | A disk learns of the swap after clients may have. With one disk left, saved rows would be withheld, which breaks promise 2 |
+| Agents name no GVT below any manifest on any disk | The disk may be out of reach for good, and then nobody could ever answer |
+| `salvage` gives the rows and claims nothing | Chosen |
+
+| the judge | before | now |
+|---|---|---|
+| Agents' GVTs, and the rows given at a stop | No lower than any row, salvaged ones included | No lower than any row from an agent or a results folder |
+| The rows of a salvage without one disk | All that were published, and all that were salvaged before | All that were published. Also all that were salvaged before, as far as the manifest that it finds goes |
+| Salvaged rows are exact and in order | Demanded | Demanded |
+| A `published_gvt` from `salvage` | Not judged | A breach |
+| A manifest that is called lost | Compared by the GVT that `salvage` named, or else by its rows | Compared by `salvaged_gvt` |
+
+[`test_salvage.py`](../testing/blackbox/tests/test_salvage.py) has made-up histories on both sides of each of the first four lines, and `test_exemptions.py` of the
+last. No story changed. The two failed histories were judged again, after the GVT of each salvage had been copied to the new key.
+
+| judge | histories | breaches in 401 | in 416 |
+|---|---|---:|---:|
+| Old | As recorded | 1,232 | 295 |
+| New | With the claims that `salvage` then made | 2 | 19 |
+| New | With `published_gvt` null, as it now writes | 0 | 0 |
+
+The breaches in the second row are all claims of `salvage`, whether or not they happened to be true.
 
 ## The queue's new default
 

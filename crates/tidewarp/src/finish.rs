@@ -78,9 +78,11 @@ pub fn complete(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyh
 
 pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> String {
     let Summary { wall_s, saved_s, cpu_s, workers, events_committed, events_executed, .. } = *summary;
-    let heading = match summary.state {
-        State::Finished => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
-        State::Stopped => match summary.published_gvt {
+    let heading = match (summary.salvaged_gvt, summary.state) {
+        (Some(gvt), _) if gvt > spec.end => "Salvaged from the checkpoint at the run's end".into(),
+        (Some(gvt), _) => format!("Salvaged from the checkpoint at {}", spec.format_time(gvt)),
+        (None, State::Finished) => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
+        (None, State::Stopped) => match summary.published_gvt {
             Some(gvt) => format!("Stopped after {wall_s:.2} s, saved up to {}", spec.format_time(gvt)),
             None => format!("Stopped after {wall_s:.2} s, while catching up"),
         },

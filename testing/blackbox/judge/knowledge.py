@@ -33,15 +33,11 @@ def rows_offered(entry):
     return {entry.table: rows_listed(entry)} if entry.kind == "parts" else rows_told(entry)
 
 
-def least_gvt(named, rows, oracle):
-    """The GVT that is named, or else the least that these counts of rows imply."""
-    if named is not None:
-        return named
-    return max((oracle.time_after(table, count) for table, count in rows.items()), default=0)
-
-
 def gvt_shown(entry, oracle):
-    return least_gvt(entry.answer["published_gvt"], rows_offered(entry), oracle)
+    """The GVT that an answer names, or else the least that its rows imply."""
+    if entry.answer["published_gvt"] is not None:
+        return entry.answer["published_gvt"]
+    return max((oracle.time_after(table, rows) for table, rows in rows_offered(entry).items()), default=0)
 
 
 def highest_before(entries, value):
@@ -51,12 +47,20 @@ def highest_before(entries, value):
     return lambda moment: highest[bisect_left(ends, moment)]
 
 
+def gvt_of_rows(entries):
+    """Returns a function from a moment to the least GVT that lies past all the rows that had been read by then."""
+    return highest_before([entry for entry in entries if entry.rows], lambda entry: entry.latest + 1)
+
+
 def gvt_known(history, oracle):
-    """What clients knew of the published GVT: they had been told it, or been given or told of a row from below it."""
+    """What clients knew of the published GVT: they had been told it, or been given or told of a row from below it.
+
+    A salvaged row proves nothing, since a manifest is on the disks before it is published.
+    """
     gvts = {id(entry): gvt or 0 for entry, gvt in gvts_told(history)}
     told = highest_before([entry for entry, _ in gvts_told(history)], lambda entry: gvts[id(entry)])
     shown = highest_before(answers(history), lambda entry: gvt_shown(entry, oracle))
-    given = highest_before([e for e in history("rows", "part") if e.rows], lambda entry: entry.latest + 1)
+    given = gvt_of_rows(entry for entry in history("rows", "part") if entry.client != "salvage")
     return lambda moment: max(told(moment), shown(moment), given(moment))
 
 

@@ -78,7 +78,7 @@ def inspect(run, folder, verb, *arguments, accident=None, stray=None):
 
 def salvage(run, disks):
     """Returns what can be read from these data folders alone: each table's rows up to the first gap, all that are found,
-    and what the furthest manifest says was saved.
+    and what its summary says of the furthest manifest.
     """
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch) / "salvaged"
@@ -88,7 +88,7 @@ def salvage(run, disks):
         later = {table: sum(part["rows"] for part in describe_folder(out / "after-gaps" / table)) for table in rows}
     found = {table: rows[table] + later[table] for table in rows}
     facts = {"disks": [str(disk) for disk in disks], "exit_code": command.exit_code, "said": command.said[-300:]}
-    furthest = summary and {key: summary[key] for key in ("published_gvt", "rows")}
+    furthest = summary and {key: summary[key] for key in ("published_gvt", "salvaged_gvt", "rows")}
     return {**facts, "rows": rows, "found": found, "furthest": furthest}
 
 

@@ -35,6 +35,21 @@ class MadeUpHistory:
         answer = {**self.run(rows, catching_up), "parts": parts}
         return self.add("parts", status=200, table="events", answer=answer, fewest_holders=fewest_holders)
 
+    def part(self, client, first_row, rows, holding=None):
+        """It holds the rows that belong in its place, unless it is said to hold those from another."""
+        values = self.oracle.values("events", first_row if holding is None else holding, rows)
+        facts = {"first_row": first_row, "rows": rows, "latest": first_row + rows - 1, "values": values}
+        return self.add("part", client=client, table="events", **facts)
+
+    def salvage(self, gvt, rows=None, published_gvt=None):
+        """It finds a manifest with this GVT, and all of its rows unless fewer are given."""
+        rows = gvt if rows is None else rows
+        began = self.part("salvage", 0, rows).began
+        return self.add("salvage", began, rows={"events": rows}, furthest=self.summary_of_salvage(gvt, published_gvt))
+
+    def summary_of_salvage(self, gvt, published_gvt=None):
+        return {"published_gvt": published_gvt, "salvaged_gvt": gvt, "rows": {"events": gvt}}
+
     def runs(self, *runs, incomplete=None):
         return self.add("list", status=200, runs=list(runs), incomplete=incomplete)
 

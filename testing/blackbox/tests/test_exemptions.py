@@ -85,18 +85,15 @@ def test_a_listed_part_is_never_denied(history, within):
     assert history.keeps("an_unsure_agent_says_503") == within
 
 
-@pytest.mark.parametrize(
-    ("catching_up", "rows_found", "within"),
-    [(True, 20, True), (True, 30, False), (False, 30, False)],
-    ids=["within", "found, and it names no gvt", "found, and only an earlier record got further"],
-)
-def test_a_manifest_that_salvage_finds_is_not_lost(history, catching_up, rows_found, within):
-    lose_the_record_at(history, 80)
-    history.status(30, catching_up=True)
+@within_and_outside
+@pytest.mark.parametrize("catching_up", [True, False])
+def test_a_manifest_that_salvage_finds_is_not_lost(history, catching_up, within):
+    if catching_up:
+        lose_the_record_at(history, 80)
+    history.status(30, catching_up)
     history.add("doom", names=["manifest"], pieces="away")
     history.add("parts", status=410, answer="no copy is left of the last manifest")
-    furthest = {"published_gvt": None if catching_up else rows_found, "rows": {"events": rows_found}}
-    history.add("manifest search", furthest=furthest)
+    history.add("manifest search", furthest=history.summary_of_salvage(29 if within else 30))
     assert history.keeps("a_manifest_is_called_lost_only_if_it_is") == within
 
 

@@ -87,12 +87,13 @@ impl Rig {
 
     /// Everything in a finished run that only its scenario may decide.
     pub fn results(&self, out: &str) -> Results {
-        let Summary { state, published_gvt, digest, event_digest, events_committed, model, rows, .. } =
-            self.summary(out);
+        let summary = self.summary(out);
+        let gvt = summary.gvt();
+        let Summary { state, digest, event_digest, events_committed, model, rows, .. } = summary;
         let tables = rows.keys().map(|table| self.ok(&format!("follow {out} --table {table}"))).collect();
         Results {
             summary: format!(
-                "{state:?} {published_gvt:?} {digest} {event_digest} {events_committed} {model:?} {rows:?}"
+                "{state:?} {gvt:?} {digest} {event_digest} {events_committed} {model:?} {rows:?}"
             ),
             tables,
         }

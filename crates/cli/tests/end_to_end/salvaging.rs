@@ -53,8 +53,26 @@ fn the_furthest_results_are_taken_though_a_later_epoch_has_less() {
     }
     assert!(rig.summary("behind").published_gvt < rig.summary("out").published_gvt);
     rig.ok("salvage behind/machines/0 out/machines/0 behind/machines/1 --out salvaged");
-    assert!(rig.summary("salvaged").published_gvt >= rig.summary("out").published_gvt);
+    assert!(rig.summary("salvaged").salvaged_gvt >= rig.summary("out").published_gvt);
     rig.ok("verify salvaged");
+}
+
+/// A disk looks the same whether or not the record came to name its last manifest.
+#[test]
+fn no_checkpoint_is_called_published_or_saved() {
+    let (rig, _) = interrupted_run(2);
+    rig.copy("out", "finished");
+    rig.ok("resume finished");
+    for run in ["out", "finished"] {
+        let out = format!("{run}-salvaged");
+        let said = rig.ok(&format!("salvage {run}/machines/0 --out {out}"));
+        let summary = rig.summary(&out);
+        assert_eq!(summary.published_gvt, None);
+        assert!(summary.salvaged_gvt >= rig.summary(run).published_gvt);
+        for words in [said, summary.reason.unwrap_or_default()] {
+            assert!(!words.contains("saved"), "{words}");
+        }
+    }
 }
 
 #[test]

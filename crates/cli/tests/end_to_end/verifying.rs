@@ -66,9 +66,11 @@ fn an_unfinished_run_must_reach_its_published_gvt_and_need_go_no_further() {
     let (rig, mut verify) = verify_after(|words| first_missing_time = words.split_off(3 * 40_000)[0]);
     verify.exits_with(4);
     for (gvt, code) in [(first_missing_time, 0), (first_missing_time + 1, 4)] {
-        rig.write("out/summary.json", &format!(r#"{{"state": "stopped", "published_gvt": {gvt}}}"#));
-        rig.start("verify out").exits_with(code);
+        for key in ["published_gvt", "salvaged_gvt"] {
+            rig.write("out/summary.json", &format!(r#"{{"state": "stopped", "{key}": {gvt}}}"#));
+            rig.start("verify out").exits_with(code);
+        }
     }
     fs::remove_file(rig.path("out/summary.json")).unwrap();
-    assert!(rig.ok("verify out").contains("40,000 saved rows"));
+    assert!(rig.ok("verify out").contains("Its 40,000 rows"));
 }

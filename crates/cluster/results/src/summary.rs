@@ -25,8 +25,11 @@ pub struct Summary {
     /// The model's reasons to doubt a finished run.
     pub warnings: Vec<String>,
     /// Everything before this time is saved. It is `end + 1` for a finished run.
-    /// `None` if the run stopped while it was catching up, after etcd had lost its contents.
+    /// `None` if the run stopped while it was catching up, after etcd had lost its contents, or if it was salvaged.
     pub published_gvt: Option<Time>,
+    /// That of the checkpoint which `salvage` read. Disks cannot show whether it was ever published.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub salvaged_gvt: Option<Time>,
     /// Of every saved row, in order.
     pub digest: String,
     /// Of every committed event.
@@ -54,6 +57,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// The folder holds every row before this time, but for those that are `missing`.
+    pub fn gvt(&self) -> Option<Time> {
+        self.published_gvt.or(self.salvaged_gvt)
+    }
+
     #[must_use]
     pub fn stopped(self, reason: impl ToString) -> Self {
         Self { state: State::Stopped, reason: Some(reason.to_string()), ..self }

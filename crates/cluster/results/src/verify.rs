@@ -19,7 +19,7 @@ const EVENTS_IN_A_STEP: u64 = 10_000;
 pub struct Difference(String);
 
 /// A finished run must equal the sequential run in everything. Any other must be a prefix of it, which
-/// reaches the published GVT unless its summary says that parts are missing.
+/// reaches the GVT of its summary unless that says that parts are missing.
 pub struct Verifier<'a> {
     spec: &'a ModelSpec,
     summary: Option<Summary>,
@@ -34,7 +34,7 @@ impl<'a> Verifier<'a> {
         let summary = folder.summary()?;
         let complete_before = match &summary {
             Some(summary) if summary.state == State::Finished => Time::MAX,
-            Some(summary) if summary.missing.is_empty() => summary.published_gvt.unwrap_or(0),
+            Some(summary) if summary.missing.is_empty() => summary.gvt().unwrap_or(0),
             _ => 0,
         };
         let saved = |table: &'a Table| {

@@ -48,7 +48,7 @@ enum Command<C: Commands> {
     Runs(runs::Options),
     /// Frees a finished or stopped run's disk space on every machine of a cluster. This cannot be undone
     Delete(delete::Options),
-    /// Reads saved results straight from surviving disks, with no cluster, and lists what is missing
+    /// Reads results straight from surviving disks, with no cluster, and lists what is missing
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
     Verify(verify::Options),

@@ -60,9 +60,11 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     } else if manifest.is_final() {
         None
     } else {
-        Some(format!("the run had been saved only up to {}", spec.format_time(manifest.gvt)))
+        Some(format!("the furthest checkpoint on the disks was at {}", spec.format_time(manifest.gvt)))
     };
     let mut summary = summarise(manifest, &folder, reason)?;
+    // Only the record could say whether this checkpoint was published.
+    (summary.published_gvt, summary.salvaged_gvt) = (None, Some(manifest.gvt));
     if let Some(scenario) = &scenario {
         summary = Reviewer { models, scenario }.add_warnings(summary);
     }
@@ -75,7 +77,11 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     match summary.reason {
         Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),
         _ => {
-            println!("Nothing that run {} had saved is missing.", manifest.run());
+            println!(
+                "Nothing is missing from the furthest checkpoint of run {} on these disks. \
+                 They cannot show whether it was published.",
+                manifest.run()
+            );
             Ok(())
         }
     }

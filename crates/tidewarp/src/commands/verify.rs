@@ -30,7 +30,7 @@ pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     if verifier.is_finished_run() {
         println!("All {rows} rows, both digests and the model's totals equal those of a sequential run.");
     } else {
-        println!("The run is not finished. Its {rows} saved rows equal the first rows of a sequential run.");
+        println!("The run is not finished. Its {rows} rows equal the first rows of a sequential run.");
     }
     Ok(())
 }

@@ -24,6 +24,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         state: if reason.is_none() { State::Finished } else { State::Stopped },
         reason,
         published_gvt: manifest.published_gvt(),
+        salvaged_gvt: None,
         digest: hex(run_digest(digests.iter().copied())),
         event_digest: hex(manifest.event_digest),
         rows: tables.iter().zip(&digests).map(|(table, digest)| (table.name.clone(), digest.rows)).collect(),

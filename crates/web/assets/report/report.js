@@ -20,10 +20,12 @@ function showHeader([{ name, model, scenario, overrides, spec }, baseline]) {
 
 function warnIfIncomplete({ name, summary, spec }) {
   if (summary?.state === "finished") return;
+  const gvt = summary?.published_gvt ?? summary?.salvaged_gvt ?? null;
+  const source = summary?.salvaged_gvt === undefined ? "it had saved" : "was salvaged";
   const what = summary
-    ? `stopped (${summary.reason}), with results up to ${summary.published_gvt === null ? "a time that is not known" : format.virtualTime(spec, summary.published_gvt)}`
+    ? `stopped (${summary.reason}), with results up to ${gvt === null ? "a time that is not known" : format.virtualTime(spec, gvt)}`
     : "is still running, or was killed";
-  byId("warnings").append(element("p.warning", `The run ${name} ${what}. Only what it had saved is shown.`));
+  byId("warnings").append(element("p.warning", `The run ${name} ${what}. Only what ${source} is shown.`));
 }
 
 showHeader(runs);

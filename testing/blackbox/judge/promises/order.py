@@ -39,6 +39,13 @@ def the_gvt_never_goes_backwards(history, oracle):
                 yield entry.summary["published_gvt"] >= known(doom.began), (known(doom.began), entry)
 
 
+def salvage_calls_no_gvt_published(history, oracle):
+    """It cannot know, and agents may name an earlier one afterwards."""
+    for entry in history("salvage", "manifest search"):
+        if entry.furthest:
+            yield entry.furthest["published_gvt"] is None, entry
+
+
 def no_other_runs_gvt_goes_backwards(history, oracle):
     """A run may name none if the record was lost in its lifetime, or it was submitted while the list was incomplete."""
     lists, asked = answers(history, "list"), first_submissions(history)

@@ -5,7 +5,7 @@ import re
 from bisect import bisect_left
 from collections import defaultdict
 
-from ..knowledge import answers, dooms, fresh_starts, gvt_known, gvt_offered, least_gvt, setbacks, stops
+from ..knowledge import answers, dooms, fresh_starts, gvt_known, gvt_offered, setbacks, stops
 
 
 def runs_recover_unless_they_cannot(history, oracle):
@@ -49,7 +49,7 @@ def a_manifest_is_called_lost_only_if_it_is(history, oracle):
         since = max((setback.ended for setback in setbacks(history) if setback.ended < end), default=0)
         offered = gvt_offered(history, oracle, since, end)
         for search in [entry for entry in history("manifest search") if entry.began > doom.ended][:1]:
-            if not search.furthest or least_gvt(search.furthest["published_gvt"], search.furthest["rows"], oracle) < offered:
+            if not search.furthest or search.furthest["salvaged_gvt"] < offered:
                 proved |= {(entry.began, entry.ended) for entry, _ in told}
     for entry, reason in claims:
         yield (entry.began, entry.ended) in proved and "manifest" in reason, entry

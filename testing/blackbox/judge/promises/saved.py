@@ -3,7 +3,7 @@
 import math
 from itertools import accumulate, combinations
 
-from ..knowledge import READERS_OF_DISKS, answers, gvt_known, may_be_harmed
+from ..knowledge import READERS_OF_DISKS, answers, gvt_known, gvt_of_rows, may_be_harmed
 
 
 def exactly_the_saved_whole_parts_are_listed(history, oracle):
@@ -57,9 +57,12 @@ def saved_parts_are_on_two_machines(history, oracle):
 
 
 def saved_rows_outlive_any_one_disk(history, oracle):
+    """So do rows that were only salvaged before, if their manifest is found: it is written after the copies of its pieces."""
     known = gvt_known(history, oracle)
+    salvaged = gvt_of_rows(entry for entry in history("part") if entry.client == "salvage")
     for entry in history("salvage"):
-        gvt = known(entry.began)
+        found = entry.furthest["salvaged_gvt"] if entry.furthest else 0
+        gvt = max(known(entry.began), min(salvaged(entry.began), found))
         yield all(rows >= oracle.rows_before(table, gvt) for table, rows in entry.rows.items()), (gvt, entry)
 
 

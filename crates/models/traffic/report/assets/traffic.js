@@ -53,7 +53,7 @@ class TrafficReport {
     const isWhole = summary?.state === "finished";
     return {
       isWhole,
-      savedUntil: summary?.published_gvt ?? trips.periods.start + lastArrivals * trips.periods.length,
+      savedUntil: summary?.published_gvt ?? summary?.salvaged_gvt ?? trips.periods.start + lastArrivals * trips.periods.length,
       departures: total("departures"),
       finished: total("finished"),
       meanTripMs: total("travel_ms") / total("finished"),

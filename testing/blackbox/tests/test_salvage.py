@@ -1,0 +1,60 @@
+"""`salvage` may run ahead of the published GVT, and that is all that it is spared."""
+
+import pytest
+
+within_and_outside = pytest.mark.parametrize("within", [True, False], ids=["within", "outside"])
+
+
+@pytest.mark.parametrize("client", ["salvage", "the results folder", "follow", "https://alpha/pieces/it"])
+def test_only_salvage_may_give_a_row_past_the_published_gvt(history, client):
+    history.status(30)
+    history.part(client, 30, 10)
+    history.status(30)
+    assert history.keeps("the_gvt_never_goes_backwards") == (client == "salvage")
+
+
+@within_and_outside
+def test_a_salvage_excuses_no_fall_of_the_published_gvt(history, within):
+    history.status(30)
+    history.salvage(40)
+    history.status(30 if within else 29)
+    assert history.keeps("the_gvt_never_goes_backwards") == within
+
+
+@within_and_outside
+def test_a_stop_after_a_salvage_owes_all_that_was_published(history, within):
+    history.status(30)
+    history.salvage(40)
+    history.add("doom", names=["why"], pieces="kept")
+    history.add("stream", table="events", ending="stopped", detail="why", next_row=30 if within else 29)
+    assert history.keeps("a_stop_withholds_no_saved_row") == within
+
+
+@within_and_outside
+def test_salvage_may_not_call_its_gvt_published(history, within):
+    history.salvage(40, published_gvt=None if within else 40)
+    assert history.keeps("salvage_calls_no_gvt_published") == within
+
+
+@within_and_outside
+def test_salvaged_rows_past_the_published_gvt_are_exact_and_in_order(history, within):
+    history.status(30)
+    history.part("salvage", 30, 10, holding=30 if within else 31)
+    assert history.keeps("rows_equal_the_sequential_runs") == within
+
+
+@within_and_outside
+@pytest.mark.parametrize("gvt_found", [None, 40], ids=["an earlier manifest", "a later manifest with a gap"])
+def test_salvage_gives_no_fewer_rows_than_were_published(history, gvt_found, within):
+    history.status(30)
+    rows = 30 if within else 29
+    history.salvage(gvt_found or rows, rows)
+    assert history.keeps("saved_rows_outlive_any_one_disk") == within
+
+
+@within_and_outside
+def test_a_second_salvage_may_give_less_only_if_it_lacks_the_manifest(history, within):
+    history.status(30)
+    history.salvage(40)
+    history.salvage(30 if within else 40, rows=30)
+    assert history.keeps("saved_rows_outlive_any_one_disk") == within
