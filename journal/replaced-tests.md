@@ -207,7 +207,7 @@ The breaches in the second row are all claims of `salvage`, whether or not they 
 
 ## The queue's new default
 
-These came with [allotments](queue.md#the-queue-shares-out-the-machines), and **have not had their second reading yet**.
+These came with [allotments](queue.md#the-queue-shares-out-the-machines), and have had a second reading, whose findings follow the table.
 
 | test | change |
 |---|---|
@@ -216,3 +216,11 @@ These came with [allotments](queue.md#the-queue-shares-out-the-machines), and **
 | The simulator's count of started runs | It is as before where there is a limit. Where there is none, it allows a run for every two machines, or two runs |
 | The simulator's excuse for a queued run that saves nothing | It is as before where there is a limit. Where there is none, it holds while too few sound machines are free, or another run is in its last quarter or has had no epoch under a living coordinator |
 | The simulator's judgement of "no room" | Stricter for a run with an allotment, whose idle members now count with all their cores |
+
+The tests that now ask for two runs at once are as they were. Two of the simulator's checks had become weaker, and were mended by the second reader. The kept
+cases and the thousand seeds pass with both mends, which nobody else has read.
+
+- The excuse for a queued run took each limit from the record, where it used to take it from the plan. A wrong limit in the record would have excused itself.
+- The count of started runs overlooked the limit of two that holds for a run which names its workers or machines.
+
+The new check that allotments lie apart is lenient: after nearly any fault it objects only if a sound machine was left unused.

@@ -55,7 +55,7 @@ impl World<'_> {
         let count = started(record).count();
         let most_allotments = (self.machines.len() / 2).max(2);
         for entry in started(record) {
-            let limit = settings_of(&self.plan, entry.run()).runs_at_once;
+            let limit = settings_of(&self.plan, entry.run()).most_runs_at_once();
             assert!(
                 count <= limit.map_or(most_allotments, |it| it as usize),
                 "too many runs are going at once"
@@ -75,10 +75,11 @@ impl World<'_> {
         let Some((record, own)) = self.register.record.as_ref().zip(self.register.entry()) else {
             return false;
         };
-        let mut limits = started(record).chain([own]).filter_map(|entry| entry.demand.runs_at_once);
+        // The limits are those that were asked for, so that a wrong one in the record cannot excuse itself.
+        let limit_of = |entry: &Entry| settings_of(&self.plan, entry.run()).most_runs_at_once();
+        let mut limits = started(record).chain([own]).filter_map(limit_of);
         let is_at_a_limit = limits.any(|limit| started(record).count() >= limit as usize);
-        own.is_queued()
-            && (is_at_a_limit || own.demand.runs_at_once.is_none() && !self.has_a_free_allotment(record))
+        own.is_queued() && (is_at_a_limit || limit_of(own).is_none() && !self.has_a_free_allotment(record))
     }
 
     /// The queue may wait for the machines of a run that is in its last quarter, or whose allotment it does not yet know.
