@@ -3,7 +3,7 @@
 
     benchmarks/cluster/busy_loops.py AGENT_PID --start 3
 
-A run is taken to have begun when the agent has three children, since etcd and a trial worker make only two.
+A run is taken to have begun when the agent maps the memory that it shares with its workers.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from pathlib import Path
 
 def has_workers(agent):
     try:
-        return sum(len(path.read_text().split()) for path in Path(f"/proc/{agent}/task").glob("*/children")) >= 3
+        return "tidewarp-frames" in Path(f"/proc/{agent}/maps").read_text()
     except OSError:
         return False
 

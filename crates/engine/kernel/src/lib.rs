@@ -4,6 +4,7 @@
 //! A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
 //! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
 
+pub mod batch;
 mod codec;
 pub mod compression;
 mod cut;
@@ -19,9 +20,9 @@ mod time_warp;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use batch::Batch;
 pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
-pub use outboxes::Batch;
 use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
@@ -88,9 +89,18 @@ pub trait Kernel: Send {
     fn correct(&mut self, sweep: Sweep, deadline: Duration, clock: Clock);
     /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time);
-    /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
-    /// passed by [`Kernel::commit`]; `end + 1` closes the run.
-    fn cut(&mut self, time: Time) -> Cut;
+    /// A cut with no tiles in it yet. `time` must be a GVT, and `end + 1` closes the run. Until the cut is whole, no tile
+    /// may come or go, and [`Kernel::commit`] must not pass its time.
+    fn begin_cut(&self, time: Time) -> Cut;
+    /// Adds tiles to a cut, with their state at its time and their rows from before it, and says whether it is whole. It
+    /// breaks off when `clock` passes `deadline`.
+    fn extend_cut(&mut self, cut: &mut Cut, deadline: Duration, clock: Clock) -> bool;
+    /// A whole cut at once.
+    fn cut(&mut self, time: Time) -> Cut {
+        let mut cut = self.begin_cut(time);
+        self.extend_cut(&mut cut, Duration::MAX, &mut Duration::default);
+        cut
+    }
     /// Lets history before `gvt` go.
     fn commit(&mut self, gvt: Time);
     /// Returns spare memory.

@@ -4,17 +4,12 @@ use bytemuck::Pod;
 use tidewarp_model::WorkerId;
 use tidewarp_model::{TileId, Time};
 
+use crate::batch::{Batch, pack};
+use crate::compression::Compressor;
 use crate::envelope::{Envelope, annihilate};
 
-/// Events for one other worker.
-pub struct Batch {
-    pub to: WorkerId,
-    /// GVT must not pass this until they have arrived.
-    pub earliest_sent: Time,
-    pub events: Vec<u8>,
-    /// The size of one event in `events`.
-    pub event_bytes: usize,
-}
+/// A fuller outbox makes several batches, so that the receiver's buffer stays small.
+const BATCH_BYTES: usize = 1 << 20;
 
 pub struct Outboxes<E> {
     worker: WorkerId,
@@ -27,12 +22,22 @@ pub struct Outboxes<E> {
     /// For tiles that this worker owns, but that are still in transit.
     held: Vec<Envelope<E>>,
     waiting: usize,
+    compressor: Compressor,
 }
 
 impl<E: Pod + Ord> Outboxes<E> {
     pub fn new(worker: WorkerId, owners: Vec<WorkerId>) -> Self {
-        let (outboxes, addressees, held) = Default::default();
-        Self { worker, owners, outboxes, addressees, earliest_unsent: Time::MAX, held, waiting: 0 }
+        let (outboxes, addressees, held, compressor) = Default::default();
+        Self {
+            worker,
+            owners,
+            outboxes,
+            addressees,
+            earliest_unsent: Time::MAX,
+            held,
+            waiting: 0,
+            compressor,
+        }
     }
 
     pub fn assign(&mut self, tile: TileId, owner: WorkerId) {
@@ -65,21 +70,25 @@ impl<E: Pod + Ord> Outboxes<E> {
         true
     }
 
+    /// Those for one worker lie together.
     pub fn take_batches(&mut self) -> Vec<Batch> {
         (self.earliest_unsent, self.waiting) = (Time::MAX, 0);
-        let batch = |to: WorkerId| {
+        let (mut batches, event_bytes) = (Vec::new(), size_of::<Envelope<E>>());
+        for to in self.addressees.drain(..) {
             let outbox = &mut self.outboxes[to as usize];
             // An event that was undone and sent again unchanged cancels its own anti-message here.
             annihilate(outbox);
-            let earliest_sent = outbox.iter().map(|event| event.sent).min();
-            let events = bytemuck::cast_slice(outbox).to_vec();
+            for events in outbox.chunks_mut(BATCH_BYTES.div_ceil(event_bytes)) {
+                let earliest_sent = events.iter().map(|event| event.sent).fold(Time::MAX, Time::min);
+                let events = pack(bytemuck::cast_slice_mut(events), event_bytes, &mut self.compressor);
+                batches.push(Batch { to, earliest_sent, events });
+            }
             if outbox.capacity() > 8 * (outbox.len() + 2) {
                 outbox.shrink_to(2 * outbox.len());
             }
             outbox.clear();
-            Some(Batch { to, earliest_sent: earliest_sent?, events, event_bytes: size_of::<Envelope<E>>() })
-        };
-        self.addressees.drain(..).filter_map(batch).collect()
+        }
+        batches
     }
 
     pub fn take_held(&mut self) -> Vec<Envelope<E>> {

@@ -207,7 +207,8 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
-        for event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(events).map_err(|_| Garbled)? {
+        let events = crate::batch::unpack(events, size_of::<Envelope<M::Event>>())?;
+        for event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(&events).map_err(|_| Garbled)? {
             if event.lp >= self.scratch.spec.lps {
                 return Err(Garbled);
             }
@@ -271,16 +272,22 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.shrink(TIGHT_SLACK);
     }
 
-    fn cut(&mut self, time: Time) -> Cut {
-        assert!(time >= self.gvt, "the history for a cut at {time} is gone");
+    fn begin_cut(&self, time: Time) -> Cut {
         let room = |table| Vec::with_capacity(self.tiles.iter().map(|tile| tile.row_words(table)).sum());
         let rows = (0..self.scratch.spec.tables.len()).map(room).collect();
-        let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
-        for slot in 0..self.tiles.len() {
-            self.tiles[slot].cut(time, &mut self.scratch, &mut cut);
+        Cut { time, tiles: Vec::new(), rows, sums: CutSums::default() }
+    }
+
+    fn extend_cut(&mut self, cut: &mut Cut, deadline: Duration, clock: Clock) -> bool {
+        assert!(cut.time >= self.gvt, "the history for a cut at {} is gone", cut.time);
+        for slot in cut.tiles.len()..self.tiles.len() {
+            self.tiles[slot].cut(&mut self.scratch, cut);
             self.measure(slot);
+            if clock() >= deadline {
+                break;
+            }
         }
-        cut
+        cut.tiles.len() >= self.tiles.len()
     }
 
     fn commit(&mut self, gvt: Time) {

@@ -19,14 +19,17 @@ pub enum AgentOutput {
         to: Address,
         message: Message,
     },
-    /// Start a fresh worker process, and hand it this.
+    /// Hand this to a worker process that is new, or has dropped all that it had.
     StartWorker(Box<Assignment>),
     /// For the epoch's relay, once every worker is ready: the port at which each is reached.
     Ports(EpochId, Arc<[u16]>),
     /// For every worker of the epoch.
     Poll(EpochId, Arc<Poll>),
-    /// Kill every worker of the epoch.
-    StopWorkers(EpochId),
+    /// End every worker of the epoch. Their processes may serve again, unless one of them has failed.
+    StopWorkers {
+        epoch: EpochId,
+        has_failed: bool,
+    },
     /// Start a worker process that has no model and only keeps a core busy. Each needs exactly one answer.
     TryWorker,
     /// Tell what the system knows of each worker of the epoch.

@@ -15,11 +15,15 @@ pub(crate) struct Tree {
     /// By rank.
     pub copysets: Arc<[Vec<u32>]>,
     ranks: Arc<BTreeMap<Address, usize>>,
+    /// The members from the root down, level by level.
+    places: Arc<[Address]>,
 }
 
 impl Tree {
     pub fn new(members: Arc<[Address]>, copysets: Arc<[Vec<u32>]>) -> Self {
-        Self { ranks: Arc::new(members.iter().cloned().zip(0..).collect()), members, copysets }
+        let (early, late) = members.split_at(first_rank(members.len()));
+        let (ranks, places) = (members.iter().cloned().zip(0..).collect(), [late, early].concat().into());
+        Self { ranks: Arc::new(ranks), places, members, copysets }
     }
 
     pub fn rank(&self, machine: &Address) -> Option<usize> {
@@ -28,13 +32,13 @@ impl Tree {
 
     /// The children of a member, or of the coordinator.
     pub fn children(&self, parent: Option<usize>) -> &[Address] {
-        let first = parent.map_or(0, |rank| (rank + 1) * self.fan_out());
+        let first = parent.map_or(0, |rank| (self.place(rank) + 1) * self.fan_out());
         self.slice(first..first + self.fan_out())
     }
 
     /// `None` is the coordinator.
     pub fn parent(&self, rank: usize) -> Option<&Address> {
-        (rank / self.fan_out()).checked_sub(1).map(|parent| &self.members[parent])
+        (self.place(rank) / self.fan_out()).checked_sub(1).map(|parent| &self.places[parent])
     }
 
     /// The machines that keep a member's pieces, itself among them.
@@ -54,7 +58,17 @@ impl Tree {
         }
     }
 
-    fn slice(&self, ranks: Range<usize>) -> &[Address] {
-        &self.members[ranks.start.min(self.members.len())..ranks.end.min(self.members.len())]
+    fn place(&self, rank: usize) -> usize {
+        (rank + self.members.len() - first_rank(self.members.len())) % self.members.len()
     }
+
+    fn slice(&self, places: Range<usize>) -> &[Address] {
+        &self.places[places.start.min(self.places.len())..places.end.min(self.places.len())]
+    }
+}
+
+/// Passing polls on takes a twentieth of a machine. The first members already run etcd or coordinate, and the last may be
+/// sick, so the tree begins in the middle.
+fn first_rank(members: usize) -> usize {
+    if members > GREATEST_FAN_OUT { members / 2 } else { 0 }
 }

@@ -69,6 +69,10 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn trial(&self) -> u64 {
+        (self.churn_interval.as_millis() as u64).saturating_sub(2000)
+    }
+
     /// The more machines there are, the likelier it is that one is held up for a step, and a longer lead rides that out.
     pub fn lead_on(&self, machines: usize) -> u32 {
         self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })

@@ -9,10 +9,11 @@ use rustix::net::{
     SendFlags, recvmsg, sendmsg,
 };
 
-const SPACE: usize = rustix::cmsg_space!(ScmRights(3));
+const COUNT: usize = 4;
+const SPACE: usize = rustix::cmsg_space!(ScmRights(COUNT));
 
 /// They ride on one byte.
-pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; 3]) -> io::Result<()> {
+pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; COUNT]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); SPACE];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -20,7 +21,7 @@ pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; 3]) -> io::Resul
     Ok(())
 }
 
-pub(crate) fn receive(socket: impl AsFd) -> io::Result<[OwnedFd; 3]> {
+pub(crate) fn receive(socket: impl AsFd) -> io::Result<[OwnedFd; COUNT]> {
     let mut space = [MaybeUninit::uninit(); SPACE];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;

@@ -1,8 +1,8 @@
-//! The worker's end of the socket to its agent.
+//! The worker's end of an epoch's socket to its agent.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, Bytes};
@@ -10,7 +10,6 @@ use serde::de::DeserializeOwned;
 use tidewarp_protocol::Notice;
 
 use super::shared_frame;
-use crate::transport::descriptors;
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
 use crate::transport::reading::read_once;
 
@@ -24,17 +23,11 @@ pub(super) struct AgentLink {
 }
 
 impl AgentLink {
-    pub(super) fn inherit() -> io::Result<Self> {
-        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-        socket.peer_addr().map_err(|_| io::Error::other("only an agent can start a worker"))?;
-        Ok(Self { socket, splitter: Splitter::default(), unsent: VecDeque::new() })
+    pub(super) fn new(socket: OwnedFd) -> Self {
+        Self { socket: socket.into(), splitter: Splitter::default(), unsent: VecDeque::new() }
     }
 
-    /// These block, and so are for use before [`Self::stop_blocking`].
-    pub(super) fn wait_for_descriptors(&mut self) -> io::Result<[OwnedFd; 3]> {
-        descriptors::receive(&self.socket)
-    }
-
+    /// This blocks, and so is for use before [`Self::stop_blocking`].
     pub(super) fn wait_for<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         framing::decode(&self.wait_for_bytes()?)
     }

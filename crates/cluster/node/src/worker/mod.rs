@@ -4,7 +4,9 @@ mod agent_link;
 mod shared_frame;
 mod turns;
 
-use std::io;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,10 +24,10 @@ use self::agent_link::AgentLink;
 use self::turns::Turns;
 use crate::os::clocks::{machine_time, thread_cpu_time};
 use crate::os::host_sample::HostSampler;
-use crate::transport::framing;
 use crate::transport::relay::Batching;
 use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
+use crate::transport::{descriptors, framing};
 
 const READ_BYTES: usize = 64 << 10;
 /// How soon a full inbox, or a full socket to the agent, is tried again.
@@ -33,7 +35,7 @@ const RETRY: Duration = Duration::from_micros(300);
 /// A worker with a core to itself watches for this long before it sleeps, since waking it takes about as long.
 const SPIN: Duration = Duration::from_micros(50);
 
-/// The first frame from the agent, after the descriptors of the shared memory. The second is the [`Assignment`] with
+/// The first frame from the agent in an epoch. The second is the [`Assignment`] with
 /// its files emptied, the third says where they lie in their shared memory, and the rest are polls.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
@@ -54,8 +56,42 @@ pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Resul
     }
     // Models may panic while speculating, and the kernel catches that. Any other panic is reported below.
     std::panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
-    let serve = std::panic::AssertUnwindSafe(|| Ok(Process::start(catalog)?.serve()?));
+    let serve = std::panic::AssertUnwindSafe(|| serve_epochs(catalog));
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
+}
+
+/// Each epoch has a socket and shared memory of its own, so nothing that was sent in one can reach the next. All that stays
+/// is the allocator's free memory, whose pages need not be cleared again.
+fn serve_epochs(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
+    let mut control = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    control.peer_addr().map_err(|_| anyhow!("only an agent can start a worker"))?;
+    let mut epoch = Invitation::receive(&control)?;
+    // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
+    tidewarp_process::die_with_parent(epoch.setup.agent_pid)?;
+    take_role();
+    let catalog = catalog(&epoch.setup.agent_url, &epoch.setup.credentials_folder);
+    loop {
+        Process::start(epoch, &catalog)?.serve()?;
+        control.write_all(&[0])?;
+        epoch = Invitation::receive(&control)?;
+        tidewarp_process::forget_peak_bytes();
+    }
+}
+
+/// What a worker is first given for an epoch.
+struct Invitation {
+    agent: AgentLink,
+    setup: Setup,
+    segment: [OwnedFd; 2],
+    files: OwnedFd,
+}
+
+impl Invitation {
+    fn receive(control: &UnixStream) -> io::Result<Self> {
+        let [socket, frames, bell, files] = descriptors::receive(control)?;
+        let mut agent = AgentLink::new(socket);
+        Ok(Self { setup: agent.wait_for()?, agent, segment: [frames, bell], files })
+    }
 }
 
 pub(crate) fn take_role() {
@@ -79,20 +115,17 @@ struct Process {
 }
 
 impl Process {
-    fn start(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<Self> {
-        let mut agent = AgentLink::inherit()?;
-        let [frames, bell, memory] = agent.wait_for_descriptors()?;
-        let setup: Setup = agent.wait_for()?;
-        // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
-        tidewarp_process::die_with_parent(setup.agent_pid)?;
-        take_role();
+    fn start(invitation: Invitation, catalog: &Catalog) -> anyhow::Result<Self> {
+        let Invitation { mut agent, setup, segment, files: memory } = invitation;
         let mut assignment: Assignment = agent.wait_for()?;
         let files = ScenarioFiles { memory, ranges: agent.wait_for()? }.map()?;
         assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);
         agent.stop_blocking()?;
 
-        let catalog = catalog(&setup.agent_url, &setup.credentials_folder);
-        let segment = Arc::new(Segment::open(setup.layout, [frames, bell])?);
+        tidewarp_process::set_slice(Duration::from_micros(
+            [0, 4000, 12000, 300][assignment.settings.trial() as usize >> 3 & 3],
+        ));
+        let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         Ok(Self {
             host: Machine {
@@ -101,7 +134,7 @@ impl Process {
                 sampler: HostSampler::new(),
                 buffered_bytes: 0,
             },
-            worker: Worker::new(assignment, &catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
+            worker: Worker::new(assignment, catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
             id,
             slot,
             agent,
@@ -110,10 +143,14 @@ impl Process {
         })
     }
 
+    /// Returns when the epoch is over.
     fn serve(mut self) -> io::Result<()> {
         let mut buffer = vec![0; READ_BYTES];
         loop {
             let signals = self.segment.bell(self.slot).take();
+            if signals.has(Signal::Stop) {
+                return Ok(());
+            }
             // Frames come first, so that a report counts them.
             self.endpoint
                 .receive(|packet| self.worker.handle_frame(packet.origin.from, packet.frame, &mut self.host));

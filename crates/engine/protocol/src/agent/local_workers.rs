@@ -34,7 +34,9 @@ pub struct LocalWorkers {
     asked_at: Duration,
     deadline: Duration,
     vigil: Option<Vigil>,
+    /// Whether one has exited, and whether one has done that or anything else that ends the epoch.
     pub has_lost_one: bool,
+    pub has_failed: bool,
 }
 
 enum ScenarioStep {
@@ -82,6 +84,7 @@ impl LocalWorkers {
             deadline: now,
             vigil: None,
             has_lost_one: false,
+            has_failed: false,
         }
     }
 

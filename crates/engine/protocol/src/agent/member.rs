@@ -83,8 +83,8 @@ impl Member {
     pub fn leave(&mut self, outbox: &mut Outbox) {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
         self.copier = Copier::default();
-        if self.local_workers.take().is_some() {
-            outbox.push(AgentOutput::StopWorkers(self.epoch));
+        if let Some(workers) = self.local_workers.take() {
+            outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed: workers.has_failed });
         }
     }
 
@@ -115,7 +115,7 @@ impl Member {
     pub fn tick(&mut self, now: Duration) {
         if let Some(worker) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
         {
-            self.complain(format!("worker {worker} does not answer"));
+            self.blame_worker(worker, "does not answer");
         }
     }
 
@@ -185,7 +185,7 @@ impl Member {
                 }
             }
             Notice::Cut(cut) => local_workers.take_cut(worker, cut),
-            Notice::Trouble(reason) => self.complain(format!("worker {worker} failed: {reason}")),
+            Notice::Trouble(reason) => self.blame_worker(worker, &format!("failed: {reason}")),
         }
         self.pass_up(outbox);
     }
@@ -343,6 +343,11 @@ impl Member {
 
     fn tell_coordinator(&self, body: ToCoordinator, outbox: &mut Outbox) {
         outbox.send(&self.coordinator, Message::ToCoordinator { epoch: self.epoch, body });
+    }
+
+    pub fn blame_worker(&mut self, worker: WorkerId, fault: &str) {
+        self.local_workers.iter_mut().for_each(|workers| workers.has_failed = true);
+        self.complain(format!("worker {worker} {fault}"));
     }
 
     pub fn complain(&mut self, reason: String) {

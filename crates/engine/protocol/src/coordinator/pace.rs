@@ -37,6 +37,7 @@ const RUNAWAY_WASTE: f64 = 0.6;
 pub struct PaceController {
     step: f64,
     is_fixed: bool,
+    waste: f64,
     typical_delay: f64,
     workers: f64,
     lead: f64,
@@ -54,6 +55,7 @@ impl PaceController {
         Self {
             step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
+ waste: [GREATEST_WASTE, 0.03, 0.08, 0.12][settings.trial() as usize >> 8 & 3],
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
             lead: settings.lead_on(workers_per_machine.len()).into(),
@@ -92,7 +94,7 @@ impl PaceController {
         let waste = self.trial.events_undone as f64 / executed;
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
-        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(self.waste * sparseness.clamp(1.0, 8.0));
         self.step *= match waste / allowed {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,

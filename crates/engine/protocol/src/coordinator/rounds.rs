@@ -116,7 +116,7 @@ impl Rounds {
         now: Duration,
         gvt: Time,
         cut: Option<u32>,
-        may_move: bool,
+        is_cutting: bool,
         children: usize,
     ) -> Poll {
         self.round += 1;
@@ -128,10 +128,12 @@ impl Rounds {
             MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
         );
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
-        let may_move = may_move && self.still_rounds < 2;
+        let may_move = !is_cutting && self.still_rounds < 2;
         let pace = self.pace.pace();
         let moves = if may_move && gvt <= self.end { self.moving.take_if_due(gvt) } else { Vec::new() };
-        let is_settled = self.moving.is_idle()
+        // A cut keeps fossils, whose work would then be counted late.
+        let is_settled = !is_cutting
+            && self.moving.is_idle()
             && moves.is_empty()
             && self.is_everyone_home
             && matches!(self.planning, Planning::Idle(_));
@@ -267,7 +269,7 @@ mod tests {
         let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());
         // The worker gets to 90, is told that GVT is only 50, and retreats to 60.
         for (announced, earliest) in [(0, 90), (50, 60)] {
-            let poll = rounds.poll(now, announced, None, false, 1);
+            let poll = rounds.poll(now, announced, None, true, 1);
             rounds.gvt.advance(now, &Report { earliest, ..Report::empty(poll.round) });
             assert_eq!(rounds.gvt(), earliest, "GVT is not the time of the earliest work");
         }

@@ -17,7 +17,7 @@ const QUIET_FLUSHES: u32 = 16;
 const MOST_NEIGHBOURS: usize = 16;
 /// Events that were sent this many steps before the horizon wake their receiver.
 const URGENT_STEPS: Time = 4;
-/// Larger batches are split, so that the receiver's buffer stays small.
+/// More tiles than this go in further frames, so that the receiver's buffer stays small.
 const FRAME_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -154,19 +154,18 @@ impl FrameLedger {
         outputs: &mut VecDeque<WorkerOutput>,
     ) {
         let step = sweep.step;
-        for batch in batches {
+        let mut batches = batches.into_iter().peekable();
+        while let Some(batch) = batches.next() {
             // Such events are links in a chain of corrections, and GVT waits for each.
             let is_urgent = batch.earliest_sent < sweep.steps_back(URGENT_STEPS);
-            let mut chunks = batch.events.chunks(FRAME_BYTES.next_multiple_of(batch.event_bytes)).peekable();
             self.account.earliest_sent = self.account.earliest_sent.min(batch.earliest_sent);
             let channel = &mut self.channels[batch.to as usize];
             channel.quiet_flushes = 0;
             let has_room = self.told.len() < MOST_NEIGHBOURS || self.pacing == Pacing::LockStep;
             let is_neighbour = channel.clock_told != Time::MAX || has_room;
-            while let Some(events) = chunks.next() {
-                let clock = (is_neighbour && chunks.peek().is_none()).then_some(clock);
-                outputs.push_back(self.frame(batch.to, clock, events, Vec::new(), is_urgent));
-            }
+            let is_last = batches.peek().is_none_or(|next| next.to != batch.to);
+            let clock = (is_neighbour && is_last).then_some(clock);
+            outputs.push_back(self.frame(batch.to, clock, &batch.events, Vec::new(), is_urgent));
         }
         let mut news = Vec::new();
         for &to in &self.told {

@@ -1,5 +1,6 @@
 //! The agent's worker processes, with the shared memory and the relay that join them to others.
 
+mod pool;
 mod process;
 pub(crate) mod trial;
 
@@ -11,18 +12,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use process::{Spawner, WorkerProcess};
+use pool::Pool;
+use process::WorkerProcess;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{AgentInput, Assignment, Notice, Poll, Usage};
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::handle::Handle;
 use crate::os::host_sample::usage_of;
 use crate::transport::relay::{Ports, RelayThread};
-use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Layout, Rendezvous, Segment, Signal};
 use crate::transport::{framing, net};
 use crate::worker::Setup;
@@ -56,15 +57,14 @@ fn listen_from(first: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) struct Workers {
     agent: Handle,
     site: Site,
-    spawner: Spawner,
+    pool: Pool,
     groups: BTreeMap<EpochId, Group>,
 }
 
 /// The workers of one epoch. Dropping it kills them, and stops their relay.
 struct Group {
-    setup: Setup,
-    segment: Arc<Segment>,
-    files: Arc<OnceCell<ScenarioFiles>>,
+    process: WorkerProcess,
+    _epoch_end: watch::Sender<()>,
     ports: Ports,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     tasks: JoinSet<()>,
@@ -74,20 +74,31 @@ struct Group {
 
 impl Drop for Group {
     fn drop(&mut self) {
-        self.segment.signal(self.segment.layout.relay(), Signal::Stop);
+        self.signal_relay(Signal::Stop);
     }
 }
 
+impl Group {
+    fn signal_relay(&self, signal: Signal) {
+        self.process.segment.signal(self.process.segment.layout.relay(), signal);
+    }
+}
+
+pub(crate) static TRIAL: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+
 impl Workers {
     pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
-        Ok(Self { agent, site, spawner: Spawner::start()?, groups: BTreeMap::new() })
+        Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new() })
     }
 
     pub(crate) fn start(&mut self, assignment: Box<Assignment>) {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
         let agent = self.agent.clone();
-        let report_end = async move |end: io::Result<String>| {
-            let reason = end.unwrap_or_else(|error| format!("it could not be started: {error}"));
+        let report_end = async move |end: io::Result<Option<String>>| {
+            let Some(reason) = end.unwrap_or_else(|error| Some(format!("it could not be started: {error}")))
+            else {
+                return;
+            };
             tracing::warn!(%epoch, worker, reason, "worker ended");
             let input = AgentInput::WorkerExited { epoch, worker, reason };
             agent.tell(input).await;
@@ -98,16 +109,21 @@ impl Workers {
         };
         let (orders, queue) = mpsc::unbounded_channel();
         group.orders.push(orders);
-        let (setup, segment, spawner) = (group.setup.clone(), group.segment.clone(), self.spawner.clone());
-        let process = WorkerProcess { agent: self.agent.clone(), setup, segment, files: group.files.clone() };
-        group.tasks.spawn(async move { report_end(process.run(spawner, assignment, queue).await).await });
+        let process = group.process.clone();
+        TRIAL.store(assignment.settings.trial(), std::sync::atomic::Ordering::Relaxed);
+        if assignment.settings.trial() & 32 != 0 {
+            self.pool.kill_the_idle();
+        }
+        group.tasks.spawn(async move { report_end(process.run(assignment, queue).await).await });
     }
 
     pub(crate) fn take_ports(&mut self, epoch: EpochId, ports: Arc<[u16]>) {
         let Some(group) = self.groups.get_mut(&epoch) else { return };
         group.ports.set(ports).ok();
-        group.segment.signal(group.segment.layout.relay(), Signal::Orders);
+        group.signal_relay(Signal::Orders);
         group.rendezvous = None;
+        // The epoch has taken all that it needs of them, and may need their memory.
+        self.pool.kill_the_idle();
     }
 
     /// The queues need no bound: a worker that reads nothing answers no poll, and then no further one comes.
@@ -123,8 +139,10 @@ impl Workers {
         pids.filter_map(|(pid, (_, worker))| Some((worker, usage_of(pid)?))).collect()
     }
 
-    pub(crate) fn stop(&mut self, epoch: EpochId) {
-        self.groups.remove(&epoch);
+    pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {
+        if let Some(mut group) = self.groups.remove(&epoch).filter(|_| !has_failed) {
+            group.tasks.detach_all();
+        }
     }
 
     fn layout_for(&self, workers: Range<WorkerId>) -> io::Result<Layout> {
@@ -158,10 +176,11 @@ impl Workers {
             layout: segment.layout,
             relay_port,
         };
+        let (_epoch_end, epoch_end) = watch::channel(());
+        let (agent, pool) = (self.agent.clone(), self.pool.clone());
         Ok(Group {
-            setup,
-            segment,
-            files: Arc::default(),
+            process: WorkerProcess { agent, pool, setup, segment, files: Arc::default(), epoch_end },
+            _epoch_end,
             ports,
             orders: Vec::new(),
             tasks: JoinSet::new(),

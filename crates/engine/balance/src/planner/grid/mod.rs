@@ -20,7 +20,13 @@ use crate::placement::torus::Torus;
 
 /// Each step waits for whichever machine is slowest in it, and chance decides which that is. So the run's pace follows
 /// neither the mean of the machines' times nor the greatest, but a mean of this power.
-const POWER: i32 = 10;
+fn power() -> i32 {
+    if trial() & 128 != 0 { 20 } else { 10 }
+}
+pub static TRIAL: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+fn trial() -> u64 {
+    TRIAL.load(std::sync::atomic::Ordering::Relaxed)
+}
 /// A plan is expected to last this many times as long as the last one has, and the first to the end.
 const LIFE_FOR_AGE: f64 = 2.0;
 /// So much of any plan's gain comes from differences between machines that will soon have passed, unless their reports are steadier than that.
@@ -94,13 +100,32 @@ impl GridPlanner {
         let bearing = ((before_ns[1] / outlook.period_ns - least) / (most - least)).clamp(0.0, 1.0);
         let candidates = [self.grid.clone(), self.new_grid(situation)];
         let judge = |mut grid: Grid| {
-            let least_gain = f64::from(POWER) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
+            let least_gain = f64::from(power()) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
             walls::fit(&mut grid, situation, least_gain);
             let owners = grid.owners(draft.graph, draft.topology, self.workers_each);
             let after_ns = times_ns(&owners);
             let gain = 1.0 - (after_ns[0] / before_ns[0]).max(after_ns[1] / before_ns[1]);
             let profit =
                 (gain - PASSING_GAIN.min(outlook.error)) * bearing * lasts_ns - stall_ns(draft, &owners);
+            let profit = if trial() & 64 != 0 && self.grid.is_none() {
+                (gain - 0.01) * bearing * lasts_ns - stall_ns(draft, &owners)
+            } else {
+                profit
+            };
+            let logs = |it: &[f64]| {
+                let m = it.iter().map(|c| c.ln()).sum::<f64>() / it.len() as f64;
+                (it.iter().map(|c| (c.ln() - m).powi(2)).sum::<f64>() / it.len() as f64).sqrt()
+            };
+            eprintln!(
+                "PLAN   shape {:?} sd {:.3}->{:.3} gain {gain:.3} ({:.3}) bearing {bearing:.2} lasts {:.0} stall {:.0} profit {:.0}",
+                grid.shape,
+                logs(&draft.capacity.machines),
+                logs(&situation.capacities),
+                1.0 - after_ns[1] / before_ns[1],
+                lasts_ns / 1e6,
+                stall_ns(draft, &owners) / 1e6,
+                profit / 1e6
+            );
             let pays = profit > 0.0 && draft.has_memory_for(&owners);
             pays.then_some((profit, grid, owners))
         };
@@ -161,11 +186,11 @@ impl<'a> Situation<'a> {
 }
 
 fn weight_of(time: f64) -> f64 {
-    time.powi(POWER)
+    time.powi(power())
 }
 
 fn step_time(weight: f64, machines: usize) -> f64 {
-    (weight / machines as f64).powf(1.0 / f64::from(POWER))
+    (weight / machines as f64).powf(1.0 / f64::from(power()))
 }
 
 /// Draws the capacities towards their mean, by the part of their spread that errors would explain. So equal machines are
