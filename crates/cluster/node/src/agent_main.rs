@@ -91,14 +91,6 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .build()?;
     // Blocking tasks wait for the disk as much as they compute, so there are more threads than cores.
     let tasks = Builder::new_current_thread().thread_name("task").max_blocking_threads(cores + 6).build()?;
-    let merges = [3, 8, 19].map(|nice| {
-        Builder::new_current_thread()
-            .thread_name("merge")
-            .max_blocking_threads(cores)
-            .on_thread_start(move || _ = rustix::process::nice(nice))
-            .build()
-            .unwrap()
-    });
     let background = Builder::new_multi_thread()
         .thread_name("background")
         .worker_threads(cores.min(4))
@@ -163,16 +155,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     })?;
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
-        let outputs = Io {
-            handle,
-            links,
-            workers,
-            register,
-            disk,
-            catalog,
-            tasks: tasks.handle().clone(),
-            merges: merges.each_ref().map(|it| it.handle().clone()),
-        };
+        let outputs = Io { handle, links, workers, register, disk, catalog, tasks: tasks.handle().clone() };
         Driver::new(agent, outputs).run(inbox).await;
         Ok(())
     })

@@ -89,14 +89,6 @@ pub fn set_least_retransmission_time(socket: BorrowedFd, time: Duration) {
     }
 }
 
-#[expect(unsafe_code, reason = "trial")]
-pub fn set_slice(slice: Duration) {
-    let nice = process::getpriority_process(None).unwrap_or(0);
-    let attributes: [u64; 6] = [48, 0, nice as u32 as u64, slice.as_nanos() as u64, 0, 0];
-    // SAFETY: trial
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, attributes.as_ptr(), 0) };
-}
-
 /// Makes the peak that [`resident_bytes`] gives count from now.
 pub fn forget_peak_bytes() {
     // Where this is not allowed, the peak is only overstated.

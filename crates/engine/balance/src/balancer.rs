@@ -42,7 +42,6 @@ pub struct Balancer {
     last_estimates: Option<Arc<Estimates>>,
     machine_noise: Noise,
     worker_noise: Noise,
-    weight: f64,
     planner: Planner,
 }
 
@@ -91,7 +90,6 @@ impl Balancer {
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            weight: 0.0,
             planner: GridPlanner::new(&graph, &topology, settings.cell).map_or_else(diffusion, Planner::Grid),
             graph: Arc::new(graph),
             topology,
@@ -152,22 +150,8 @@ impl Balancer {
         match &mut self.planner {
             Planner::Grid(planner) => {
                 let left_ns = period_ns * left as f64 / period.virtual_span;
-                let trial = self.settings.trial();
-                self.weight = self.weight.max(1.0) * 0.8 + 1.0;
-                let w = 1.0 / self.weight;
-                let latest = Noise::default().observe(&before.machine_times(), &draft.machine_times());
-                let error = if trial & 64 != 0 {
-                    1.48 * latest / (w * (1.0 + w)).sqrt() * 0.7
-                } else {
-                    ERROR_FOR_NOISE * machine_noise
-                };
-                crate::planner::grid::TRIAL.store(trial, std::sync::atomic::Ordering::Relaxed);
-                eprintln!(
-                    "PLAN trial {trial} left {:.2}h period {:.0} latest {latest:.3} error {error:.3}",
-                    left as f64 / 3.6e6,
-                    period_ns / 1e6
-                );
-                let outlook = Outlook { period_ns, left_ns, error };
+                crate::planner::grid::TRIAL.store(self.settings.trial(), std::sync::atomic::Ordering::Relaxed);
+                let outlook = Outlook { period_ns, left_ns, error: ERROR_FOR_NOISE * machine_noise };
                 planner.plan(&before, &draft, outlook).unwrap_or(owners)
             }
             Planner::Diffusion(links) => {

@@ -148,10 +148,6 @@ impl Task {
 }
 
 impl BlockingTask {
-    pub fn is_merge(&self) -> bool {
-        matches!(self.task, Task::MakePart(_))
-    }
-
     pub fn is_plan(&self) -> bool {
         matches!(self.task, Task::Plan(_))
     }

@@ -30,7 +30,6 @@ pub(crate) struct Io {
     pub catalog: Catalog,
     /// Its blocking threads do the tasks and nothing else.
     pub tasks: Runtime,
-    pub merges: [Runtime; 3],
 }
 
 pub(crate) struct Driver {
@@ -120,13 +119,7 @@ impl Driver {
                 ),
                 AgentOutput::BlockingTask(task) => {
                     let (disk, catalog) = (io.disk.clone(), io.catalog.clone());
-                    let trial = crate::agent::workers::TRIAL.load(std::sync::atomic::Ordering::Relaxed);
-                    let threads = if task.is_merge() && trial & 6 != 0 {
-                        &io.merges[(trial as usize >> 1 & 3) - 1]
-                    } else {
-                        &io.tasks
-                    };
-                    let done = threads.spawn_blocking(move || task.run(&*disk, &catalog));
+                    let done = io.tasks.spawn_blocking(move || task.run(&*disk, &catalog));
                     // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
                     io.tell_when_done(async {
                         AgentInput::TaskDone(done.await.unwrap_or_else(|_| std::process::exit(1)))

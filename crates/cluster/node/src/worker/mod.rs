@@ -122,9 +122,7 @@ impl Process {
         assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);
         agent.stop_blocking()?;
 
-        tidewarp_process::set_slice(Duration::from_micros(
-            [0, 4000, 12000, 300][assignment.settings.trial() as usize >> 3 & 3],
-        ));
+        crate::transport::relay::TRIAL.store(assignment.settings.trial(), Relaxed);
         let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         Ok(Self {

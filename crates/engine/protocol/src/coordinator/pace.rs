@@ -55,7 +55,7 @@ impl PaceController {
         Self {
             step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
- waste: [GREATEST_WASTE, 0.03, 0.08, 0.12][settings.trial() as usize >> 8 & 3],
+ waste: [GREATEST_WASTE, 0.1, 0.2, 0.3][settings.trial() as usize >> 8 & 3] * [1.0, 1.25, 1.7, 1.0][settings.trial() as usize >> 6 & 3],
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
             lead: settings.lead_on(workers_per_machine.len()).into(),
@@ -81,7 +81,7 @@ impl PaceController {
         self.steps_per_round += (steps - self.steps_per_round) / 8.0;
         let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;
         self.recent_waste += (waste.min(1.0) - self.recent_waste) / 16.0;
-        let change = if waste < WASTE_THAT_STOPS_WIDENING { 1.05 } else { 0.9 };
+        let change = if waste < WASTE_THAT_STOPS_WIDENING / GREATEST_WASTE * self.waste { 1.05 } else { 0.9 };
         self.widening = (self.widening * change).clamp(1.0, GREATEST_WIDENING);
         self.trial += counters;
         self.trial_span += span as f64;

@@ -175,6 +175,7 @@ impl Rounds {
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
         let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers).min(GREATEST_INTERVAL);
+        let interval = if self.settings.trial() & 8 != 0 { Duration::from_millis(36) } else { interval };
         let is_awaited =
             (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
         self.next_poll =

@@ -84,8 +84,6 @@ impl Group {
     }
 }
 
-pub(crate) static TRIAL: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-
 impl Workers {
     pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
         Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new() })
@@ -110,10 +108,6 @@ impl Workers {
         let (orders, queue) = mpsc::unbounded_channel();
         group.orders.push(orders);
         let process = group.process.clone();
-        TRIAL.store(assignment.settings.trial(), std::sync::atomic::Ordering::Relaxed);
-        if assignment.settings.trial() & 32 != 0 {
-            self.pool.kill_the_idle();
-        }
         group.tasks.spawn(async move { report_end(process.run(assignment, queue).await).await });
     }
 
@@ -153,6 +147,7 @@ impl Workers {
 
     fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
         let ports = Ports::default();
+        crate::transport::relay::TRIAL.store(assignment.settings.trial(), std::sync::atomic::Ordering::Relaxed);
         let (segment, relay_port, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
                 let layout =

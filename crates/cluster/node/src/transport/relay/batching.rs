@@ -19,14 +19,15 @@ impl Batching<'_> {
 
     pub(crate) fn wake_relay_if_ready(self) {
         let (segment, Some(age)) = (self.0, self.age()) else { return };
-        let is_done = |worker| segment.has_posted(worker).load(SeqCst) != 0 || segment.bell(worker).is_idle();
+        let is_done = |worker| segment.has_posted(worker).load(SeqCst) != 0 || (matches!(super::variant(), 0 | 3) && segment.bell(worker).is_idle());
+        let age = if super::variant() >= 2 { age / 2 } else { age };
         if is_batch_ready(age, segment.layout.is_crowded, (0..segment.layout.workers).map(is_done)) {
             segment.signal(segment.layout.relay(), Signal::Frames);
         }
     }
 
     pub(super) fn is_overdue(self) -> bool {
-        self.age().is_some_and(|age| age >= OVERDUE_BATCH)
+        self.age().is_some_and(|age| age >= [OVERDUE_BATCH, Duration::from_millis(4), Duration::from_millis(8), OVERDUE_BATCH][super::variant() as usize])
     }
 
     /// The relay calls this before it empties its inbox, so that a frame which comes too late starts another batch.

@@ -20,13 +20,7 @@ use crate::placement::torus::Torus;
 
 /// Each step waits for whichever machine is slowest in it, and chance decides which that is. So the run's pace follows
 /// neither the mean of the machines' times nor the greatest, but a mean of this power.
-fn power() -> i32 {
-    if trial() & 128 != 0 { 20 } else { 10 }
-}
-pub static TRIAL: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-fn trial() -> u64 {
-    TRIAL.load(std::sync::atomic::Ordering::Relaxed)
-}
+const POWER: i32 = 10;
 /// A plan is expected to last this many times as long as the last one has, and the first to the end.
 const LIFE_FOR_AGE: f64 = 2.0;
 /// So much of any plan's gain comes from differences between machines that will soon have passed, unless their reports are steadier than that.
@@ -42,6 +36,9 @@ const SETTLING_NS: f64 = 300e6;
 const FIXED_FOR_A_LINK: f64 = 0.125;
 /// The part of the time that each wall must save, for a grid of one column.
 const LEAST_SAVING_OF_A_WALL: f64 = 0.005;
+
+pub static TRIAL: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+fn shrink() -> f64 { [0.0, 0.25, 0.45, 0.6][TRIAL.load(std::sync::atomic::Ordering::Relaxed) as usize >> 4 & 3] }
 
 #[derive(Clone)]
 pub struct GridPlanner {
@@ -100,32 +97,13 @@ impl GridPlanner {
         let bearing = ((before_ns[1] / outlook.period_ns - least) / (most - least)).clamp(0.0, 1.0);
         let candidates = [self.grid.clone(), self.new_grid(situation)];
         let judge = |mut grid: Grid| {
-            let least_gain = f64::from(power()) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
+            let least_gain = f64::from(POWER) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
             walls::fit(&mut grid, situation, least_gain);
             let owners = grid.owners(draft.graph, draft.topology, self.workers_each);
             let after_ns = times_ns(&owners);
             let gain = 1.0 - (after_ns[0] / before_ns[0]).max(after_ns[1] / before_ns[1]);
             let profit =
-                (gain - PASSING_GAIN.min(outlook.error)) * bearing * lasts_ns - stall_ns(draft, &owners);
-            let profit = if trial() & 64 != 0 && self.grid.is_none() {
-                (gain - 0.01) * bearing * lasts_ns - stall_ns(draft, &owners)
-            } else {
-                profit
-            };
-            let logs = |it: &[f64]| {
-                let m = it.iter().map(|c| c.ln()).sum::<f64>() / it.len() as f64;
-                (it.iter().map(|c| (c.ln() - m).powi(2)).sum::<f64>() / it.len() as f64).sqrt()
-            };
-            eprintln!(
-                "PLAN   shape {:?} sd {:.3}->{:.3} gain {gain:.3} ({:.3}) bearing {bearing:.2} lasts {:.0} stall {:.0} profit {:.0}",
-                grid.shape,
-                logs(&draft.capacity.machines),
-                logs(&situation.capacities),
-                1.0 - after_ns[1] / before_ns[1],
-                lasts_ns / 1e6,
-                stall_ns(draft, &owners) / 1e6,
-                profit / 1e6
-            );
+                (gain - if shrink() > 0.0 { 0.0 } else { PASSING_GAIN.min(outlook.error) }) * bearing * lasts_ns - stall_ns(draft, &owners);
             let pays = profit > 0.0 && draft.has_memory_for(&owners);
             pays.then_some((profit, grid, owners))
         };
@@ -186,11 +164,11 @@ impl<'a> Situation<'a> {
 }
 
 fn weight_of(time: f64) -> f64 {
-    time.powi(power())
+    time.powi(POWER)
 }
 
 fn step_time(weight: f64, machines: usize) -> f64 {
-    (weight / machines as f64).powf(1.0 / f64::from(power()))
+    (weight / machines as f64).powf(1.0 / f64::from(POWER))
 }
 
 /// Draws the capacities towards their mean, by the part of their spread that errors would explain. So equal machines are
@@ -201,7 +179,7 @@ fn believable(capacities: &[f64], error: f64) -> impl Iterator<Item = f64> {
     };
     let mean = mean_of(&|log| log);
     let trust = (1.0 - error.powi(2) / mean_of(&|log| (log - mean).powi(2))).max(0.0);
-    capacities.iter().map(move |capacity| (mean + trust * (capacity.ln() - mean)).exp())
+    capacities.iter().map(move |capacity| { let off = trust * (capacity.ln() - mean); (mean + off - shrink() * off.clamp(-0.4, 0.8)).exp() })
 }
 
 /// All machines move tiles at once, so the run waits for the one that takes longest.
