@@ -150,7 +150,6 @@ impl Balancer {
         match &mut self.planner {
             Planner::Grid(planner) => {
                 let left_ns = period_ns * left as f64 / period.virtual_span;
-                crate::planner::grid::TRIAL.store(self.settings.trial(), std::sync::atomic::Ordering::Relaxed);
                 let outlook = Outlook { period_ns, left_ns, error: ERROR_FOR_NOISE * machine_noise };
                 planner.plan(&before, &draft, outlook).unwrap_or(owners)
             }

@@ -26,7 +26,7 @@ pub const VOTERS: Format = Format::new("voters", 0..=1);
 pub const REPLACEMENT: Format = Format::new("replacement", 1..=1);
 
 pub const AGENT_GREETING: Format = Format::new("agent-greeting", 1..=1);
-pub const WORKER_GREETING: Format = Format::new("worker-greeting", 2..=2);
+pub const WORKER_GREETING: Format = Format::new("worker-greeting", 3..=3);
 pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 2..=2);
 
 pub const SUBMISSION: Format = Format::new("submission", 1..=1);

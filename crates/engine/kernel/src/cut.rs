@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, TileId, Time};
 
 pub struct Cut {
-    pub time: Time,
     /// Each tile's state, ready for [`crate::Kernel::adopt`]. There is none in the closing cut's bytes.
     pub tiles: Vec<(TileId, Vec<u8>)>,
     /// For each table, the rows since the last cut. Each LP's are in order.

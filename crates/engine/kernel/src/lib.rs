@@ -89,18 +89,9 @@ pub trait Kernel: Send {
     fn correct(&mut self, sweep: Sweep, deadline: Duration, clock: Clock);
     /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time);
-    /// A cut with no tiles in it yet. `time` must be a GVT, and `end + 1` closes the run. Until the cut is whole, no tile
-    /// may come or go, and [`Kernel::commit`] must not pass its time.
-    fn begin_cut(&self, time: Time) -> Cut;
-    /// Adds tiles to a cut, with their state at its time and their rows from before it, and says whether it is whole. It
-    /// breaks off when `clock` passes `deadline`.
-    fn extend_cut(&mut self, cut: &mut Cut, deadline: Duration, clock: Clock) -> bool;
-    /// A whole cut at once.
-    fn cut(&mut self, time: Time) -> Cut {
-        let mut cut = self.begin_cut(time);
-        self.extend_cut(&mut cut, Duration::MAX, &mut Duration::default);
-        cut
-    }
+    /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
+    /// passed by [`Kernel::commit`]; `end + 1` closes the run.
+    fn cut(&mut self, time: Time) -> Cut;
     /// Lets history before `gvt` go.
     fn commit(&mut self, gvt: Time);
     /// Returns spare memory.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewarp_model::{Model, TileId, Time};
 use tidewarp_model::{TileLoad, WorkerId};
 
+use crate::batch::unpack;
 use crate::envelope::Envelope;
 use crate::outboxes::Outboxes;
 use crate::tile::{Scratch, Tile};
@@ -207,7 +208,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
-        let events = crate::batch::unpack(events, size_of::<Envelope<M::Event>>())?;
+        let events = unpack(events, size_of::<Envelope<M::Event>>())?;
         for event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(&events).map_err(|_| Garbled)? {
             if event.lp >= self.scratch.spec.lps {
                 return Err(Garbled);
@@ -272,22 +273,16 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.shrink(TIGHT_SLACK);
     }
 
-    fn begin_cut(&self, time: Time) -> Cut {
+    fn cut(&mut self, time: Time) -> Cut {
+        assert!(time >= self.gvt, "the history for a cut at {time} is gone");
         let room = |table| Vec::with_capacity(self.tiles.iter().map(|tile| tile.row_words(table)).sum());
         let rows = (0..self.scratch.spec.tables.len()).map(room).collect();
-        Cut { time, tiles: Vec::new(), rows, sums: CutSums::default() }
-    }
-
-    fn extend_cut(&mut self, cut: &mut Cut, deadline: Duration, clock: Clock) -> bool {
-        assert!(cut.time >= self.gvt, "the history for a cut at {} is gone", cut.time);
-        for slot in cut.tiles.len()..self.tiles.len() {
-            self.tiles[slot].cut(&mut self.scratch, cut);
+        let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].cut(time, &mut self.scratch, &mut cut);
             self.measure(slot);
-            if clock() >= deadline {
-                break;
-            }
         }
-        cut.tiles.len() >= self.tiles.len()
+        cut
     }
 
     fn commit(&mut self, gvt: Time) {

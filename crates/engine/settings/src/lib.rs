@@ -69,13 +69,9 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub fn trial(&self) -> u64 {
-        (self.churn_interval.as_millis() as u64).saturating_sub(2000)
-    }
-
     /// The more machines there are, the likelier it is that one is held up for a step, and a longer lead rides that out.
     pub fn lead_on(&self, machines: usize) -> u32 {
-        self.lead.unwrap_or(if machines >= 32 { [3, 4, 6, 3][self.trial() as usize >> 6 & 3] } else { 2 })
+        self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })
     }
 
     /// `None` leaves it to the queue, which gives the run an allotment of the machines. One that says itself how many workers or

@@ -166,13 +166,13 @@ impl World<'_> {
         self.wake_relay_if_ready(id);
     }
 
-    pub(super) fn wake_relay_if_ready(&mut self, id: RelayId) {
+    fn wake_relay_if_ready(&mut self, id: RelayId) {
         let RelayThread { batch: Some(batch), agent, epoch, is_crowded, .. } = &mut self.relays[id] else {
             return;
         };
         let workers = self.machines[agent.machine].workers.range((*epoch, 0)..=(*epoch, u32::MAX));
-        let are_done = workers.map(|(_, pid)| batch.posters.contains(pid) || self.workers[*pid].is_asleep());
-        batch.is_ready |= is_batch_ready(self.now - batch.began, *is_crowded, are_done);
+        let have_posted = workers.map(|(_, pid)| batch.posters.contains(pid));
+        batch.is_ready |= is_batch_ready(*is_crowded, have_posted);
         let due = if batch.is_ready { self.now } else { batch.began + OVERDUE_BATCH };
         self.wake_relay(id, due);
     }

@@ -363,7 +363,6 @@ impl World<'_> {
             self.workers[pid].gives_way = gives_way;
             self.mark_times(Mark::GaveWay, gives_way.into());
             self.pass_on_turn(pid);
-            self.wake_relay_if_ready(self.workers[pid].relay);
         }
     }
 

@@ -30,7 +30,7 @@ impl Script for Saboteur {
         }
         self.has_tampered = true;
         events.splice(prey..=prey, vec![events[prey]; self.copies]);
-        Some(bytemuck::cast_slice(&events).to_vec())
+        Some(Event::pack_all(events))
     }
 
     fn admits(&mut self, hop: Hop, frame: &Frame) -> bool {

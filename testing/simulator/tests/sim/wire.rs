@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytemuck::{Pod, Zeroable};
 use tidewarp_balance::{Metric, Placement};
 use tidewarp_checkpoint::Settings;
+use tidewarp_kernel::batch::{pack, unpack};
 use tidewarp_model::WorkerId;
 use tidewarp_phold::Phold;
 use tidewarp_protocol::Frame;
@@ -12,7 +13,7 @@ use tidewarp_simulator::{Cluster, Ending, Mark, Plan, Script, Story, Subject, si
 
 pub const WORKERS: u32 = 3;
 
-/// A PHOLD event as the kernel lays it out in a frame.
+/// A PHOLD event as the kernel lays it out before packing.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Event {
@@ -26,7 +27,11 @@ pub struct Event {
 
 impl Event {
     pub fn all_in(frame: &Frame) -> Vec<Self> {
-        bytemuck::pod_collect_to_vec(frame.events)
+        bytemuck::pod_collect_to_vec(&unpack(frame.events, size_of::<Self>()).unwrap())
+    }
+
+    pub fn pack_all(mut events: Vec<Self>) -> Vec<u8> {
+        pack(bytemuck::cast_slice_mut(&mut events), size_of::<Self>(), &mut Default::default())
     }
 
     pub fn is_anti(&self) -> bool {

@@ -122,7 +122,6 @@ impl Process {
         assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);
         agent.stop_blocking()?;
 
-        crate::transport::relay::TRIAL.store(assignment.settings.trial(), Relaxed);
         let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         Ok(Self {
@@ -163,7 +162,6 @@ impl Process {
             self.host.buffered_bytes = self.endpoint.unsent_bytes() + self.agent.buffered_bytes();
             let rest = self.worker.work(&mut self.host);
             self.dispatch()?;
-            Batching(&self.segment).wake_relay_if_ready();
             match rest {
                 Rest::None => {}
                 Rest::Until(time) => self.sleep(Some(time.saturating_sub(machine_time()))),
@@ -195,7 +193,6 @@ impl Process {
     }
 
     fn wait_for_signal(&self, timeout: Option<Duration>) {
-        Batching(&self.segment).wake_relay_if_ready();
         let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
         self.segment.bell(self.slot).sleep(timeout.into_iter().chain(retry).min());
     }

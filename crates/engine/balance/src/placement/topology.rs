@@ -43,7 +43,8 @@ impl Topology {
 
     /// The topology of the workers that are used, and the number that each has in this one.
     pub fn without_spares(&self) -> (Self, Vec<WorkerId>) {
-        let count = |workers: &Range<usize>| self.workers_each().unwrap_or(workers.len());
+        let workers_each = self.workers_each();
+        let count = |workers: &Range<usize>| workers_each.unwrap_or(workers.len());
         let counts: Vec<u32> = self.machines.iter().map(|workers| count(workers) as u32).collect();
         let used = self
             .machines

@@ -28,8 +28,7 @@ impl<M: Model> Tile<M> {
     }
 
     /// Adds the tile to a cut, and runs on undisturbed.
-    pub fn cut(&mut self, scratch: &mut Scratch<M>, cut: &mut Cut) {
-        let time = cut.time;
+    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
         let mut past = self.look_back(time, &scratch.history);
         let signed = |event: &Envelope<M::Event>| match event.is_anti() {
             // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.

@@ -44,11 +44,6 @@ impl Checkpoint {
         }
     }
 
-    /// Whether some workers may still be copying out their tiles.
-    pub fn awaits_cuts(&self) -> bool {
-        self.plan.is_none()
-    }
-
     pub fn receive(&mut self, rank: usize, news: ToCoordinator) {
         match news {
             ToCoordinator::Cut(cut) => {

@@ -254,10 +254,9 @@ impl Epoch {
             self.schedule.note_cut(now);
             context.telemetry.note_saving(now, id, SaveStep::Ordered(gvt));
         }
-        // Moves wait while a cut is waiting for tiles to land, or it might never come. They also wait until every
-        // worker has made it, or a tile could be cut twice or not at all.
-        let is_cutting = is_due || matches!(&self.saving, Saving::Cutting(it) if it.awaits_cuts());
-        let poll = rounds.poll(now, gvt, cut, is_cutting, self.members.to_poll(cut.is_some()).len());
+        // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
+        // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
+        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.to_poll(cut.is_some()).len());
         self.members.poll(Poll { sent_us: context.telemetry.elapsed_us(now), ..poll }, context);
         Ok(())
     }

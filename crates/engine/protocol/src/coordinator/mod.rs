@@ -34,6 +34,7 @@ mod roster;
 mod rounds;
 mod stage;
 mod telemetry;
+mod throttle;
 mod triage;
 
 use std::collections::BTreeMap;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
 use tidewarp_model::{ModelSpec, Time};
 
+use super::throttle::Throttle;
 use crate::Pace;
 
 /// A step is judged over at least this long, and this many steps of GVT's progress. Before that, what is being
@@ -37,7 +38,7 @@ const RUNAWAY_WASTE: f64 = 0.6;
 pub struct PaceController {
     step: f64,
     is_fixed: bool,
-    waste: f64,
+    throttle: Throttle,
     typical_delay: f64,
     workers: f64,
     lead: f64,
@@ -55,7 +56,7 @@ impl PaceController {
         Self {
             step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
- waste: [GREATEST_WASTE, 0.1, 0.2, 0.3][settings.trial() as usize >> 8 & 3] * [1.0, 1.25, 1.7, 1.0][settings.trial() as usize >> 6 & 3],
+            throttle: Throttle::new(settings, spec),
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
             lead: settings.lead_on(workers_per_machine.len()).into(),
@@ -72,16 +73,17 @@ impl PaceController {
         let slack = SPARE_STEPS + WINDOW_ROUNDS * self.steps_per_round;
         let slack = (self.widening * slack).min(WIDEST_WINDOW);
         let window = self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { slack };
-        Pace { step: self.step as Time, window: window as u32 }
+        self.throttle.limit(Pace { step: self.step as Time, window: window as u32 })
     }
 
-    /// Takes what a round reported, and how far GVT advanced in it.
-    pub fn observe(&mut self, now: Duration, counters: Counters, span: Time) {
+    /// Takes what a round reported, how far GVT advanced in it, and how far past GVT any worker had run.
+    pub fn observe(&mut self, now: Duration, counters: Counters, span: Time, ahead: Time) {
+        self.throttle.observe(counters.events_executed, counters.events_undone, ahead);
         let steps = (span as f64 / self.step).min(WIDEST_WINDOW);
         self.steps_per_round += (steps - self.steps_per_round) / 8.0;
         let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;
         self.recent_waste += (waste.min(1.0) - self.recent_waste) / 16.0;
-        let change = if waste < WASTE_THAT_STOPS_WIDENING / GREATEST_WASTE * self.waste { 1.05 } else { 0.9 };
+        let change = if waste < WASTE_THAT_STOPS_WIDENING { 1.05 } else { 0.9 };
         self.widening = (self.widening * change).clamp(1.0, GREATEST_WIDENING);
         self.trial += counters;
         self.trial_span += span as f64;
@@ -94,7 +96,7 @@ impl PaceController {
         let waste = self.trial.events_undone as f64 / executed;
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
-        let allowed = (LEAST_WASTE + frame_share / 2.0).min(self.waste * sparseness.clamp(1.0, 8.0));
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
         self.step *= match waste / allowed {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,

@@ -17,10 +17,11 @@ use crate::task::Task;
 use crate::validation::{Verdict, require};
 use crate::{Measurement, Poll, Report, Work};
 
-/// A round wakes every worker, so the more there are, the less often it comes.
+/// A round wakes every worker and costs every machine some packets, so the more there are, the less often it comes.
 const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
-const GREATEST_INTERVAL: Duration = Duration::from_millis(30);
+const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(270);
+const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
 /// Rounds come this many times as often while workers are waiting for them.
 const HURRY: u32 = 8;
 /// A tile's report takes about 20 bytes and a worker's 60, so the coordinator is sent at most about 10 MB a second.
@@ -116,7 +117,7 @@ impl Rounds {
         now: Duration,
         gvt: Time,
         cut: Option<u32>,
-        is_cutting: bool,
+        may_move: bool,
         children: usize,
     ) -> Poll {
         self.round += 1;
@@ -128,12 +129,10 @@ impl Rounds {
             MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
         );
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
-        let may_move = !is_cutting && self.still_rounds < 2;
+        let may_move = may_move && self.still_rounds < 2;
         let pace = self.pace.pace();
         let moves = if may_move && gvt <= self.end { self.moving.take_if_due(gvt) } else { Vec::new() };
-        // A cut keeps fossils, whose work would then be counted late.
-        let is_settled = !is_cutting
-            && self.moving.is_idle()
+        let is_settled = self.moving.is_idle()
             && moves.is_empty()
             && self.is_everyone_home
             && matches!(self.planning, Planning::Idle(_));
@@ -165,7 +164,7 @@ impl Rounds {
         self.gvt.advance(context.now, &report);
         let span = self.gvt() - before;
         self.still_rounds = if span == 0 { self.still_rounds + 1 } else { 0 };
-        self.pace.observe(context.now, report.counters, span);
+        self.pace.observe(context.now, report.counters, span, report.furthest.saturating_sub(before));
         self.wants_cut = report.wants_cut;
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
         if self.is_everyone_home {
@@ -174,8 +173,9 @@ impl Rounds {
         self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
-        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers).min(GREATEST_INTERVAL);
-        let interval = if self.settings.trial() & 8 != 0 { Duration::from_millis(36) } else { interval };
+        let interval = GREATEST_INTERVAL.min(
+            LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers + INTERVAL_PER_MACHINE * self.machines as u32,
+        );
         let is_awaited =
             (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
         self.next_poll =
@@ -270,7 +270,7 @@ mod tests {
         let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());
         // The worker gets to 90, is told that GVT is only 50, and retreats to 60.
         for (announced, earliest) in [(0, 90), (50, 60)] {
-            let poll = rounds.poll(now, announced, None, true, 1);
+            let poll = rounds.poll(now, announced, None, false, 1);
             rounds.gvt.advance(now, &Report { earliest, ..Report::empty(poll.round) });
             assert_eq!(rounds.gvt(), earliest, "GVT is not the time of the earliest work");
         }

@@ -68,11 +68,6 @@ impl Budget {
         }
     }
 
-    /// Whether memory has come near the limit since the last poll.
-    pub fn is_short(&self) -> bool {
-        !self.comfortable
-    }
-
     pub fn wants_cut(&self, footprint: Footprint) -> bool {
         footprint.rows > self.room(footprint) / 3
     }

@@ -1,25 +1,21 @@
 //! A worker: one kernel, paced by its neighbours, and answering its agent's polls. It lives for one epoch.
 
 mod budget;
-mod cutter;
 mod interface;
 mod ledger;
 mod pacer;
 mod recorder;
-mod throttle;
 mod turns;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use budget::Budget;
-use cutter::Cutter;
 pub use interface::{Assignment, Host, Notice, Rest, Stamp, WorkerCut, WorkerOutput};
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
 use recorder::Recorder;
-use throttle::Throttle;
 use tidewarp_balance::{HostSample, WorkerLoad};
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
@@ -41,12 +37,9 @@ pub struct Worker {
     ledger: FrameLedger,
     pacer: Pacer,
     budget: Budget,
-    throttle: Throttle,
     machine_of_worker: Vec<Address>,
     /// The sweep under way.
     sweep: Option<Sweep>,
-    cutter: Option<Cutter>,
-    trial: u64,
     /// Whether it breaks into sweeps for old stragglers. That costs frames, so it must have a core to itself.
     is_watchful: bool,
     /// What it is waiting for, and since when.
@@ -90,14 +83,11 @@ impl Worker {
             kernel,
             ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
-            throttle: Throttle::new(&settings, &spec),
             budget: Budget::new(&settings, &scenario),
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
             machine_of_worker,
             sweep: None,
-            cutter: None,
-            trial: settings.trial(),
             is_watchful: false,
             waiting: None,
             counters: Counters::default(),
@@ -140,31 +130,19 @@ impl Worker {
         }
     }
 
-    /// Works for about a millisecond, and says when to call again.
+    /// Simulates for about a millisecond, and says when to call again.
     pub fn work(&mut self, host: &mut impl Host) -> Rest {
         if self.failed || self.ledger.round() == 0 {
             return Rest::UntilInput;
         }
-        let cut_comes_first = self.cutter.as_ref().is_some_and(Cutter::is_overdue);
-        let rest = if cut_comes_first { Rest::UntilInput } else { self.simulate(host) };
-        if rest != Rest::None && self.cutter.is_some() {
-            self.stop_waiting(host.now());
-            self.cut_for(SLICE, host);
-            return Rest::None;
-        }
-        rest
-    }
-
-    fn simulate(&mut self, host: &mut impl Host) -> Rest {
         let began = host.now();
         self.stop_waiting(began);
         let buffered = host.buffered_bytes();
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
-        let own_limit = (memory_limit, Hold::Memory).min((self.throttle.limit(self.pacer.gvt), Hold::Gvt));
         let is_new = self.sweep.is_none();
-        let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= own_limit.0) {
+        let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= memory_limit) {
             Some(sweep) => sweep,
-            None => match self.pacer.decide(&*self.kernel, &self.ledger, own_limit, began) {
+            None => match self.pacer.decide(&*self.kernel, &self.ledger, memory_limit, began) {
                 Decision::Run(sweep) => sweep,
                 Decision::Wait { hold, until } => {
                     self.waiting = Some((hold, began));
@@ -193,7 +171,6 @@ impl Worker {
         let took = host.now() - began;
         self.counters.executing_ns += nanoseconds(took);
         self.pacer.note_work(took, finished);
-        self.cutter.iter_mut().for_each(|cutter| cutter.note_work(took));
         if finished || (is_correction && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
             self.recorder.clock = clock.min(self.spec.end);
@@ -231,15 +208,11 @@ impl Worker {
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
         self.budget.trim(self.kernel.footprint(), began, host);
-        self.pacer.follow(poll);
         if poll.cut.is_some() {
-            self.cutter = Some(Cutter::new(&*self.kernel, poll.gvt));
+            self.recording(Activity::Saving, host, |worker, host| worker.cut(poll.gvt, host));
         }
-        // The cut holds memory back, and the last report is to count its cost.
-        if poll.gvt > self.spec.end || self.budget.is_short() || self.trial & 1 != 0 {
-            self.cut_for(Duration::MAX, host);
-        }
-        self.drop_fossils();
+        self.kernel.commit(poll.gvt);
+        self.pacer.follow(poll);
         self.budget.review(&mut *self.kernel, host.buffered_bytes(), &self.pacer, &mut self.counters);
 
         // Tiles leave under the new colour, so the report counts them first.
@@ -254,8 +227,6 @@ impl Worker {
         }
         self.counters.migrating_ns += nanoseconds(host.now() - measured_at);
         self.count_activity();
-        let ahead = self.pacer.furthest.saturating_sub(poll.gvt);
-        self.throttle.observe(self.counters.events_executed, self.counters.events_undone, ahead);
 
         (report.earliest, report.furthest) = (earliest, self.pacer.furthest);
         report.tiles_at_home = self.kernel.tiles() as u32;
@@ -266,22 +237,19 @@ impl Worker {
         self.outputs.push_back(WorkerOutput::Notice(Notice::Report(report)));
     }
 
-    /// Goes on with the cut, if one is under way.
-    fn cut_for(&mut self, slice: Duration, host: &mut impl Host) {
-        let Some(mut cutter) = self.cutter.take() else { return };
-        self.recording(Activity::Saving, host, |worker, host| {
-            if cutter.extend(&mut *worker.kernel, slice, host) {
-                let cut = cutter.pack(&worker.spec, &mut worker.counters, host);
-                worker.outputs.push_back(WorkerOutput::Notice(Notice::Cut(cut)));
-            } else {
-                worker.cutter = Some(cutter);
-            }
-        });
-        self.drop_fossils();
-    }
-
-    fn drop_fossils(&mut self) {
-        self.kernel.commit(self.cutter.as_ref().map_or(self.pacer.gvt, Cutter::time));
+    fn cut(&mut self, time: Time, host: &mut impl Host) {
+        let began = host.now();
+        let cut = self.kernel.cut(time);
+        let took = host.now() - began;
+        let tables = cut.rows.into_iter().zip(&self.spec.tables);
+        self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
+            tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
+            rows: tables.map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows)).collect(),
+            sums: cut.sums,
+            took,
+        })));
+        self.counters.cutting_ns += nanoseconds(took);
+        self.counters.packing_rows_ns += nanoseconds(host.now() - began - took);
     }
 
     fn ship_tiles(&mut self) {

@@ -76,11 +76,11 @@ impl Pacer {
         &mut self,
         kernel: &dyn Kernel,
         ledger: &FrameLedger,
-        own_limit: (Time, Hold),
+        memory_limit: Time,
         now: Duration,
     ) -> Decision {
         let step = self.pace.step;
-        let (limit, hold) = self.limit(ledger.slowest_clock(), own_limit);
+        let (limit, hold) = self.limit(ledger.slowest_clock(), memory_limit);
         self.frontier = self.frontier.min(limit);
         let next = kernel.next_time();
         // Starting from the next event skips any stretch of idle time in one step.
@@ -113,14 +113,14 @@ impl Pacer {
     }
 
     /// Every limit lies past GVT, so the earliest event anywhere can always run.
-    fn limit(&self, slowest_neighbour: Time, own_limit: (Time, Hold)) -> (Time, Hold) {
+    fn limit(&self, slowest_neighbour: Time, memory_limit: Time) -> (Time, Hold) {
         let end = (self.end, Hold::Gvt);
         if self.pacing == Pacing::Off {
             return end;
         }
         let neighbours = (self.steps_after(slowest_neighbour.max(self.gvt), self.lead), Hold::Neighbours);
         let window = (self.steps_after(self.gvt, self.pace.window.into()), Hold::Gvt);
-        end.min(neighbours).min(window).min(own_limit)
+        end.min(neighbours).min(window).min((memory_limit, Hold::Memory))
     }
 
     pub fn start_of_step(&self, time: Time) -> Time {

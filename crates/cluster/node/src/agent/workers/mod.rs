@@ -147,7 +147,6 @@ impl Workers {
 
     fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
         let ports = Ports::default();
-        crate::transport::relay::TRIAL.store(assignment.settings.trial(), std::sync::atomic::Ordering::Relaxed);
         let (segment, relay_port, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
                 let layout =

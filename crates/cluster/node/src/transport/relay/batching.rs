@@ -15,19 +15,17 @@ impl Batching<'_> {
     pub(crate) fn note_posted(self, worker: usize) {
         self.0.has_posted(worker).store(1, SeqCst);
         self.0.unrelayed_since().compare_exchange(0, machine_time().as_nanos() as u64, SeqCst, SeqCst).ok();
-    }
-
-    pub(crate) fn wake_relay_if_ready(self) {
-        let (segment, Some(age)) = (self.0, self.age()) else { return };
-        let is_done = |worker| segment.has_posted(worker).load(SeqCst) != 0 || (matches!(super::variant(), 0 | 3) && segment.bell(worker).is_idle());
-        let age = if super::variant() >= 2 { age / 2 } else { age };
-        if is_batch_ready(age, segment.layout.is_crowded, (0..segment.layout.workers).map(is_done)) {
+        let Self(segment) = self;
+        let have_posted =
+            (0..segment.layout.workers).map(|worker| segment.has_posted(worker).load(SeqCst) != 0);
+        if is_batch_ready(segment.layout.is_crowded, have_posted) {
             segment.signal(segment.layout.relay(), Signal::Frames);
         }
     }
 
-    pub(super) fn is_overdue(self) -> bool {
-        self.age().is_some_and(|age| age >= [OVERDUE_BATCH, Duration::from_millis(4), Duration::from_millis(8), OVERDUE_BATCH][super::variant() as usize])
+    /// How long it is until the batch is overdue. One that has not begun has all its time.
+    pub(super) fn time_left(self) -> Duration {
+        OVERDUE_BATCH.saturating_sub(self.age().unwrap_or_default())
     }
 
     /// The relay calls this before it empties its inbox, so that a frame which comes too late starts another batch.

@@ -13,13 +13,11 @@ pub(crate) use batching::Batching;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use tidewarp_credentials::Credentials;
-use tidewarp_protocol::{Assignment, OVERDUE_BATCH, Relay, Transmit};
+use tidewarp_protocol::{Assignment, Relay, Transmit};
 
 use super::peer_sockets::{Arrival, PeerSockets};
 use super::shared::{Endpoint, Segment, Signal};
 
-pub(crate) static TRIAL: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-fn variant() -> u64 { TRIAL.load(std::sync::atomic::Ordering::Relaxed) >> 1 & 3 }
 const WAKER: Token = Token(usize::MAX - 1);
 /// One read takes in whatever a socket usually has.
 const READ_BYTES: usize = 128 << 10;
@@ -76,22 +74,18 @@ impl RelayThread {
         let (bell, batching) = (segment.bell(segment.layout.relay()), Batching(&segment));
         let (mut events, mut buffer) = (Events::with_capacity(256), vec![0; READ_BYTES]);
         let mut is_batch_ready = false;
-        let (mut batches, mut turns) = (0, 0);
         loop {
-            turns += 1;
             let signals = bell.take();
             if signals.has(Signal::Stop) {
-                eprintln!("RELAY {} batches {batches} turns {turns}", variant());
                 return Ok(());
             }
             if let Some(ports) = self.ports.get().filter(|_| signals.has(Signal::Orders)) {
                 self.relay.handle_ports(ports.clone());
             }
             self.relay.note_backlog(self.endpoint.unsent_bytes(), self.sockets.backlog());
-            is_batch_ready |= signals.has(Signal::Frames) || batching.is_overdue();
+            is_batch_ready |= signals.has(Signal::Frames) || batching.time_left().is_zero();
             if is_batch_ready && self.relay.takes_from_workers() {
                 is_batch_ready = false;
-                batches += 1;
                 batching.begin_next();
                 self.take_batch()?;
             }
@@ -101,7 +95,8 @@ impl RelayThread {
             self.send()?;
 
             let is_held = is_batch_ready || self.endpoint.is_blocked() || self.sockets.has_unread();
-            let timeout = if is_held || self.relay.next_transmit().is_some() { RETRY } else if matches!(variant(), 1 | 2) { Duration::from_millis(2) } else { OVERDUE_BATCH };
+            let timeout =
+                if is_held || self.relay.next_transmit().is_some() { RETRY } else { batching.time_left() };
             let timeout = if !may_read_on && bell.prepare_to_sleep() { timeout } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.to_string()),
