@@ -20,7 +20,7 @@ use crate::{Measurement, Poll, Report, Work};
 /// A round wakes every worker and costs every machine some packets, so the more there are, the less often it comes.
 const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
-const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(270);
+const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(360);
 const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
 /// Rounds come this many times as often while workers are waiting for them.
 const HURRY: u32 = 8;
@@ -173,9 +173,9 @@ impl Rounds {
         self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
-        let interval = GREATEST_INTERVAL.min(
-            LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers + INTERVAL_PER_MACHINE * self.machines as u32,
-        );
+        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers)
+            .max(INTERVAL_PER_MACHINE * self.machines as u32)
+            .min(GREATEST_INTERVAL);
         let is_awaited =
             (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
         self.next_poll =
