@@ -36,6 +36,35 @@ fn a_worker_is_killed_and_then_an_agent() {
 }
 
 #[test]
+fn worker_processes_serve_later_epochs_and_runs_unless_one_beside_them_has_failed() {
+    let cluster = Cluster::start(3);
+    let (mut job, first) = Job::held(&cluster, &settings());
+    let siblings = cluster.workers(0);
+    signal(siblings[0], Signal::KILL);
+    first.release();
+    eventually("a recovery", || (job.manifest(&cluster).id.epoch > first.manifest.id.epoch).then_some(()));
+    let second = job.hold_after(&cluster, job.manifest(&cluster).gvt);
+    assert!(second.workers.iter().any(|worker| first.workers.contains(worker)));
+    assert!(siblings.iter().all(|worker| !second.workers.contains(worker)));
+    second.release();
+    job.finish(&cluster);
+
+    let mut other = Job::submit(&cluster, &[SLOW, "seed=6"], &settings());
+    let third = other.hold_after(&cluster, 0);
+    assert!(third.workers.iter().any(|worker| second.workers.contains(worker)));
+    third.release();
+    other.finish(&cluster);
+}
+
+#[test]
+fn a_worker_that_cannot_be_reset_is_killed() {
+    let cluster = Cluster::start(3);
+    let (job, hold) = Job::held(&cluster, &settings());
+    job.order(&cluster, "cancel", serde_json::json!({}));
+    eventually("the frozen workers' end", || hold.workers.iter().all(|&pid| is_dead(pid)).then_some(()));
+}
+
+#[test]
 fn the_coordinator_is_killed() {
     let mut cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
