@@ -34,9 +34,8 @@ pub struct LocalWorkers {
     asked_at: Duration,
     deadline: Duration,
     vigil: Option<Vigil>,
-    /// Whether one has exited, and whether one has done that or anything else that ends the epoch.
     pub has_lost_one: bool,
-    pub has_failed: bool,
+    pub has_stuck_one: bool,
 }
 
 enum ScenarioStep {
@@ -84,7 +83,7 @@ impl LocalWorkers {
             deadline: now,
             vigil: None,
             has_lost_one: false,
-            has_failed: false,
+            has_stuck_one: false,
         }
     }
 

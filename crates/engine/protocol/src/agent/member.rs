@@ -84,7 +84,8 @@ impl Member {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
         self.copier = Copier::default();
         if let Some(workers) = self.local_workers.take() {
-            outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed: workers.has_failed });
+            let has_failed = workers.has_lost_one || workers.has_stuck_one;
+            outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
         }
     }
 
@@ -115,7 +116,7 @@ impl Member {
     pub fn tick(&mut self, now: Duration) {
         if let Some(worker) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
         {
-            self.blame_worker(worker, "does not answer");
+            self.complain_of_silence(format!("worker {worker} does not answer"));
         }
     }
 
@@ -185,7 +186,7 @@ impl Member {
                 }
             }
             Notice::Cut(cut) => local_workers.take_cut(worker, cut),
-            Notice::Trouble(reason) => self.blame_worker(worker, &format!("failed: {reason}")),
+            Notice::Trouble(reason) => self.complain(format!("worker {worker} failed: {reason}")),
         }
         self.pass_up(outbox);
     }
@@ -345,9 +346,9 @@ impl Member {
         outbox.send(&self.coordinator, Message::ToCoordinator { epoch: self.epoch, body });
     }
 
-    pub fn blame_worker(&mut self, worker: WorkerId, fault: &str) {
-        self.local_workers.iter_mut().for_each(|workers| workers.has_failed = true);
-        self.complain(format!("worker {worker} {fault}"));
+    pub fn complain_of_silence(&mut self, reason: String) {
+        self.local_workers.iter_mut().for_each(|workers| workers.has_stuck_one = true);
+        self.complain(reason);
     }
 
     pub fn complain(&mut self, reason: String) {

@@ -81,7 +81,7 @@ impl Agent {
             return;
         };
         if let Some(worker) = member.local_workers.as_mut().and_then(|it| it.look(now, usages, crowding)) {
-            member.blame_worker(worker, "does not answer, and is hardly running");
+            member.complain_of_silence(format!("worker {worker} does not answer, and is hardly running"));
             self.health.note_symptom(now, Symptom::Idleness, crowding, &mut self.outbox);
         }
     }

@@ -11,6 +11,8 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 /// Memory that goes back to the system has to be zeroed when it is next wanted, so a worker keeps what it has freed, up
 /// to these parts of its budget: for one block, and for the top of the heap. glibc allows the first to be 32 MiB at most.
@@ -20,7 +22,9 @@ const KEPT_TOP_DIVISOR: u64 = 8;
 const LEAST_BUDGET_FOR_HUGE_PAGES: u64 = 256 << 20;
 /// A worker that takes longer than this to drop what it had is killed.
 const LONGEST_RESET: Duration = Duration::from_secs(1);
-/// So is one that has been idle for this long, to give its memory back.
+/// An epoch waits only this long for one, and then starts another.
+const RESET_PATIENCE: Duration = Duration::from_millis(200);
+/// A worker is also killed when it has been idle for this long, to give its memory back.
 const LONGEST_IDLENESS: Duration = Duration::from_secs(60);
 
 /// Dropping it kills it.
@@ -32,13 +36,15 @@ pub(super) struct Process {
     budget_bytes: u64,
 }
 
+/// Gives the process once it has answered. Dropping it kills the process.
+type Reset = JoinSet<Option<Process>>;
 type Request = (u64, oneshot::Sender<io::Result<Process>>);
 
 #[derive(Clone)]
 pub(super) struct Pool {
     /// A worker dies with the thread that started it, so one thread starts them all, and lasts as long as the agent.
     spawner: std::sync::mpsc::Sender<Request>,
-    idle: Arc<Mutex<Vec<(Instant, Process)>>>,
+    idle: Arc<Mutex<Vec<(Instant, Reset)>>>,
 }
 
 impl Pool {
@@ -55,33 +61,39 @@ impl Pool {
     }
 
     pub(super) async fn take(&self, budget_bytes: u64) -> io::Result<Process> {
-        while let Some((_, mut process)) = self.idle().pop() {
-            if process.budget_bytes == budget_bytes && matches!(process.child.try_wait(), Ok(None)) {
-                return Ok(process);
-            }
+        let idle = self.idle().pop();
+        if let Some((_, mut reset)) = idle
+            && let Ok(Some(Ok(Some(mut process)))) = timeout(RESET_PATIENCE, reset.join_next()).await
+            && process.budget_bytes == budget_bytes
+            && matches!(process.child.try_wait(), Ok(None))
+        {
+            return Ok(process);
         }
         let (answer, spawned) = oneshot::channel();
         self.spawner.send((budget_bytes, answer)).ok();
         spawned.await.map_err(io::Error::other)?
     }
 
-    /// For a worker that has been signalled to stop.
-    pub(super) async fn keep_once_reset(&self, mut process: Process) {
-        if let Ok(Ok(_)) = tokio::time::timeout(LONGEST_RESET, process.control.read_u8()).await {
-            self.idle().push((Instant::now(), process));
-            let pool = self.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep(LONGEST_IDLENESS).await;
-                pool.idle().retain(|(since, _)| since.elapsed() < LONGEST_IDLENESS);
-            });
-        }
+    /// For a worker that has been signalled to stop. Its socket stays open meanwhile, since a failed write would end it.
+    pub(super) fn keep(&self, mut process: Process, socket: UnixStream) {
+        let (mut reset, pool) = (Reset::new(), self.clone());
+        reset.spawn(async move {
+            let answer = timeout(LONGEST_RESET, process.control.read_u8()).await;
+            drop(socket);
+            matches!(answer, Ok(Ok(_))).then_some(process)
+        });
+        self.idle().push((Instant::now(), reset));
+        tokio::spawn(async move {
+            tokio::time::sleep(LONGEST_IDLENESS).await;
+            pool.idle().retain(|(since, _)| since.elapsed() < LONGEST_IDLENESS);
+        });
     }
 
     pub(super) fn kill_the_idle(&self) {
         self.idle().clear();
     }
 
-    fn idle(&self) -> MutexGuard<'_, Vec<(Instant, Process)>> {
+    fn idle(&self) -> MutexGuard<'_, Vec<(Instant, Reset)>> {
         self.idle.lock().expect("nothing panics while holding the lock")
     }
 }
