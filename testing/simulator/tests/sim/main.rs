@@ -7,6 +7,7 @@ mod copies;
 mod costs;
 mod large;
 mod migration;
+mod pacing;
 mod regressions;
 mod relays;
 mod seeds;
