@@ -109,7 +109,7 @@ impl Rounds {
     /// Since when a report or a frame has been awaited.
     pub fn waiting_since(&self) -> Option<Duration> {
         let poll = self.tally.as_ref().map(|_| self.polled_at);
-        poll.into_iter().chain(self.gvt.in_flight_since().filter(|_| !self.is_closed)).min()
+        poll.into_iter().chain(self.gvt.awaited_since().filter(|_| !self.is_closed)).min()
     }
 
     pub fn poll(
