@@ -19,6 +19,7 @@ DIGESTS = {
     "rollback": ("0000000000000000", "919ceb2df7fb6c28"),
     "gridlock": ("7f8d8bc7cdf609c4", "5d6aa0f229fc47ad"),
     "other-seed": ("51b52eea9408e251", "91399042db9812a9"),
+    "phold-all-remote": ("0000000000000000", "0733c339428c23bf"),
     "phold-dense": ("0000000000000000", "d6ba1488e886cdcc"),
     "phold-no-locality": ("0000000000000000", "f49d54b0757ed5c4"),
     "phold-no-lookahead": ("0000000000000000", "31247c599fb80525"),

@@ -38,12 +38,15 @@ def own(name):
 
 OTHER_WORK = [own(name) for name in ("other-seed", "strip", "gridlock", "phold-no-lookahead", "phold-no-locality")]
 OTHER_WORK.append(HERE.parent / "balancing/jumping.toml")
+ON_16_CORES = ("phold-sparse", "phold-dense", "phold-all-remote")
 WAYS = {
     "whole-command": Way(runs.TIDEWATER, ""),
     "no-report": Way(runs.TIDEWATER),
     "one-worker": Way(runs.TIDEWATER, "--no-report --workers 1 --memory 32GiB --checkpoint-interval 1m"),
     "no-checkpoints": Way(runs.TIDEWATER, "--no-report --memory 4GiB --checkpoint-interval 1h"),
-    **{name: Way(own(name), "--no-report --workers 16", cores=16) for name in ("phold-sparse", "phold-dense")},
+    **{name: Way(own(name), "--no-report --workers 16", cores=16) for name in ON_16_CORES},
+    "uncrowded": Way(own("phold-no-locality"), "--no-report --workers 24"),
+    "crowded": Way(own("phold-no-locality"), "--no-report --workers 192 --machines 32"),
     **{f"{count}-workers": Way(own("rounds"), f"--no-report --workers {count}") for count in (4, 16, 64, 256, 1024)},
     **{scenario.stem: Way(scenario) for scenario in OTHER_WORK},
 }
@@ -52,6 +55,7 @@ CASES = {
     "one-core": (["no-report", "one-worker"], None),
     "checkpoints": (["no-report", "no-checkpoints"], None),
     "phold": (["phold-sparse", "phold-dense"], SPIKE_ON_ONE_CORE),
+    "crowding": (["uncrowded", "crowded"], None),
     "gvt": ([way for way in WAYS if way.endswith("-workers")], None),
     "other-work": ([scenario.stem for scenario in OTHER_WORK], None),
 }
@@ -106,7 +110,7 @@ def main():
     if options.rounds > 1:
         print("\n| way | seconds | median |\n|---|---|---|")
         for name, times in seconds.items():
-            print(f"| {name} | {', '.join(f'{took:.1f}' for took in times)} | {statistics.median(times):.1f} |")
+            print(f"| {name} | {', '.join(f'{took:.2f}' for took in times)} | {statistics.median(times):.2f} |")
 
 
 if __name__ == "__main__":
