@@ -23,6 +23,7 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
+| [unpaced-collapse](unpaced-collapse.md) | Why did the benchmark of heavy rollback stop finishing, and recover from nothing? |
 | [borders](borders.md) | Which LPs share a tile? |
 | [planner](planner.md) | Where do tiles start, and which ones move? |
 | [critical-path](critical-path.md) | What does a night wait for, and why had we got that wrong? |

@@ -110,3 +110,16 @@ shorter steps lose more to memory traffic than they save ([event-cost.md](event-
 The first step is now an eighth of the typical delay, and doubles while almost nothing is undone. A step that is too long takes far
 longer to find out than one that is too short. At most sixteen workers wait on any one's clock, which is what bounds the frames that
 carry only a clock when there is no locality.
+
+## Longer steps where frames are small
+
+PHOLD with no locality spends half its time or more outside events, so we guessed that the cap of 5% on undone work kept its step too short. We let the cap rise, up to 40%,
+in proportion as frames held fewer events than some number. That lost wherever it changed anything, since undone work sends frames too, and it was not kept. These are single runs on 32 cores, in seconds.
+
+| the cap rises below | 24 workers | 192 workers, and their frames | every event remote and a lookahead of 1 |
+|---|---|---|---|
+| **Never**, two runs | 1.7, 1.3 | 6.0, 5.9; 56M | 2.4, 1.7 |
+| 40 events a frame | 1.5 | 8.8; 51M | 2.7 |
+| 100 | 1.7 | 8.9; 52M | 2.6 |
+| 200 | 2.0 | 9.6; 53M | 3.7 |
+| 400 | 2.7 | 9.1; 51M | 3.9 |
