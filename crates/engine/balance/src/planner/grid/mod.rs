@@ -23,16 +23,15 @@ use crate::placement::torus::Torus;
 const POWER: i32 = 10;
 /// A plan is expected to last this many times as long as the last one has, and the first to the end.
 const LIFE_FOR_AGE: f64 = 2.0;
-/// This part of a machine's difference from the others will soon have passed, but at most so many times its reports' error.
-const PASSING_DIFFERENCE: f64 = 0.25;
-const MOST_PASSING_ERRORS: f64 = 2.0;
+/// This much of a plan's gain comes from differences that will soon have passed, unless the reports are steadier than that.
+const PASSING_GAIN: f64 = 0.05;
 /// If the machines are busy for only the first share of the time, the run is waiting for messages or for corrections, and
 /// no plan would shorten it. From the second, it is waiting for their work alone.
 const BUSY_SHARES: [f64; 2] = [0.4, 0.8];
 /// For the rounds that any move takes.
 const PLAN_NS: f64 = 100e6;
 /// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
-const SETTLING_NS: f64 = 200e6;
+const SETTLING_NS: f64 = 300e6;
 /// The part of a machine's fixed demand that is for each of its four links.
 const FIXED_FOR_A_LINK: f64 = 0.125;
 /// The part of the time that each wall must save, for a grid of one column.
@@ -103,7 +102,8 @@ impl GridPlanner {
             let owners = grid.owners(draft.graph, draft.topology, self.workers_each);
             let after_ns = times_ns(&owners);
             let gain = 1.0 - (after_ns[0] / before_ns[0]).max(after_ns[1] / before_ns[1]);
-            let profit = gain * bearing * lasts_ns - stall_ns(draft, &owners);
+            let profit =
+                (gain - PASSING_GAIN.min(outlook.error)) * bearing * lasts_ns - stall_ns(draft, &owners);
             let pays = profit > 0.0 && draft.has_memory_for(&owners);
             pays.then_some((profit, grid, owners))
         };
@@ -171,18 +171,15 @@ fn step_time(weight: f64, machines: usize) -> f64 {
     (weight / machines as f64).powf(1.0 / f64::from(POWER))
 }
 
-/// Draws the capacities towards their mean, by the part of their spread that errors would explain and the part that will pass.
-/// So equal machines are found equal, however noisy their reports.
+/// Draws the capacities towards their mean, by the part of their spread that errors would explain. So equal machines are
+/// found equal, however noisy their reports.
 fn believable(capacities: &[f64], error: f64) -> impl Iterator<Item = f64> {
     let mean_of = |amount: &dyn Fn(f64) -> f64| {
         capacities.iter().map(|it| amount(it.ln())).sum::<f64>() / capacities.len() as f64
     };
     let mean = mean_of(&|log| log);
     let trust = (1.0 - error.powi(2) / mean_of(&|log| (log - mean).powi(2))).max(0.0);
-    capacities.iter().map(move |capacity| {
-        let (difference, most) = (trust * (capacity.ln() - mean), MOST_PASSING_ERRORS * error);
-        (mean + difference - (PASSING_DIFFERENCE * difference).clamp(-most, most)).exp()
-    })
+    capacities.iter().map(move |capacity| (mean + trust * (capacity.ln() - mean)).exp())
 }
 
 /// All machines move tiles at once, so the run waits for the one that takes longest.
