@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from rig import copies, deletions, episodes, folders, lost_record, queue, relays, sickness, small_runs, stops, study
+from rig import copies, deletions, episodes, folders, idle_workers, lost_record, queue, relays, sickness, small_runs, stops, study
 
 HERE = Path(__file__).resolve().parent
 
@@ -67,6 +67,11 @@ SICKNESS = [
     sickness.hang_a_disk,
     sickness.kill_every_machines_workers,
 ]
+IDLE_WORKERS = [
+    idle_workers.kill_idle_workers,
+    idle_workers.pause_idle_workers,
+    idle_workers.kill_the_agent_of_idle_workers,
+]
 
 
 def stutter(name, machines, runs):
@@ -78,6 +83,7 @@ def stutter(name, machines, runs):
 # The slowest come first.
 SHORT = [
     Story("sick", PHOLD, 3, SICKNESS, options=IMPATIENT),
+    Story("idle-workers", PHOLD, 3, IDLE_WORKERS, afterwards=[idle_workers.await_the_end_of_idle_workers]),
     Story("restarts", PHOLD, 3, [], options=AT_ONCE, afterwards=[copies.repair_beside_a_restarting_agent]),
     Story(
         "zones",

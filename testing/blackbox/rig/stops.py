@@ -11,13 +11,17 @@ from record.history import now
 from record.run import wait_for
 
 
-def cancel(trial):
+def cancel_and_await_stop(trial):
     run = trial.run
     run.expect_stop(names=["wrong seed"], pieces="kept")
     commands.execute(run, "cancel", *run.address, "--reason", "wrong seed", expected=0)
     run.note("cancel")
-    if stopped := trial.await_stop():
-        run.resume("--workers", trial.draws.randint(2, 7))
+    return trial.await_stop()
+
+
+def cancel(trial):
+    if stopped := cancel_and_await_stop(trial):
+        trial.run.resume("--workers", trial.draws.randint(2, 7))
     return stopped
 
 

@@ -45,7 +45,8 @@ class MadeUpHistory:
         """It finds a manifest with this GVT, and all of its rows unless fewer are given."""
         rows = gvt if rows is None else rows
         began = self.part("salvage", 0, rows).began
-        return self.add("salvage", began, rows={"events": rows}, furthest=self.summary_of_salvage(gvt, published_gvt))
+        facts = {"rows": {"events": rows}, "exit_code": 3 if rows < gvt else 0}
+        return self.add("salvage", began, **facts, furthest=self.summary_of_salvage(gvt, published_gvt))
 
     def summary_of_salvage(self, gvt, published_gvt=None):
         return {"published_gvt": published_gvt, "salvaged_gvt": gvt, "rows": {"events": gvt}}

@@ -58,3 +58,21 @@ def test_a_second_salvage_may_give_less_only_if_it_lacks_the_manifest(history, w
     history.salvage(40)
     history.salvage(30 if within else 40, rows=30)
     assert history.keeps("saved_rows_outlive_any_one_disk") == within
+
+
+@within_and_outside
+def test_salvage_may_not_name_a_gvt_below_its_rows(history, within):
+    history.salvage(40 if within else 39, rows=40)
+    assert history.keeps("salvage_names_the_gvt_of_its_rows") == within
+
+
+@within_and_outside
+def test_a_salvage_with_a_gap_may_not_exit_with_0(history, within):
+    history.salvage(40, rows=30).exit_code = 3 if within else 0
+    assert history.keeps("salvage_names_the_gvt_of_its_rows") == within
+
+
+@within_and_outside
+def test_a_search_may_not_name_a_gvt_below_its_manifests(history, within):
+    history.add("manifest search", furthest={**history.summary_of_salvage(40), "salvaged_gvt": 40 if within else 29})
+    assert history.keeps("salvage_names_the_gvt_of_its_rows") == within
