@@ -169,8 +169,8 @@ The four bugs that were [planted in the supervisor](keeping-members.md#the-choic
 ## Salvage and the published GVT
 
 The black-box seeds 401 and 416 failed. A fault had stopped the run after a manifest reached a disk and before the record named it. `salvage` gave that
-checkpoint's rows, agents went on naming the GVT before it, and the judge saw the GVT fall. Both the system and the test were wrong. **This change still
-needs a second reader.**
+checkpoint's rows, agents went on naming the GVT before it, and the judge saw the GVT fall. Both the system and the test were wrong. The change has had
+[a second reading](#the-second-reading-of-the-change-to-salvage).
 
 **The system.** `salvage` wrote that GVT as `published_gvt`, and said "saved up to" and "Nothing that the run had saved is missing". So a user was told a
 published GVT, and later an earlier one, which breaks promise 3. It now writes `salvaged_gvt`, leaves `published_gvt` null, and speaks only of the furthest
@@ -204,6 +204,25 @@ last. No story changed. The two failed histories were judged again, after the GV
 | New | With `published_gvt` null, as it now writes | 0 | 0 |
 
 The breaches in the second row are all claims of `salvage`, whether or not they happened to be true.
+
+### The second reading of the change to salvage
+
+Someone who had written neither the system nor the check read `bdc7b24`. **The change is right, and the judge was as strict as before for every fault that a client
+can see. It had one loose end, which is mended.**
+
+| change | verdict |
+|---|---|
+| The new limit of promise 3 | A true limit. A manifest must be on the disks before the record names it, and a disk may die between the two. The README's promise is unchanged |
+| A salvaged row is no proof of publication | Right. Every GVT and row that an agent, `follow` or a results folder gave still counts. The judge no longer sees the fall of a GVT that was published and that no client heard of, but from outside that is the same as one never published |
+| What a second salvage must give | As strict for published rows. For the rest it asks less if `salvaged_gvt` is low, and **nothing checked that number.** A false claim that a manifest is lost was excused by it too, as it had been by the old key |
+| No `published_gvt` from `salvage` | Stricter |
+| The search for a lost manifest | Stricter for a run that is catching up, since a manifest's GVT is never below the least that its rows imply |
+
+The mend is *salvage names the gvt of its rows*. The rows in the summary must be exactly the oracle's before `salvaged_gvt`, no later row may be given, and the
+exit code is 0 only if all were. It only adds demands, and `test_salvage.py` has histories on both sides of it. Seeds 401 and 416 were
+[played again](../docs/evidence/fault-tests.md#with-reused-worker-processes) and passed. A seed does not fix the timing, so that alone shows little.
+
+The same reader added the story `idle-workers`, and split `stops.cancel` in two for it, with the same steps and draws. Nobody else has read either addition.
 
 ## The queue's new default
 
