@@ -48,7 +48,7 @@ impl WorkerProcess {
         let share = async || tokio::task::spawn_blocking(move || ScenarioFiles::share(&files)).await?;
         let files = self.files.get_or_try_init(share).await?;
         let mut process = self.pool.take(assignment.settings.memory).await?;
-        let _listed = process.child.id().map(|pid| self.agent.worker_pids.list(pid, epoch, worker));
+        let listed = process.child.id().map(|pid| self.agent.worker_pids.list(pid, epoch, worker));
         let (mut socket, theirs) = UnixStream::pair()?;
         let (theirs, [frames, bell]) = (theirs.into_std()?, self.segment.descriptors());
         theirs.set_nonblocking(false)?;
@@ -63,6 +63,8 @@ impl WorkerProcess {
             end = self.converse(&mut process.child, &mut socket, assignment, files, orders) => return end.map(Some),
         }
         self.segment.signal(self.segment.layout.endpoint_of(worker), Signal::Stop);
+        // Once it is in the pool, another epoch may list it.
+        drop(listed);
         self.pool.keep(process, socket);
         Ok(None)
     }
