@@ -403,3 +403,29 @@ that stays stranded for 6 s into the pause, which may be longer than a real one 
 
 Both cases cost time and the run's GVT, as any loss of etcd does. No choice of waits could cure them, so
 [the rules that held those waits were removed](keeping-members.md).
+
+## The first long campaign with allotments
+
+At `d7b6a85`, 14 of 100,000 seeds failed. Twelve were [two errors of the checker](replaced-tests.md#after-the-first-long-campaign-with-allotments).
+The other two are the first below. The third was met while a kept case was being varied, and the last two came in the next 40,000 seeds.
+None gave a wrong row or a GVT that fell. Each is kept as a case that failed before its mend.
+
+**Sick machines were taken in for room** (seed 60,068,005, `one-worker-lacks-room-beside-idle-machines`). A run that lacks room asks for one machine more
+than it had, even a sick one. This run had been given fewer workers than machines, so it lacked workers and not machines. It took in two whose workers died,
+and stopped for repeated failures. A run that left machines idle now asks for no more, and stops for lack of room.
+
+**A queued run waited behind slow repairs** (seed 60,099,032, `queued-run-waits-behind-many-repairs`). A run whose last checkpoint is found on too few disks is
+listed as queued until it is repaired. Its first repair failed, which put it behind 33 others. Repairs come only once a second beside a run at work, and the queued run
+was counted as one. Only started runs count now.
+
+**A manifest landed after the census** (`manifest-waits-for-a-hung-disk`). A disk hung with a run's first manifest unwritten. The run finished on the other two
+disks, which were then lost with the record. The new census heard all three machines and was complete. When the write landed a minute later, lists omitted a run that a
+disk had, until the next heartbeat. A heartbeat now names the runs whose manifests are being written, and a machine is unheard while the record lacks one of those.
+
+**A tombstone was spread before the register had it** (seed 61,018,566, `late-tombstone-while-the-register-fails`). Old disks had brought a deleted run back, and
+a machine with its tombstone returned while the register was failing. The coordinator passed the tombstone to the other disks at once, though the register still
+listed the run. It now waits for the register, as it does for a new deletion. The agent's set and the coordinator's differ meanwhile, so an agent
+no longer sends the same page again at once.
+
+**An old disk shrank an allotment** (seed 61,028,322, `old-disk-shows-a-smaller-allotment`). A new coordinator reads a run's allotment from its latest manifest.
+A disk from before a blackout had a higher epoch than the new record had yet given the run. Manifests of the present record now count first.

@@ -135,6 +135,8 @@ pub struct HoldingsUpdate {
     pub since: u64,
     pub version: u64,
     pub runs: Vec<(RunId, RunHoldings)>,
+    /// The runs of the manifests that its disk has been given and has not yet taken. These may appear there at any time.
+    pub writing: Vec<RunId>,
     /// Those that saved its latest manifest, so that a new record waits for them too. Only a first update names them.
     pub members: Vec<Address>,
     pub tombstones: TombstoneReport,

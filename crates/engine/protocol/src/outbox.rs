@@ -74,7 +74,7 @@ impl Outbox {
         if let AgentOutput::BlockingTask(task) = &output
             && let Some(bytes) = task.bytes_to_write()
         {
-            self.writes.begin(bytes);
+            self.writes.begin(bytes, task.manifest_of());
         }
         self.outputs.push_back(output);
     }

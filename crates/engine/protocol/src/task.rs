@@ -30,6 +30,8 @@ pub struct TaskResult {
     pub(crate) epoch: EpochId,
     pub(crate) output: TaskOutput,
     pub(crate) bytes_written: Option<usize>,
+    /// The run whose manifest it was to write, whether or not it could.
+    pub(crate) manifest_of: Option<RunId>,
 }
 
 pub(crate) enum Task {
@@ -162,12 +164,18 @@ impl BlockingTask {
         }
     }
 
+    /// The run whose manifest it writes.
+    pub(crate) fn manifest_of(&self) -> Option<RunId> {
+        if let Task::KeepManifest(manifest) = &self.task { Some(manifest.run()) } else { None }
+    }
+
     pub fn run(self, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
-        let bytes_written = self.bytes_to_write();
+        let (bytes_written, manifest_of) = (self.bytes_to_write(), self.manifest_of());
         let output = perform(self.task, self.epoch, PieceStore(disk), catalog);
         TaskResult {
             epoch: self.epoch,
             bytes_written,
+            manifest_of,
             output: output.unwrap_or_else(|error| TaskOutput::Trouble(error.to_string())),
         }
     }

@@ -36,7 +36,8 @@ impl TombstonePage {
         Self { first, tombstones: all.starting_at(first).take(PAGE).collect() }
     }
 
-    /// `all` must have taken in this page. Then the next page's worth of `all` lies within what this one covers.
+    /// Once `all` has taken in this page, the next page's worth of `all` lies within what this one covers. Until then some
+    /// may be passed over, and are left for the next pass.
     pub fn answer(&self, all: &Tombstones) -> TombstoneAnswer {
         let mut missing = Self::of(all, self.first).tombstones;
         let next_page = RunId(missing.get(PAGE - 1).map_or(0, |last| last.run.0.wrapping_add(1)));

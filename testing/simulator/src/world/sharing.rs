@@ -64,7 +64,8 @@ impl World<'_> {
         let Allotments { latest, recorded, .. } = &mut self.checker.allotments;
         recorded.retain(|&(run, _), _| started(record).any(|entry| entry.run() == run));
         for entry in started(record) {
-            if let Some(allotment) = latest.get(&entry.run()).filter(|it| it.epoch == entry.settled.epoch) {
+            let is_settled = |it: &&Allotment| it.is_given && it.epoch == entry.settled.epoch;
+            if let Some(allotment) = latest.get(&entry.run()).filter(is_settled) {
                 recorded.insert((entry.run(), allotment.epoch.lineage), allotment.machines.len());
             }
         }
@@ -103,7 +104,8 @@ impl World<'_> {
 
     /// A broadcast is first seen as the coordinator sends it.
     pub(super) fn observe_sharing(&mut self, sender: Life, message: &Message) {
-        if matches!(message, Message::AgentHeartbeat(heartbeat, _) if heartbeat.ailment.is_some()) {
+        // A coordinator's own heartbeats never reach the network, so the sender is asked what its last one said.
+        if self.agent(sender).is_some_and(|agent| agent.state.ailment().is_some()) {
             self.checker.allotments.sick_at.insert(sender.machine, self.now);
         }
         let &Message::ToAgent { epoch, body: ToAgent::Broadcast(ref broadcast) } = message else { return };
@@ -140,6 +142,10 @@ impl World<'_> {
                 );
                 self.mark(if machines.len() > before { Mark::AllotmentGrew } else { Mark::AllotmentKept });
             }
+        }
+        if !is_given {
+            // A run that is resumed with its own choice of workers or machines gives up its allotment.
+            self.checker.allotments.recorded.retain(|&(other, _), _| other != run);
         }
         let polled = (0, Duration::ZERO, work.gvt);
         let allotment =

@@ -41,14 +41,16 @@ impl Deleter {
         TombstoneReport { digest: self.known.digest(), page }
     }
 
-    pub fn take_answer(&mut self, now: Duration, answer: &TombstoneAnswer) {
+    /// Says whether the comparison has come to another page.
+    pub fn take_answer(&mut self, now: Duration, answer: &TombstoneAnswer) -> bool {
         for &tombstone in &answer.missing {
             if self.known.insert(tombstone) {
                 self.delete_again(now);
             }
         }
         let first = answer.next_page.or(self.comparing_from).unwrap_or(RunId(0));
-        self.comparing_from = (self.known.digest() != answer.digest).then_some(first);
+        let next = (self.known.digest() != answer.digest).then_some(first);
+        std::mem::replace(&mut self.comparing_from, next) != next
     }
 
     pub fn delete_again(&mut self, now: Duration) {

@@ -75,11 +75,11 @@ impl Holdings {
         self.runs.remove(&run);
     }
 
-    pub fn since(&self, version: u64, tombstones: TombstoneReport) -> HoldingsUpdate {
+    pub fn since(&self, version: u64, writing: Vec<RunId>, tombstones: TombstoneReport) -> HoldingsUpdate {
         let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
         let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
         let members = if version == 0 { self.latest.1.clone() } else { Vec::new() };
-        HoldingsUpdate { since: version, version: self.version, runs, members, tombstones }
+        HoldingsUpdate { since: version, version: self.version, runs, writing, members, tombstones }
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {

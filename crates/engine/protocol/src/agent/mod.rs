@@ -302,6 +302,11 @@ impl Agent {
         telemetry.map_or(&[], |telemetry| telemetry.timeline(from_row))
     }
 
+    /// What its last heartbeat said of the machine's health.
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.ailment_told
+    }
+
     pub fn copy_status(&self) -> CopyStatus {
         CopyStatus {
             scrub_age: self.next_tick.saturating_sub(self.scrubber.scrubbed_at),
@@ -357,7 +362,9 @@ impl Agent {
             echo: self.echo,
         };
         self.heartbeat.note_sent(now, &heartbeat);
-        let holdings = self.holdings.since(self.holdings_told, self.deleter.report());
+        let writing =
+            self.outbox.writes.manifests.iter().copied().filter(|&run| !self.deleter.is_deleted(run));
+        let holdings = self.holdings.since(self.holdings_told, writing.collect(), self.deleter.report());
         self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
     }
 
@@ -406,8 +413,8 @@ impl Agent {
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
             self.holdings_told = version;
         }
-        self.deleter.take_answer(now, &heartbeat.tombstones);
-        if self.deleter.is_comparing() {
+        // The same page is not sent again at once, since the coordinator may be waiting for the register.
+        if self.deleter.take_answer(now, &heartbeat.tombstones) && self.deleter.is_comparing() {
             self.heartbeat.bring_forward(now);
         }
         for tombstone in heartbeat.tombstones.missing {
@@ -471,8 +478,9 @@ impl Agent {
     }
 
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
-    fn take_result(&mut self, now: Duration, TaskResult { epoch, mut output, bytes_written }: TaskResult) {
-        bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes));
+    fn take_result(&mut self, now: Duration, result: TaskResult) {
+        let TaskResult { epoch, mut output, bytes_written, manifest_of } = result;
+        bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes, manifest_of));
         // A write that was under way when its run was deleted may have outlasted the deletion.
         if output.run_written().is_some_and(|run| self.deleter.is_deleted(run)) {
             return self.deleter.delete_again(now);

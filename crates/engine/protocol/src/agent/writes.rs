@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewarp_checkpoint::RunId;
+
 use crate::timing::{DISK_HANG, LONGEST_SLOW_WRITE};
 
 /// A disk is allowed the time that its unfinished writes would take at this rate.
@@ -11,6 +13,8 @@ const LEAST_BYTES_PER_SECOND: f64 = 10e6;
 pub struct Writes {
     unfinished: u32,
     bytes: usize,
+    /// The run of each manifest among them.
+    pub manifests: Vec<RunId>,
     /// When one last finished, or none was seen to be waiting.
     moved_at: Duration,
     /// The longest that the disk has stood still and then gone on by itself.
@@ -18,11 +22,15 @@ pub struct Writes {
 }
 
 impl Writes {
-    pub fn begin(&mut self, bytes: usize) {
+    pub fn begin(&mut self, bytes: usize, manifest_of: Option<RunId>) {
+        self.manifests.extend(manifest_of);
         (self.unfinished, self.bytes) = (self.unfinished + 1, self.bytes + bytes);
     }
 
-    pub fn finish(&mut self, now: Duration, bytes: usize) {
+    pub fn finish(&mut self, now: Duration, bytes: usize, manifest_of: Option<RunId>) {
+        if let Some(position) = self.manifests.iter().position(|&run| Some(run) == manifest_of) {
+            self.manifests.swap_remove(position);
+        }
         (self.unfinished, self.bytes) = (self.unfinished.saturating_sub(1), self.bytes.saturating_sub(bytes));
         let stood = now.saturating_sub(std::mem::replace(&mut self.moved_at, now));
         if stood < LONGEST_SLOW_WRITE {

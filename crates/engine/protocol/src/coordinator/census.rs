@@ -33,7 +33,7 @@ pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTree
         Census::Incomplete { unheard } => unheard,
         Census::Complete => return changed,
     };
-    let unheard = roster.take_unheard(awaited);
+    let unheard = roster.take_unheard(awaited, record);
     let is_complete = unheard.is_empty() && roster.has_settled(now);
     let census = if is_complete { Census::Complete } else { Census::Incomplete { unheard } };
     if census != record.census {

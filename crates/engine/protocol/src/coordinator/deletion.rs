@@ -3,6 +3,7 @@
 //! Every machine gets every tombstone, whether or not it holds the run. So any one disk that was there since the deletion
 //! overrules all the old ones that still have the run.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstone};
@@ -54,12 +55,18 @@ impl Coordinator {
         self.telemetry.remove(&run);
     }
 
-    /// An agent may know of deletions that an earlier coordinator, or an earlier record, made.
+    /// An agent may know of deletions that an earlier coordinator, or an earlier record, made. One of a run that this
+    /// record lists is spread only once the register has it, like any other.
     pub(super) fn take_page(&mut self, page: &TombstonePage) -> TombstoneAnswer {
-        page.tombstones.iter().for_each(|&tombstone| _ = self.tombstones.insert(tombstone));
-        let runs = self.record.runs.iter().map(Entry::run).chain(self.jobs.keys().copied());
-        let deleted: Vec<_> = runs.filter_map(|run| self.tombstones.get(run)).collect();
-        deleted.into_iter().for_each(|tombstone| self.enter_tombstone(tombstone));
+        let runs: BTreeSet<_> =
+            self.record.runs.iter().map(Entry::run).chain(self.jobs.keys().copied()).collect();
+        for &tombstone in &page.tombstones {
+            if runs.contains(&tombstone.run) {
+                self.enter_tombstone(tombstone);
+            } else if !self.record.deleted.contains_key(&tombstone.run) {
+                self.tombstones.insert(tombstone);
+            }
+        }
         page.answer(&self.tombstones)
     }
 

@@ -77,7 +77,9 @@ pub struct Job {
     /// How many machines were to run workers in the last epoch, and the most that have been found to lack the memory.
     machines_tried: usize,
     machines_too_few: usize,
-    /// The same for allotments: the last one, and the least that may have the memory.
+    /// Whether the last plan left some of its machines without workers. Sick ones are then not the cure for a lack of room.
+    had_idle_machines: bool,
+    /// As for machines, so for allotments: the last one, and the least that may have the memory.
     allotment_tried: u32,
     least_allotment: u32,
 }
@@ -126,6 +128,7 @@ impl Job {
             intent,
             machines_tried: 0,
             machines_too_few: 0,
+            had_idle_machines: false,
             allotment_tried: ALL_MACHINES,
             least_allotment: 0,
         }
@@ -222,7 +225,7 @@ impl Job {
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
-                    let planned = findings.latest().map_or(0, |manifest| manifest.machines_planned);
+                    let planned = findings.machines_planned();
                     let allotment = (context.queue.allotment_of(run, planned, pool))
                         .or_else(|| context.queue.offer(run, demand, context.record, pool));
                     self.allotment_tried = match (allotment, demand.runs_at_once) {
@@ -244,9 +247,13 @@ impl Job {
                 let is_resumed = matches!(self.intent, Intent::Resume { .. });
                 let base =
                     Base { is_resumed, cancellation: self.intent.cancellation(entry, findings), ..base };
-                self.machines_tried = findings.working();
+                (self.machines_tried, self.had_idle_machines) = (findings.working(), false);
                 let plan = plan_epoch(findings, base, launch, context)?;
-                context.events.extend(plan.started());
+                let started = plan.started();
+                if let Some(JobEvent::Started { machines, .. }) = &started {
+                    self.had_idle_machines = machines.len() < self.machines_tried;
+                }
+                context.events.extend(started);
                 self.follows_failure = false;
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
@@ -325,7 +332,7 @@ impl Job {
                 Err(reason)
             }
             EpochEnd::Shortage(reason) => {
-                if matches!(reason, StopReason::NoRoom(_)) {
+                if matches!(reason, StopReason::NoRoom(_)) && !self.had_idle_machines {
                     self.machines_too_few = self.machines_too_few.max(self.machines_tried);
                 }
                 let since = *setbacks.short_since.get_or_insert(now);

@@ -96,7 +96,7 @@ impl Repairs {
         }
         let (_, entry, facts) = due.into_iter().min_by_key(|&(priority, ..)| priority)?;
         // A repair takes an epoch on every machine, which a run at work must not suffer too often.
-        if record.unfinished().next().is_none() {
+        if record.unfinished().all(Entry::is_queued) {
             self.next_look = now;
         }
         Some(self.begin(now, entry.history, Some(facts), None))

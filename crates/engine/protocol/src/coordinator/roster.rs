@@ -9,7 +9,7 @@ use super::lateness::Lateness;
 use super::triage;
 use crate::copysets::Rule;
 use crate::timing::{self, MACHINE_SILENCE};
-use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, RunHoldings};
+use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, Record, RunHoldings};
 
 pub struct Roster {
     pub build: u64,
@@ -53,6 +53,8 @@ struct Machine {
     holdings: BTreeMap<RunId, RunHoldings>,
     /// 0 until they have come.
     holdings_version: u64,
+    /// See [`HoldingsUpdate::writing`].
+    writing: Vec<RunId>,
 }
 
 impl Machine {
@@ -122,10 +124,10 @@ impl Roster {
         };
         self.changes += u64::from(!same.as_ref().is_some_and(is_as_before));
 
-        let (mut holdings, mut holdings_version) =
-            same.map(|old| (old.holdings, old.holdings_version)).unwrap_or_default();
+        let (mut holdings, mut holdings_version, mut writing) =
+            same.map(|old| (old.holdings, old.holdings_version, old.writing)).unwrap_or_default();
         if let Some(update) = update.filter(|update| update.since <= holdings_version) {
-            holdings_version = update.version;
+            (holdings_version, writing) = (update.version, update.writing);
             self.mentioned.extend(update.members);
             for (run, new) in update.runs {
                 self.changed_runs.insert(run);
@@ -142,6 +144,7 @@ impl Roster {
                 restarts,
                 holdings,
                 holdings_version,
+                writing,
             },
         );
     }
@@ -365,10 +368,15 @@ impl Roster {
     }
 
     /// Those that have yet to say what they hold: of the `awaited`, and of the guests that have been mentioned since.
-    pub fn take_unheard(&mut self, awaited: &[Address]) -> Vec<Address> {
+    /// One that is writing a manifest of a run which the record lacks cannot yet say.
+    pub fn take_unheard(&mut self, awaited: &[Address], record: &Record) -> Vec<Address> {
         let mut guests = std::mem::take(&mut self.mentioned);
         guests.retain(|it| !self.hosts.contains(it) && !awaited.contains(it));
-        awaited.iter().chain(&guests).filter(|it| !self.has_holdings_of(it)).cloned().collect()
+        let has_said = |it: &Address| {
+            self.has_holdings_of(it)
+                && self.machines[it].writing.iter().all(|&run| record.entry(run).is_some())
+        };
+        awaited.iter().chain(&guests).filter(|it| !has_said(it)).cloned().collect()
     }
 
     /// The machine's incarnation, and the version of its holdings.

@@ -25,7 +25,14 @@ fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
     let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
     (
         heartbeat,
-        HoldingsUpdate { since: 0, version: 1, runs, members: Vec::new(), tombstones: Default::default() },
+        HoldingsUpdate {
+            since: 0,
+            version: 1,
+            runs,
+            writing: Vec::new(),
+            members: Vec::new(),
+            tombstones: Default::default(),
+        },
     )
 }
 

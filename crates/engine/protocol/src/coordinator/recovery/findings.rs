@@ -89,6 +89,12 @@ impl Findings {
         self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id))
     }
 
+    /// What was planned under this record counts first, since a disk from before it may show a higher epoch.
+    pub fn machines_planned(&self) -> u32 {
+        let own = self.manifests.iter().filter(|it| it.id.epoch.lineage == self.epoch.lineage);
+        own.max_by_key(|it| it.id).or(self.latest()).map_or(0, |it| it.machines_planned)
+    }
+
     pub fn settings(&self) -> Option<Settings> {
         self.latest().map(|manifest| manifest.settings.clone())
     }
