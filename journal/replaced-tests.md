@@ -243,3 +243,29 @@ cases and the thousand seeds pass with both mends, which nobody else has read.
 - The count of started runs overlooked the limit of two that holds for a run which names its workers or machines.
 
 The new check that allotments lie apart is lenient: after nearly any fault it objects only if a sound machine was left unused.
+
+A third reader has since read both mends (`7caf567`), and found each at least as strict as what it replaced. Both take the limit from the plan, whereas
+the simulated operator may resume the watched run with workers of its own choice, which gives it a limit of two. The count of started runs does not hold it to that limit.
+
+## Packed frames and the new rule for batches
+
+These came with `e48fdeb` and `23c17bc`, and were read by someone who did not write them.
+
+| test | change | verdict |
+|---|---|---|
+| `wire.rs` and `audit.rs` | They unpack a frame's events, and pack them again after tampering | As strict. A frame that cannot be unpacked fails the test, and each of the 40 seeds must still find its prey and fail exactly one audit |
+| `world/relays.rs` and `world/workers.rs` | A batch no longer goes because the workers that have not posted are asleep | It calls the relay's own rule, with the same facts as the real relay. No check or limit changed |
+| `no_fault_costs_more_than_it_should` | None. It failed once when the rounds of small clusters were made longer | The system was put back (`dc1b00e`), and the test is as it was |
+
+The simulator starts a fresh worker for every epoch, so it does not test that worker processes serve again. Only the tests with real processes do.
+
+## After the first long campaign with allotments
+
+The first two changes were made by the person who ran the campaign, and **have not had their second reading yet**.
+
+| test | change |
+|---|---|
+| The simulator's knowledge of who is sick | It was meant to go by what machines say of their own health, but read only the heartbeats on the network, and a coordinator's own are not there. In seven seeds it wanted a lone run to be given a coordinator that said it was sick. It now asks each sender what its last heartbeat said |
+| The simulator's check that an allotment keeps its size | It took the machines of a run that was resumed with its own `--workers` for an allotment, though such a run has none. In five seeds it objected to the allotment that came after. It now remembers only allotments that the queue gave, and forgets one when the run gives it up |
+| `believe-a-late-heartbeat` and `hide-an-unwritten-tombstone` | Their kept cases still took their paths, but no longer caught them. Those cases stay, and each has a second beside it, found by varying its faults |
+| `confirm-from-the-record-alone` | A cancel of a finished run is now confirmed by a repair, and its two cases no longer catch this bug. An unrelated case did, by chance. The bug now expects the new case `submission-is-repeated-on-too-few-disks` |
