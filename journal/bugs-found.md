@@ -429,3 +429,6 @@ no longer sends the same page again at once.
 
 **An old disk shrank an allotment** (seed 61,028,322, `old-disk-shows-a-smaller-allotment`). A new coordinator reads a run's allotment from its latest manifest.
 A disk from before a blackout had a higher epoch than the new record had yet given the run. Manifests of the present record now count first.
+
+**Still open.** Three of the next 100,000 seeds fail at `540d101`. In 62,046,980 an enrolment waits 16 s for a hung disk, and then stops the run on the strength of
+another machine's old inventory, though that machine's disk has had room again for 13 s. Seeds 62,074,660 and 62,086,984 are stalls whose causes are not yet known.
