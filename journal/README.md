@@ -28,6 +28,8 @@ the decisions fit together, and [performance.md](../docs/evidence/performance.md
 | [planner](planner.md) | Where do tiles start, and which ones move? |
 | [critical-path](critical-path.md) | What does a night wait for, and why had we got that wrong? |
 | [grid](grid.md) | How are a hundred machines balanced without giving any a new neighbour? |
+| [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
+| [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
 
 ## Saving and surviving

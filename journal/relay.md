@@ -56,7 +56,7 @@ job's gain that belongs to the relay is not known.
 
 Workers that share cores finish a step one after another. The batch goes when the last has posted or gone to sleep, and the workers
 decide that among themselves, so the relay wakes once. Sending every frame at once was slower: 13.3 against 12.5 s on 25 machines,
-and 21.7 against 17.9 s on 100, in single runs. Where each worker has a core, nothing waits.
+and 21.7 against 17.9 s on 100, in single runs. Where each worker has a core, nothing waits. Since then, a batch has come to [wait for sleeping workers too](night-time.md#fuller-batches).
 
 A sleeping worker is woken only by the neighbour whose clock it awaits, or by a frame that carries tiles or old events.
 Running workers as `SCHED_IDLE` or `SCHED_BATCH`, so that the relay would always get a core at once, gave 19.2 s both, against 17.9 s.

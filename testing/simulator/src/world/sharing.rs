@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings};
-use tidewarp_model::Time;
 use tidewarp_protocol::{Broadcast, Entry, Message, Poll, Record, ToAgent, Work};
 
 use super::machine::{Life, MachineId};
@@ -33,8 +32,8 @@ struct Allotment {
     /// Whether it left out a sound machine that no other run had.
     passed_one_over: bool,
     began: Duration,
-    /// The latest round, when that began, and its GVT.
-    polled: (u64, Duration, Time),
+    /// The latest round, and when that began.
+    polled: (u64, Duration),
 }
 
 /// Of an even number of runs ahead, the first wants the cluster to itself, though it uses only one machine.
@@ -83,14 +82,12 @@ impl World<'_> {
         own.is_queued() && (is_at_a_limit || limit_of(own).is_none() && !self.has_a_free_allotment(record))
     }
 
-    /// The queue may wait for the machines of a run that is in its last quarter, or whose allotment it does not yet know.
+    /// The queue may wait for the machines of a run whose allotment it does not yet know.
     fn has_a_free_allotment(&self, record: &Record) -> bool {
-        let spec = &self.plan.subject.truth.spec;
         let taken = started(record).map(|entry| {
             let allotment = self.checker.allotments.latest.get(&entry.run())?;
             let is_known = self.machines[allotment.coordinator.machine].life() == Some(allotment.coordinator);
-            let is_ending = 4 * allotment.polled.2 >= spec.start + 3 * spec.end;
-            (is_known && !is_ending).then_some(allotment.machines.len())
+            is_known.then_some(allotment.machines.len())
         });
         let least = self.machines.len().div_ceil(10).max(2);
         taken.sum::<Option<usize>>().is_some_and(|it| it == 0 || it + least <= self.sound_machines().count())
@@ -147,7 +144,7 @@ impl World<'_> {
             // A run that is resumed with its own choice of workers or machines gives up its allotment.
             self.checker.allotments.recorded.retain(|&(other, _), _| other != run);
         }
-        let polled = (0, Duration::ZERO, work.gvt);
+        let polled = (0, Duration::ZERO);
         let allotment =
             Allotment { epoch, coordinator, is_given, machines, passed_one_over, began: self.now, polled };
         self.checker.allotments.latest.insert(run, allotment);
@@ -160,7 +157,7 @@ impl World<'_> {
         else {
             return;
         };
-        own.polled = (poll.round, self.now, poll.gvt);
+        own.polled = (poll.round, self.now);
         let (own, latest) = (&self.checker.allotments.latest[&run], &self.checker.allotments.latest);
         let is_beside =
             |other: &&Allotment| other.coordinator == own.coordinator && other.polled.1 > own.began;

@@ -143,12 +143,6 @@ impl Epoch {
         if let Phase::Running(rounds) = &self.phase { rounds.next_poll() } else { None }
     }
 
-    pub fn fraction_done(&self) -> f64 {
-        let Manifest { spec, gvt: saved, .. } = &*self.manifest;
-        let gvt = if let Phase::Running(rounds) = &self.phase { rounds.gvt() } else { *saved };
-        gvt.saturating_sub(spec.start) as f64 / (spec.end + 1 - spec.start) as f64
-    }
-
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
         let Some(rank) = self.members.tree.rank(from) else { return };
         if !matches!(body, ToCoordinator::Report(_)) {

@@ -332,7 +332,6 @@ impl Coordinator {
             self.start_run(now, Job::after_failure(now, entry.history));
             self.queue.start(entry.run(), entry.demand, None, Vec::new());
         }
-        self.jobs.iter().for_each(|(&run, job)| self.queue.note_progress(run, job.stage.fraction_done()));
         let pool = Pool::of(&self.roster);
         for entry in queued {
             if !self.queue.at_end.contains(&entry.run())

@@ -35,11 +35,6 @@ impl Stage {
         if let Self::Active(epoch) = self { epoch.next_poll() } else { None }
     }
 
-    /// Of the run's virtual time. It is 0 between epochs, when nothing is known of how soon the run will end.
-    pub fn fraction_done(&self) -> f64 {
-        if let Self::Active(epoch) = self { epoch.fraction_done() } else { 0.0 }
-    }
-
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
         match self {
             Self::Waiting { .. } => {}

@@ -62,7 +62,6 @@ struct Started {
     allotment: Option<u32>,
     /// Those that have its workers, once it has had an epoch.
     machines: Vec<Address>,
-    is_in_last_quarter: bool,
 }
 
 impl Queue {
@@ -91,26 +90,20 @@ impl Queue {
         }
     }
 
-    /// Cuts the runs into as few waves as will fit, all of about one size, and divides the machines within the first.
+    /// Cuts the runs into as few waves as will fit, all of about one size, and divides the machines within a wave.
     ///
-    /// The runs of a wave do not end at the same moment. If their machines were handed on one allotment at a time, a smaller
-    /// wave would leave some idle. So those of runs that will soon end are counted in, and waited for.
+    /// The runs of a wave end at very different moments. So machines are handed on as they come free, and in allotments no
+    /// larger than those in use, or some run of the last wave would be left without.
     fn even_allotment(&self, demand: Demand, waiting: u32, pool: Pool) -> Option<u32> {
-        let running = || self.class_of(demand);
-        let staying = || running().filter(|other| !other.is_in_last_quarter);
-        let without =
-            |left: u32, other: &Started| left.saturating_sub(other.allotment.unwrap_or(ALL_MACHINES));
-        let (free, soon_free) =
-            (running().fold(pool.machines, without), staying().fold(pool.machines, without));
-
-        let (least, staying) = (pool.least_allotment(demand), staying().count() as u32);
-        let waves = (staying + waiting).div_ceil((pool.machines / least).max(1));
-        let wave = (staying + waiting).div_ceil(waves);
-        let starting = wave.saturating_sub(staying).min(soon_free / least).max(1);
-        if starting == 1 && running().count() == 0 {
+        let in_use = || self.class_of(demand).map(|other| other.allotment.unwrap_or(ALL_MACHINES));
+        let (free, least) = (in_use().fold(pool.machines, u32::saturating_sub), pool.least_allotment(demand));
+        let runs = in_use().count() as u32 + waiting;
+        let wave = runs.div_ceil(runs.div_ceil((pool.machines / least).max(1)));
+        if wave == 1 && runs == waiting {
             return Some(ALL_MACHINES);
         }
-        Some(soon_free / starting).filter(|allotment| (least..=free).contains(allotment))
+        let even = in_use().fold(pool.machines / wave, u32::min).max(free / waiting).max(least);
+        Some(if free < even + least { free } else { even }).filter(|_| free >= least)
     }
 
     /// The allotment of a run that has started. `planned` is what its manifest says.
@@ -130,13 +123,7 @@ impl Queue {
     }
 
     pub fn start(&mut self, run: RunId, demand: Demand, allotment: Option<u32>, machines: Vec<Address>) {
-        self.started.insert(run, Started { demand, allotment, machines, is_in_last_quarter: false });
-    }
-
-    pub fn note_progress(&mut self, run: RunId, fraction_done: f64) {
-        if let Some(started) = self.started.get_mut(&run) {
-            started.is_in_last_quarter = fraction_done >= 0.75;
-        }
+        self.started.insert(run, Started { demand, allotment, machines });
     }
 
     pub fn end(&mut self, run: RunId) {

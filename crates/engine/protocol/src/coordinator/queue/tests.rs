@@ -78,13 +78,13 @@ fn a_lone_run_has_every_machine_and_keeps_the_next_waiting() {
 }
 
 #[test]
-fn waves_are_about_equal_and_each_uses_every_machine() {
-    assert_eq!(Rig::new(100, &[NIGHT; 11]).serve(), [16, 16, 17, 17, 17, 17]);
+fn waves_are_about_equal_and_no_run_of_the_last_is_left_without_machines() {
+    assert_eq!(Rig::new(100, &[NIGHT; 11]).serve(), [16, 16, 16, 16, 16, 20]);
     let mut rig = Rig::new(100, &[NIGHT; 19]);
     assert_eq!(rig.serve(), [10; 10]);
-    (0..10).for_each(|run| rig.queue.note_progress(RunId(run), 0.8));
-    let second: Vec<_> = (0..10).flat_map(|run| rig.serve_after(run)).collect();
-    assert_eq!(second, [11, 11, 11, 11, 11, 11, 11, 11, 12]);
+    rig.queue.end(RunId(0));
+    let second: Vec<_> = (1..9).flat_map(|run| rig.serve_after(run)).collect();
+    assert_eq!(second, [10; 9]);
 }
 
 #[test]
