@@ -28,7 +28,7 @@ pub struct Throttle(State);
 impl Throttle {
     pub fn new(settings: &Settings, spec: &ModelSpec) -> Self {
         let is_fixed = settings.step.is_some() || settings.lead.is_some();
-        Self(if is_fixed && settings.pacing == Pacing::Adaptive {
+        Self(if is_fixed && settings.pacing != Pacing::Off {
             State::Starting(spec.typical_delay.max(1))
         } else {
             State::Off
