@@ -432,3 +432,8 @@ A disk from before a blackout had a higher epoch than the new record had yet giv
 
 **Still open.** Three of the next 100,000 seeds fail at `540d101`. In 62,046,980 an enrolment waits 16 s for a hung disk, and then stops the run on the strength of
 another machine's old inventory, though that machine's disk has had room again for 13 s. Seeds 62,074,660 and 62,086,984 are stalls whose causes are not yet known.
+
+## Three seeds that are not yet mended
+
+All three fail at `540d101`. In 62046980 a run stops for full disks on the word of an inventory that is 16 s old. In 62074660 and 62086984 the logs show earlier runs that lack pieces and try again and again, while the
+watched run stays behind them. A started run keeps its allotment while it waits for pieces, which is the likely cause.

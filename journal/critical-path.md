@@ -70,6 +70,6 @@ safe binding, so it takes one `unsafe` call. We have not timed whole nights with
 **The first hosts hold most of the path** when nothing is balanced. Two of them had 8 s of one night of 11.8 s. They run etcd, and head the tree of reports.
 That difference lasts all night, which is what [the grid](grid.md) can mend.
 
-**The cost of following the path has not been measured by itself.** On one machine of 32 cores the main job took 802 to 917 core-seconds with it and all the changes above, and 775 to 903 before. That noise would hide far more than the 1% that we aim for.
+**Following the path costs about 0.3%.** That is the share of a profile of 54 workers that lies in the recorder, the spans and the workers' system calls of every kind. Whole runs cannot show so little: on one machine of 32 cores the main job took 802 to 917 core-seconds with it and all the changes above, and 775 to 903 before. 
 
 The designs that lost are in b731e2d, behind `--trial`.

@@ -74,10 +74,30 @@ removed the other start.
 the aim was 1.1x. The path shows why. A new grid takes about 0.6 s off the waiting for cores, and puts back 0.3 s of moving and waiting for GVT; and the first 1.5 s pass before it. The busiest machine of a quarter hour
 falls only from 1.74 times the mean to 1.54, since most of the unevenness comes and goes. The trial that gained 1.11x paid for neither the learning nor the move.
 
-So the next design should remember the machines' capacities from one run to the next, and start from a sorted grid. That would also serve a recovery.
+Remembering capacities from one run to the next would save both. We have not done it, since a night's clock is meant to start cold.
 
 We guessed that walls would follow a narrow spot, and they do not. Road capacity caps the traffic in it, so its machines are busy for only half the time, and its path is a chain of corrections.
 When we let plans go ahead regardless, the night was 10% longer. Machines that turn slow in mid-run gain only 1.05x. By then 4 s are left, and noticing and moving take much of that.
+
+## Deciding earlier, and doubting more
+
+The first 0.35 s of a night foretell each machine's later load with a correlation of 0.75, and the first 1.5 s with 0.82. So we tried to sort sooner, in [a series of 48 nights](night-time.md#how-we-measured).
+
+| planner | against no balancer, s, with a standard error of 0.24 |
+|---|---|
+| **As it was** | **-0.84** |
+| With a smaller estimate of its errors and a lower bar for the first plan | -0.40 |
+| The same, judging by a power of 20 and not 10, which is nearer the slowest machine | -0.72 |
+
+Those nights also showed that a new grid overshoots. Only about 0.7 of a machine's early difference lasts, so the fast machines end up the busiest. Drawing all capacities towards the mean by a quarter
+changed the time by -0.10 ± 0.48 s, and by 0.45 it lost a second, because the plan then came late or never. We kept the quarter for a while, in place of the 5% that is taken off every gain (`23c17bc`). But on 25 machines it then sorted
+for no gain, and a city with jumping spots took 7.40, 7.84 and 7.93 s against 7.42, 7.38 and 7.28 s. So we went back.
+
+## Why walls cannot win on a narrow spot
+
+A spot that is narrower than the grid's repeat gives no machine more than one cell, of 256 intersections, and the capacity of their roads caps what can happen there. By our reckoning that is at most a fifth of a machine's load at the main job's peak. So the torus has already done the sharing,
+and the path is spread over many machines, none of which has over 0.6 s of it. With `--cell 8` the spot does overload a few machines, and the night takes twice as long. Walls did not mend that either: 11.7 and 14.6 s with the lower bar, against 11.2 and 11.3 s. A grid
+gives a whole cell to one worker, and the path showed 5 to 8 s of single workers' work.
 
 ## After a loss
 

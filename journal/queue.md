@@ -80,9 +80,9 @@ the worst for a night that came alone. Now a run that gives no options gets an a
   second run waits for a long first one, where before it overlapped.
 - **Waves are equal.** Nineteen go as ten and nine, and eleven as six and five. The runs that are going count as part of the wave. Without
   that, the third of nineteen would see 17 runs and room for 8, and take a sixth of what is left.
-- **A wave waits for the end of the last.** Ten runs do not end at one moment. If each of the next nine took the ten machines that had just
-  come free, a tenth of the cluster would stay idle. By the table, twenty nights would then take about 152 s, where an even division takes
-  about 146 s. So the machines of runs in the last quarter of their virtual time count as free, and are waited for. We considered
+- **Machines are handed on as they come free,** in allotments no larger than those in use. At first the queue waited for runs in their last quarter, so that the nine of the
+  second wave could have 11 machines each (`e6b4867`). We had supposed that a wave ends almost at once. On 100 real machines its runs took from 76 to 106 s, one of the next got a double allotment,
+  and two were left without: 378 nights an hour, against 394 for the simpler rule in one run each. We considered
   letting runs grow when machines come free, but each step costs a recovery, and at the end of a wave there would be one for every run that ends.
 - **The least allotment** is a tenth of the cluster, since nothing smaller was measured. It is also two machines, and a core for every 100,000
   LPs, which for the main job is the 20 workers that were measured. We first allowed 16. In one run of each on a busy machine, both gave the right digests, but 16

@@ -269,3 +269,9 @@ The first two changes were made by the person who ran the campaign, and **have n
 | The simulator's check that an allotment keeps its size | It took the machines of a run that was resumed with its own `--workers` for an allotment, though such a run has none. In five seeds it objected to the allotment that came after. It now remembers only allotments that the queue gave, and forgets one when the run gives it up |
 | `believe-a-late-heartbeat` and `hide-an-unwritten-tombstone` | Their kept cases still took their paths, but no longer caught them. Those cases stay, and each has a second beside it, found by varying its faults |
 | `confirm-from-the-record-alone` | A cancel of a finished run is now confirmed by a repair, and its two cases no longer catch this bug. An unrelated case did, by chance. The bug now expects the new case `submission-is-repeated-on-too-few-disks` |
+
+## Changes that still need a second reader
+
+- `world/sharing.rs` no longer lets a run wait for one that is in its last quarter, since the queue no longer does. That only removes an excuse.
+- The queue's unit test of waves now expects the new allotments, and has two runs end together.
+- The two changes to `world/sharing.rs` after the campaign from seed 60,000,001, the black-box check of `salvaged_gvt`, and the story `idle-workers`.
