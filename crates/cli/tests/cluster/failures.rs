@@ -121,6 +121,8 @@ fn a_new_machine_joins_and_gets_work() {
         std::thread::sleep(Duration::from_millis(30));
         cluster.workers(3).pop()
     });
+    // The same processes may be serving the new epoch.
+    hold.release();
     assert_eq!(job.finish_recovered(&cluster, &hold).statistics.machines, 4);
 }
 
