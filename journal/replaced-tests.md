@@ -270,8 +270,16 @@ The first two changes were made by the person who ran the campaign, and **have n
 | `believe-a-late-heartbeat` and `hide-an-unwritten-tombstone` | Their kept cases still took their paths, but no longer caught them. Those cases stay, and each has a second beside it, found by varying its faults |
 | `confirm-from-the-record-alone` | A cancel of a finished run is now confirmed by a repair, and its two cases no longer catch this bug. An unrelated case did, by chance. The bug now expects the new case `submission-is-repeated-on-too-few-disks` |
 
-## Changes that still need a second reader
+## Changes that came with allotments and reused workers, read by someone else
 
-- `world/sharing.rs` no longer lets a run wait for one that is in its last quarter, since the queue no longer does. That only removes an excuse.
-- The queue's unit test of waves now expects the new allotments, and has two runs end together.
-- The two changes to `world/sharing.rs` after the campaign from seed 60,000,001, the black-box check of `salvaged_gvt`, and the story `idle-workers`.
+The reader ran nothing.
+
+| change | verdict |
+|---|---|
+| `a_new_machine_joins_and_gets_work` thaws the old workers after the join | The test was wrong. It left their processes frozen, supposing that they end with their epoch, and a worker that is frozen while loading gets three times its timeout of 60 s. Its demands and limits are unchanged |
+| `world/sharing.rs` no longer lets a run wait for one in its last quarter | Stricter |
+| The queue's test of waves | Exact for the new rule, which does not promise that the last wave uses every machine |
+| The two changes to `world/sharing.rs` in `540d101` | They mend errors of the checker. **Not yet mended:** `is_given` trusts the coordinator's settings, and should come from the operator's request |
+| The black-box check of `salvaged_gvt` | It only adds demands. **Not yet mended:** it takes any exit code but 0 for a gap, and should demand 3 |
+
+The story `idle-workers` has had no second reader.
