@@ -283,3 +283,8 @@ The reader ran nothing.
 | The black-box check of `salvaged_gvt` | It only adds demands. **Not yet mended:** it takes any exit code but 0 for a gap, and should demand 3 |
 
 The story `idle-workers` has had no second reader.
+
+## A power cut that missed an agent
+
+The black-box story `study` once hung in its own rig. It cuts the power just after starting an agent, which had not yet entered its machine's network, so the rig did not
+kill it and then waited for it to end. Starting an agent now waits until it is there. No demand has changed, but this has had no second reader.

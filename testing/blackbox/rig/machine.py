@@ -69,6 +69,8 @@ class Machine:
     def start(self):
         with open(self.log, "a") as log:
             self.agent = subprocess.Popen(self.enter + self.command, stdout=log, stderr=log)
+        # Until it has entered the machine's network, a fault would miss it.
+        wait_for("an agent to start", lambda: self.agent.pid in self.processes() or self.agent.poll() is not None)
 
     def processes(self):
         network = os.readlink(f"/proc/{self.holder}/ns/net")
