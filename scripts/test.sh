@@ -16,6 +16,20 @@ export CARGO_TARGET_DIR
 export TIDEWARP="$CARGO_TARGET_DIR/debug/tidewarp"
 example=(--manifest-path examples/parcels/Cargo.toml)
 skipped=77
+pinned_rust=1.95.0
+lints=(-D warnings)
+
+# A new release brings new lints, so only the pinned one may fail the tests with them. This is not left to a
+# rust-toolchain.toml, for which rustup would fetch that release even if it is already there under the name `stable`.
+choose_rust() {
+    [[ $(rustc --version) != "rustc $pinned_rust "* ]] || return 0
+    if [[ $(rustup toolchain list 2>/dev/null) == *"$pinned_rust-"* ]]; then
+        export RUSTUP_TOOLCHAIN=$pinned_rust
+    else
+        echo "Lints will only warn. For them to count, run: rustup toolchain install $pinned_rust"
+        lints=(--cap-lints warn)
+    fi
+}
 
 prepare() {
     need cc build-essential
@@ -27,6 +41,7 @@ prepare() {
     need systemd-analyze systemd
     python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
     install_missing_packages
+    choose_rust
     cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
     cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
@@ -44,12 +59,12 @@ cargo_test() { cargo test --workspace --locked --no-fail-fast "$@"; }
 stage_lint() {
     cargo fmt --all --check &&
         cargo fmt "${example[@]}" --check &&
-        cargo clippy --workspace --all-targets --locked -- -D warnings &&
-        cargo clippy "${example[@]}" --all-targets -- -D warnings
+        cargo clippy --workspace --all-targets --locked -- "${lints[@]}" &&
+        cargo clippy "${example[@]}" --all-targets -- "${lints[@]}"
 }
 
 stage_docs() {
-    RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked && cargo_test --test documents
+    RUSTDOCFLAGS="${lints[*]}" cargo doc --workspace --no-deps --locked && cargo_test --test documents
 }
 
 stage_cargo() { cargo_test; }
@@ -64,7 +79,8 @@ stage_networks() {
 
 # moto stands in for S3. It takes any key.
 stage_s3() (
-    pip install --quiet --disable-pip-version-check 'moto[s3]==5.2.7' flask flask-cors || return
+    pip install --quiet --disable-pip-version-check --constraint testing/constraints.txt \
+        'moto[s3]' flask flask-cors || return
     port=$(python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])')
     moto_server --host 127.0.0.1 --port "$port" >/dev/null 2>&1 &
     trap "kill $!" EXIT

@@ -21,7 +21,7 @@ install_missing_packages
 target="$(realpath -m "${CARGO_TARGET_DIR:-target}")"
 [ -x "$target/wheel-tools/bin/pip" ] || python3 -m venv "$target/wheel-tools"
 export PATH="$target/wheel-tools/bin:$PATH"
-pip install --quiet --disable-pip-version-check 'maturin>=1.9,<2' "${tools[@]}"
+pip install --quiet --disable-pip-version-check --constraint testing/constraints.txt maturin "${tools[@]}"
 
 rm -f "$target"/wheels/tidewarp-*.whl
 maturin build "${build[@]}" --out "$target/wheels"
