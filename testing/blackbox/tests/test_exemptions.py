@@ -153,3 +153,16 @@ def test_a_cancelled_run_is_not_queued_again(history, within):
     history.add("command", verb="cancel", exit_code=0)
     history.status(30, state="stopped" if within else "queued")
     assert history.keeps("a_cancel_is_not_forgotten") == within
+
+
+@within_and_outside
+def test_a_slow_answer_shows_a_stop_only_from_when_it_was_asked_for(history, within):
+    history.status(30, state="stopped")
+    resume = history.add("attending", verb="resume")
+    history.status(30)
+    history.add("resumed", resume.began)
+    late = history.status(30, state="stopped")
+    if within:
+        late.began = resume.ended
+    history.status(30)
+    assert history.keeps("a_stop_lasts_until_resume") == within

@@ -72,6 +72,14 @@ def test_a_salvage_with_a_gap_may_not_exit_with_0(history, within):
     assert history.keeps("salvage_names_the_gvt_of_its_rows") == within
 
 
+@pytest.mark.parametrize("exit_code", [0, 1, 2, 3, 101, -9])
+@pytest.mark.parametrize("finds_a_manifest", [True, False])
+def test_a_salvage_that_lacks_something_exits_with_3(history, finds_a_manifest, exit_code):
+    salvage = history.salvage(40, rows=0)
+    salvage.exit_code, salvage.furthest = exit_code, salvage.furthest if finds_a_manifest else None
+    assert history.keeps("salvage_names_the_gvt_of_its_rows") == (exit_code == 3)
+
+
 @within_and_outside
 def test_a_search_may_not_name_a_gvt_below_its_manifests(history, within):
     history.add("manifest search", furthest={**history.summary_of_salvage(40), "salvaged_gvt": 40 if within else 29})

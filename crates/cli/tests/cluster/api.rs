@@ -8,7 +8,7 @@ use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 use tidewarp_model::hash::mix;
 
-use crate::job::{Job, SCENARIO, settings};
+use crate::job::{Job, SCENARIO, on_every_machine, settings};
 use crate::rig::{Cluster, eventually};
 
 fn read_with_pyarrow(cluster: &Cluster, job: &Job, from: usize) -> (Vec<u64>, Value) {
@@ -98,7 +98,7 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
 #[test]
 fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
     let cluster = Cluster::start(3);
-    let (mut job, hold) = Job::held(&cluster, &settings());
+    let (mut job, hold) = Job::held(&cluster, &on_every_machine());
     let addresses = cluster.listening_addresses();
     assert!(addresses.len() >= 3 * 4, "{addresses:?}");
     hold.release();
@@ -128,5 +128,5 @@ fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
             );
         }
     }
-    assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
+    job.finish_undisturbed(&cluster, &hold);
 }

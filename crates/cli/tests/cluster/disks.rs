@@ -27,8 +27,8 @@ fn corrupt(file: &Path) {
     fs::write(file, bytes).unwrap();
 }
 
-fn holds_everything(cluster: &Cluster, machine: usize, manifest: &Manifest) -> bool {
-    let disk = RealDisk::inside(cluster.data(machine));
+fn holds_everything(data: &Path, manifest: &Manifest) -> bool {
+    let disk = RealDisk::inside(data.to_owned());
     manifest.pieces().all(|held| PieceStore(&disk).piece(held.id).is_ok())
 }
 
@@ -55,15 +55,20 @@ fn comes_back(spoil: impl FnOnce(&Path, &Path)) {
     let (data, backup) = (cluster.data(victim), back_up(&cluster, victim));
     first.release();
 
-    let second = job.hold_after(&cluster, job.manifest(&cluster).gvt);
+    let mut second = job.hold_after(&cluster, job.manifest(&cluster).gvt);
+    // The backup may hold a checkpoint that was not yet published when it was made, and would then not be old.
+    if holds_everything(&backup, &second.manifest) {
+        second.release();
+        second = job.hold_after(&cluster, second.manifest.gvt);
+    }
     cluster.kill(victim);
     spoil(&data, &backup);
-    assert!(!holds_everything(&cluster, victim, &second.manifest));
+    assert!(!holds_everything(&data, &second.manifest));
     cluster.boot(victim);
     let status = eventually("its first answer", || cluster.api.json(victim, &job.path));
     assert!(status["published_gvt"].as_u64().unwrap() >= second.manifest.gvt);
     let manifest = job.finish_recovered(&cluster, &second);
-    assert!(holds_everything(&cluster, victim, &manifest));
+    assert!(holds_everything(&data, &manifest));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal};
 use tidewarp_checkpoint::{Outcome, Settings};
 
-use crate::job::{Job, SLOW, settings};
+use crate::job::{Job, SLOW, on_every_machine, settings};
 use crate::rig::{Cluster, eventually, signal};
 
 fn is_dead(pid: Pid) -> bool {
@@ -163,8 +163,9 @@ fn one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers() {
         Outcome::Stopped { reason: tidewarp_checkpoint::StopReason::Cancelled("lunch".into()) }
     );
 
-    let second = Job::submit(&cluster, &["seed=6"], &settings()).finish(&cluster);
-    assert_eq!(second.statistics.recoveries, 0);
+    let handovers = cluster.starved_coordinators();
+    let second = Job::submit(&cluster, &["seed=6"], &on_every_machine()).finish(&cluster);
+    assert!(second.statistics.recoveries <= cluster.starved_coordinators() - handovers);
 
     first.order(
         &cluster,

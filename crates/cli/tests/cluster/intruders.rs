@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tidewarp_credentials::Credentials;
 use tidewarp_fuzz::Mutator;
 
-use crate::job::{Job, SCENARIO, settings};
+use crate::job::{Job, SCENARIO, on_every_machine, settings};
 use crate::rig::{Cluster, eventually};
 
 type Tls = StreamOwned<ClientConnection, TcpStream>;
@@ -83,7 +83,7 @@ fn is_alert(error: io::Error) -> bool {
 #[test]
 fn only_this_clusters_certificate_opens_a_listener_for_nodes() {
     let cluster = Cluster::start(3);
-    let (mut job, hold) = Job::held(&cluster, &settings());
+    let (mut job, hold) = Job::held(&cluster, &on_every_machine());
     let (listeners, ours) = (listeners_for_nodes(&cluster), credentials(&cluster));
     cluster.signal_machine(0, Signal::CONT);
     let none = showing(&cluster, &ours.client().unwrap().api_client());
@@ -99,7 +99,7 @@ fn only_this_clusters_certificate_opens_a_listener_for_nodes() {
         assert!(is_heard_out(dial(listener, &own)), "{listener:?} refuses everyone");
     }
     hold.release();
-    assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
+    job.finish_undisturbed(&cluster, &hold);
 }
 
 fn peak_memory_mib(pid: u64) -> u64 {
@@ -130,7 +130,7 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
 
     let cluster = Cluster::start(3);
     // The other machines' workers stay frozen, so that the run cannot end before the attack has begun.
-    let (mut job, hold) = Job::held(&cluster, &settings());
+    let (mut job, hold) = Job::held(&cluster, &on_every_machine());
     cluster.signal_machine(0, Signal::CONT);
     let (listeners, agent) = (listeners_for_nodes(&cluster), cluster.agent(0));
     let pids = [&agent["pid"], &agent["etcd_pid"], &agent["worker_pids"][0]].map(|pid| pid.as_u64().unwrap());
@@ -164,7 +164,7 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
             .json(0, &job.path)
             .filter(|status| status["published_gvt"].as_u64() > Some(hold.manifest.gvt))
     });
-    assert_eq!(job.finish(&cluster).id.epoch, hold.manifest.id.epoch);
+    job.finish_undisturbed(&cluster, &hold);
     eventually("the crowd to be turned out", || {
         crowd.retain(is_open);
         crowd.is_empty().then_some(())

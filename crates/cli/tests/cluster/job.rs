@@ -27,6 +27,11 @@ pub fn settings() -> Settings {
     Settings { checkpoint_interval, worker_timeout: minute, patience: minute, ..Settings::default() }
 }
 
+/// For three machines. The run needs them all, so none is left out if the tests beside it starve it of a core.
+pub fn on_every_machine() -> Settings {
+    Settings { copies: 3, ..settings() }
+}
+
 /// Makes it last for longer than any test.
 pub const ENDLESS: &str = "phold.work_ns=10_000_000";
 
@@ -126,6 +131,15 @@ impl Job {
         let manifest = self.finish(cluster);
         assert!(manifest.id.epoch > hold.manifest.id.epoch, "the fault started no new epoch");
         manifest
+    }
+
+    /// [`Self::finish`], for a run [`on_every_machine`] that must not have gone back since it was held.
+    pub fn finish_undisturbed(&mut self, cluster: &Cluster, hold: &Hold) {
+        let (before, after) = (&hold.manifest, self.finish(cluster));
+        match cluster.starved_coordinators() {
+            0 => assert_eq!(after.id.epoch, before.id.epoch),
+            handovers => assert!(after.statistics.recoveries <= before.statistics.recoveries + handovers),
+        }
     }
 }
 

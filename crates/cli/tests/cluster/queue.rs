@@ -168,7 +168,7 @@ fn a_list_that_may_be_incomplete_says_so_and_cancel_does_not_guess() {
 #[test]
 fn what_cannot_fit_is_refused_with_the_figures() {
     let cluster = Cluster::start(3);
-    let pids = || [0, 1, 2].map(|machine| cluster.agent_pid(machine));
+    let pids = || [0, 1, 2].map(|machine| cluster.agent(machine)["pid"].as_u64().unwrap());
     let (before, scenario) = (pids(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small.toml"));
     let cases =
         [(["--workers", "100000"], "33334"), (["--set", "city.intersections=1000000000"], "1000000000 LPs")];

@@ -144,6 +144,20 @@ impl Cluster {
         fs::read_to_string(self.path(&format!("{machine}.log"))).unwrap_or_default()
     }
 
+    /// How often a coordinator has left office because its trial got no core, which the tests beside this one can cause.
+    /// No machine may have been sick in any other way.
+    pub fn starved_coordinators(&self) -> u64 {
+        let logs: String = (0..self.agents.len()).map(|machine| self.log(machine)).collect();
+        let mut handovers = 0;
+        for (line, next) in logs.lines().zip(logs.lines().skip(1).chain([""])) {
+            if line.contains("this machine is sick") {
+                assert!(line.contains("almost no time on a core"), "{line}");
+                handovers += u64::from(next.contains("no longer coordinating"));
+            }
+        }
+        handovers
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

@@ -59,12 +59,14 @@ def saved_parts_are_on_two_machines(history, oracle):
 def salvage_names_the_gvt_of_its_rows(history, oracle):
     """Other promises ask less of a salvage that names a low GVT, so its word is held to the oracle and to what it gave."""
     for entry in history("salvage", "manifest search"):
+        if entry.kind == "salvage" and not entry.furthest:
+            yield entry.exit_code == 3 and not any(entry.rows.values()), entry
         if entry.furthest:
             right = {table: oracle.rows_before(table, entry.furthest["salvaged_gvt"]) for table in oracle.tables}
             yield entry.furthest["rows"] == right, entry
             if entry.kind == "salvage":
                 yield all(rows <= right[table] for table, rows in entry.rows.items()), entry
-                yield (entry.rows == right) == (entry.exit_code == 0), entry
+                yield entry.exit_code == (0 if entry.rows == right else 3), entry
 
 
 def saved_rows_outlive_any_one_disk(history, oracle):

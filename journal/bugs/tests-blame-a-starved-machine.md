@@ -1,0 +1,21 @@
+# Tests blamed the system for a machine that other tests had starved
+
+Two tests of `intruders.rs` each failed once in 50 runs on an overloaded machine. They demand that an attack starts no new epoch. But a
+machine that gets under a tenth of a core rightly calls itself sick. It is then left out, or gives up office if it coordinates, and
+either starts an epoch. With one machine paused for 70 ms in every 74, five runs in six of those two tests and
+`garbage_and_silence_on_every_port_cost_the_run_nothing` failed.
+
+The tests were wrong, and were replaced:
+
+- Their runs now keep three copies on three machines, so a starved machine is needed and stays.
+- The epoch must still be the same, unless a log shows that a coordinator left office for starvation. Then each such change of
+  coordinator allows one recovery, and no more.
+- A sickness used to show as a new epoch, and now would not. So any sickness but starvation fails the test by itself.
+
+Under the same pauses the new tests passed twelve runs in twelve. A machine fell sick in four of them, and in one it was the coordinator.
+`one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers` and `test_a_local_run_is_watched_through_a_failure` demanded no
+recovery likewise, and were changed likewise. The second now also demands that the page names the worker's exit.
+
+The same demand in `pacing.rs` stays as it is: that run has two machines, so neither can be left out or spared from office.
+
+One way to fail by chance remains. A change of coordinator closes the relay's port, and a test that is just then dialling it is refused.
