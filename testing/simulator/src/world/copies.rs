@@ -16,6 +16,8 @@ use crate::Fault;
 
 /// Time to find a copy that has decayed, and then to replace it, or to use up the run's patience if it was the last.
 const LONGEST_BREACH: Duration = Duration::from_secs(180);
+/// If files have vanished from one disk and all else is well: 10 s to notice, 2 s to begin, and time for the repairs.
+const LONGEST_SIMPLE_BREACH: Duration = Duration::from_secs(20);
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -25,6 +27,8 @@ pub struct Copies {
     next_look: Duration,
     /// Whether any fault has done more than kill workers.
     has_lost_more_than_workers: bool,
+    /// Those that have struck, but for other people's runs.
+    faults: Vec<Fault>,
 }
 
 impl Copies {
@@ -33,6 +37,12 @@ impl Copies {
         let allows_repair = kills_workers || matches!(fault, Fault::RestartingAgent | Fault::VanishedFiles);
         self.owed_from = self.owed_from.max(if allows_repair { now } else { until });
         self.has_lost_more_than_workers |= !kills_workers;
+        self.faults.extend((fault != Fault::OtherRun).then_some(fault));
+    }
+
+    fn deadline(&self) -> Duration {
+        let is_simple = self.faults == [Fault::VanishedFiles];
+        self.owed_from + if is_simple { LONGEST_SIMPLE_BREACH } else { LONGEST_BREACH }
     }
 }
 
@@ -83,7 +93,7 @@ impl World<'_> {
         self.copies.next_look = self.now + LOOK_INTERVAL;
         let has_enough_machines = self.sound_machines().count() >= self.plan.settings.copies as usize;
         match self.breach_of_copies().filter(|_| has_enough_machines) {
-            Some(breach) => assert!(self.now < self.copies.owed_from + LONGEST_BREACH, "{breach}"),
+            Some(breach) => assert!(self.now < self.copies.deadline(), "{breach}"),
             None => self.copies.owed_from = self.copies.owed_from.max(self.now),
         }
     }

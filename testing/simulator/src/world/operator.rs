@@ -33,6 +33,8 @@ pub struct Operator {
     /// The manifest that confirmed a resumption, if no stop has been decided since.
     pub resumed_by: Option<CheckpointId>,
     pub has_cancelled: bool,
+    /// What the settings of each resumption have said of how many runs may go at once.
+    pub limits_given: Vec<Option<u32>>,
     /// It is sent until it is carried out or refused.
     command: Option<Command>,
     /// The numbers of the requests that carried it.
@@ -57,6 +59,7 @@ impl Operator {
             errands: earlier.chain(ahead).chain([submission(plan, RUN)]).collect(),
             resumed_by: None,
             has_cancelled: false,
+            limits_given: Vec::new(),
             command: None,
             requests: 0..0,
             next_send: Duration::ZERO,
@@ -135,6 +138,9 @@ impl World<'_> {
 
     fn give(&mut self, command: Command) {
         let operator = &mut self.operator;
+        if let Command::Resume { settings: Some(settings), .. } = &command {
+            operator.limits_given.push(settings.most_runs_at_once());
+        }
         self.checker.logged.clear();
         (operator.command, operator.next_send) = (Some(command), self.now);
         operator.requests.start = operator.requests.end;

@@ -125,7 +125,12 @@ impl World<'_> {
         let Allotments { latest, recorded, .. } = &self.checker.allotments;
         let others = || latest.iter().filter(|&(&other, _)| other != run).map(|(_, allotment)| allotment);
         let passed_one_over = spare.iter().any(|it| others().all(|other| !other.machines.contains(it)));
-        let is_given = work.settings.most_runs_at_once().is_none();
+        // A coordinator could otherwise escape every check below, by making up a limit.
+        let limit = work.settings.most_runs_at_once();
+        let was_asked_for = limit == settings_of(&self.plan, run).most_runs_at_once()
+            || self.operator.limits_given.contains(&limit);
+        assert!(was_asked_for, "run {run} was given settings that nobody asked for");
+        let is_given = limit.is_none();
         if is_given && !spare.is_empty() {
             let is_lone =
                 self.checker.run_of_epoch.values().all(|it| *it == run || it.0 <= self.plan.earlier_runs);
