@@ -36,6 +36,8 @@ The simulator has a run whose model ends the agent that builds it. At first a ha
 such seeds. Runs with two losses are now taken up one at a time, so that a harmless one can clear itself. That does not spare
 every one, because other faults end coordinators as well. Such a run says why it stopped, and can be resumed.
 
+Models have since come to be [built in a child process](bugs/small-scenario-exhausts-coordinator.md) after all. The count of lost coordinators stays.
+
 ## An agent's memory
 
 Request bodies share a quarter of the budget, and answers a half. We considered limiting the number of streams, but 500 stalled

@@ -130,3 +130,18 @@ fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
     }
     job.finish_undisturbed(&cluster, &hold);
 }
+
+#[test]
+fn every_failure_has_a_json_body() {
+    let cluster = Cluster::with_operators_etcd(1);
+    let paths =
+        ["/runs/1/tables/events?from=-1", "/runs/1/manifest?wait_ms=x", "/runs/1/cancel", "/pieces/%ff"];
+    let requests = paths.map(|path| cluster.api.request(Method::GET, 0, path));
+    for request in requests.into_iter().chain([cluster.api.without_token(Method::POST, 0, "/health")]) {
+        let response = request.send().unwrap();
+        assert!(response.status().is_client_error());
+        assert_eq!(response.headers()["content-type"], "application/json");
+        let body: Value = serde_json::from_slice(&response.bytes().unwrap()).unwrap();
+        assert!(body["error"].as_str().is_some_and(|error| !error.is_empty()), "{body}");
+    }
+}

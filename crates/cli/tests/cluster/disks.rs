@@ -192,3 +192,34 @@ fn a_command_that_never_saw_the_lost_manifest_reports_no_earlier_gvt() {
     assert!(summary.published_gvt >= Some(told), "{:?} is before {told}", summary.published_gvt);
     assert!(summary.missing.contains(&"the last manifest".into()), "{:?}", summary.missing);
 }
+
+#[test]
+fn a_run_that_only_unlisted_machines_hold_is_read_through_every_host() {
+    let mut cluster = Cluster::with_operators_etcd(3);
+    let (coordinator, no_room) = (cluster.coordinator(), Rlimit { current: Some(0), maximum: Some(0) });
+    for host in 0..3 {
+        prlimit(Some(cluster.agent_pid(host)), Resource::Fsize, no_room).unwrap();
+    }
+    cluster.add_address();
+    for guest in [3, 4] {
+        cluster.boot(guest);
+        cluster.wait_until_healthy(guest);
+    }
+    let mut job = Job::submit(&cluster, &[], &settings());
+    let manifest = job.finish(&cluster);
+    assert!(manifest.scenario.holders.iter().all(|holder| cluster.api.machine_at(holder) >= 3));
+
+    let paths =
+        ["", "/manifest", "/tables/events/parts", "/tables/events"].map(|path| format!("{}{path}", job.path));
+    let piece = format!("/pieces/{}", manifest.parts[0][0].piece.id);
+    let read_through = |cluster: &Cluster, host| {
+        paths.iter().chain([&piece]).for_each(|path| _ = eventually(path, || cluster.api.get(host, path)));
+    };
+    (0..3).for_each(|host| read_through(&cluster, host));
+
+    // A new coordinator, and a host that remembers nothing.
+    cluster.kill(coordinator);
+    eventually("another coordinator", || (cluster.coordinator() != coordinator).then_some(()));
+    cluster.boot(coordinator);
+    read_through(&cluster, coordinator);
+}

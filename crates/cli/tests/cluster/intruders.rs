@@ -16,7 +16,7 @@ use tidewarp_fuzz::Mutator;
 use crate::job::{Job, SCENARIO, on_every_machine, settings};
 use crate::rig::{Cluster, eventually};
 
-type Tls = StreamOwned<ClientConnection, TcpStream>;
+pub type Tls = StreamOwned<ClientConnection, TcpStream>;
 
 /// A way in: an address, and what is said before the handshake.
 type Listener = (String, &'static [u8]);
@@ -51,6 +51,10 @@ fn dial(listener: &Listener, config: &Arc<ClientConfig>) -> Tls {
         ClientConnection::new(config.clone(), tidewarp_credentials::node_name()).unwrap(),
         connect(listener),
     )
+}
+
+pub fn dial_api(cluster: &Cluster, machine: usize) -> Tls {
+    dial(&(cluster.api.addresses[machine].clone(), b""), &credentials(cluster).client().unwrap().api_client())
 }
 
 /// Checks nothing less than a client does, but speaks etcd's TLS 1.2 as well, and shows `holder`'s certificate.
@@ -102,13 +106,13 @@ fn only_this_clusters_certificate_opens_a_listener_for_nodes() {
     job.finish_undisturbed(&cluster, &hold);
 }
 
-fn peak_memory_mib(pid: u64) -> u64 {
+pub fn peak_memory_mib(pid: u64) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
-fn is_open(mut socket: &TcpStream) -> bool {
+pub fn is_open(mut socket: &TcpStream) -> bool {
     socket.set_nonblocking(true).unwrap();
     socket.read(&mut [0; 64]).map_or_else(|error| error.kind() == ErrorKind::WouldBlock, |read| read > 0)
 }
@@ -236,4 +240,31 @@ fn damaged_requests_with_the_token_upset_no_agent() {
     }
     hold.release();
     job.finish(&cluster);
+}
+
+#[test]
+fn a_stranger_gets_one_answer_and_leaves_nothing_in_the_systems_buffers() {
+    let cluster = Cluster::with_operators_etcd(1);
+    let ask = |buffer_bytes| {
+        let mut stream = dial_api(&cluster, 0);
+        rustix::net::sockopt::set_socket_recv_buffer_size(&stream.sock, buffer_bytes).unwrap();
+        stream.write_all("GET /live HTTP/1.1\r\n\r\n".repeat(100).as_bytes()).unwrap();
+        stream
+    };
+    let (deaf, mut answers) = (ask(1), Vec::new());
+    ask(1 << 20).read_to_end(&mut answers).ok();
+    let answers = String::from_utf8_lossy(&answers);
+    assert!(answers.matches("HTTP/1.1 200").count() == 1 && answers.trim_end().ends_with("</html>"));
+
+    let in_table = |address| match address {
+        std::net::SocketAddr::V4(it) => {
+            format!("{:08X}:{:04X}", u32::from_ne_bytes(it.ip().octets()), it.port())
+        }
+        std::net::SocketAddr::V6(_) => unreachable!("the rig uses IPv4"),
+    };
+    let agents_end =
+        [cluster.api.addresses[0].parse().unwrap(), deaf.sock.local_addr().unwrap()].map(in_table).join(" ");
+    eventually("the agent's end to be gone", || {
+        (!fs::read_to_string("/proc/net/tcp").unwrap().contains(&agents_end)).then_some(())
+    });
 }

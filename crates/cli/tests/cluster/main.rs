@@ -7,6 +7,7 @@ mod copies;
 mod disks;
 mod failures;
 mod formats;
+mod greed;
 mod intruders;
 mod job;
 mod late_answers;
@@ -16,5 +17,6 @@ mod queue;
 mod rig;
 #[path = "../samples/mod.rs"]
 mod samples;
+mod scenarios;
 mod studies;
 mod upgrades;

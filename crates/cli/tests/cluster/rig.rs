@@ -76,6 +76,8 @@ pub struct Cluster {
     pub store: Option<String>,
     /// Each letter is the `--zone` of one agent.
     pub zones: &'static str,
+    /// Further options for every agent.
+    flags: &'static [&'static str],
     pub folder: TempDir,
 }
 
@@ -103,6 +105,21 @@ impl Cluster {
             .spawn();
         cluster.operators_etcd = Some((etcd.unwrap(), clients));
         cluster
+    }
+
+    /// Two hosts with these options.
+    pub fn pair(flags: &'static [&'static str]) -> Self {
+        let mut cluster = Self::only_operators_etcd(2);
+        cluster.flags = flags;
+        cluster.booted()
+    }
+
+    /// Gives the cluster one more machine that may join.
+    pub fn add_address(&mut self) {
+        let mut address: std::net::SocketAddrV4 = self.api.addresses.last().unwrap().parse().unwrap();
+        address.set_ip((address.ip().to_bits() + 1).into());
+        self.api.addresses.push(address.to_string());
+        self.agents.push(None);
     }
 
     pub fn operators_etcd(&self) -> &str {
@@ -136,6 +153,7 @@ impl Cluster {
             operators_etcd: None,
             store: None,
             zones: "",
+            flags: &[],
             folder,
         }
     }
@@ -198,6 +216,7 @@ impl Cluster {
             .args(self.operators_etcd.iter().flat_map(|(_, url)| ["--etcd", url]))
             .args(self.store.iter().flat_map(|url| ["--store", url]))
             .args(self.zones.get(machine..=machine).into_iter().flat_map(|zone| ["--zone", zone]))
+            .args(self.flags)
             .arg("--data")
             .arg(self.data(machine))
             .stderr(log.unwrap())

@@ -24,7 +24,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
 use crate::agent::{
-    AgentOptions, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site, Workers,
+    AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site,
+    Workers,
 };
 use crate::http::{Context, Server};
 use crate::listener;
@@ -37,7 +38,8 @@ use crate::transport::net;
 const HANDOVER: Duration = Duration::from_secs(5);
 
 /// Serves until the process is killed or gets SIGTERM. It returns only if it cannot start. Workers are started as
-/// this same program with the one argument `worker`, which must lead to [`crate::run_worker`].
+/// this same program with the one argument `worker`, which must lead to [`crate::run_worker`]. Likewise `builder` must
+/// lead to [`crate::run_builder`].
 pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> {
     options.parent.map(tidewarp_process::die_with_parent).transpose()?;
     tidewarp_process::allow_many_files()?;
@@ -155,7 +157,9 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     })?;
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
-        let outputs = Io { handle, links, workers, register, disk, catalog, tasks: tasks.handle().clone() };
+        let builders = Arc::new(Builders::new(options.local.is_some()));
+        let (tasks, transfer) = (tasks.handle().clone(), transfer.handle().clone());
+        let outputs = Io { handle, links, workers, builders, register, disk, catalog, tasks, transfer };
         Driver::new(agent, outputs).run(inbox).await;
         Ok(())
     })

@@ -13,7 +13,7 @@ use crate::transport::net;
 use crate::transport::unauthenticated::{Admission, Unauthenticated};
 
 pub(crate) async fn accept_all(listener: TcpListener, links: Arc<Links>, server: Arc<Server>) {
-    let mut unauthenticated = Unauthenticated::default();
+    let mut unauthenticated = Unauthenticated::new();
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
@@ -21,6 +21,8 @@ pub(crate) async fn accept_all(listener: TcpListener, links: Arc<Links>, server:
                 tokio::spawn(
                     async move { admission.supervise(route(socket, &admission, &links, &server)).await },
                 );
+                // A connection that has lost its place is closed only when its task next runs.
+                tokio::task::yield_now().await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -42,6 +44,7 @@ async fn route(
     match Lane::announced_by(first[0]) {
         Some(lane) => {
             net::retransmit_soon(&socket);
+            net::discard_on_close(&socket);
             socket.read_u8().await?;
             links.accept(lane, socket, admission.clone()).await
         }

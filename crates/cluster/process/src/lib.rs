@@ -60,6 +60,11 @@ pub fn allow_many_files() -> io::Result<()> {
     Ok(process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
+/// How many files and sockets this process may have open.
+pub fn most_files() -> u64 {
+    process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// Has the allocator keep large blocks that are freed, and share them among threads. Each checkpoint needs tens of
 /// megabytes on whichever thread is free, and fresh pages cost more than the work that is done in them.
 #[allow(unsafe_code, reason = "a running program has no other way to tune its allocator")]

@@ -103,6 +103,18 @@ fn mistakes_in_overrides_quote_the_override() {
 }
 
 #[test]
+fn deep_nesting_is_refused_and_long_values_are_not_quoted_whole() {
+    let opening = format!("{{{} = ", ["a"; 30].join("."));
+    let deep = format!("{}1{}", opening.repeat(30), "}".repeat(30));
+    let error = read(&format!("{TOWN}x = {deep}"), &[]).unwrap_err().0;
+    assert!(error.starts_with("town.toml:10: lists and tables are nested"), "{error}");
+    let long = "x".repeat(100_000);
+    for setting in [format!("seed={deep}"), format!("seed={long}"), format!("{long}=1")] {
+        assert!(read(TOWN, &[&setting]).unwrap_err().0.len() < 1000);
+    }
+}
+
+#[test]
 fn files_are_found_beside_the_scenario_and_travel_with_it() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("town.toml");

@@ -34,12 +34,14 @@ mod worker;
 pub use agent::{Agent, AgentInput, CopyStatus, RunList, Usage};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
+pub use coordinator::Holders;
 pub use election::Swapped;
 pub use laggard::Laggard;
 pub use message::{
     AgentHeartbeat, Ailment, Broadcast, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut,
     Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
+pub use model_info::{ModelInfo, ModelOrder};
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};

@@ -1,7 +1,8 @@
-//! What the coordinator needs to know of a model. This is the only place where an agent runs a model's own code.
+//! What the coordinator needs to know of a model. This is the only place where a model's own code is run for an agent.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::StopReason;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelSpec, Scenario, TileGeometry};
@@ -9,8 +10,18 @@ use tidewarp_model::{ModelSpec, Scenario, TileGeometry};
 /// What a tile costs the coordinator: its geometry, its owner, its load, and its place in the manifest.
 const BYTES_FOR_A_TILE: u64 = 256;
 
-#[derive(Clone)]
-pub(crate) struct ModelInfo {
+/// A reason goes into the log and the record, which must stay small.
+const LONGEST_REASON: usize = 1000;
+
+pub struct ModelOrder {
+    pub scenario: Scenario,
+    pub budget_bytes: u64,
+    /// Whether the scenario came from the disks, and not from a client.
+    pub is_saved: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ModelInfo {
     pub spec: ModelSpec,
     pub map: TileGeometry,
     pub least_bytes_of_an_lp: u64,
@@ -19,7 +30,8 @@ pub(crate) struct ModelInfo {
 impl ModelInfo {
     pub fn build(scenario: &Scenario, catalog: &Catalog, budget_bytes: u64) -> Result<Self, StopReason> {
         let build = || {
-            let simulation = catalog(scenario).map_err(|error| StopReason::BadScenario(error.to_string()))?;
+            let simulation = catalog(scenario)
+                .map_err(|error| StopReason::BadScenario(format!("{:.LONGEST_REASON$}", error.0)))?;
             let spec = simulation.spec();
             let needed = u64::from(spec.tiles()) * BYTES_FOR_A_TILE;
             if needed > budget_bytes {
@@ -41,6 +53,10 @@ impl ModelInfo {
             let text: String = text.unwrap_or("no message").chars().take(500).collect();
             Err(StopReason::BadScenario(format!("the model panicked as it was built: {text}")))
         })
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        u64::from(self.spec.tiles()) * BYTES_FOR_A_TILE
     }
 }
 

@@ -14,7 +14,7 @@ use tidewarp_model::{Scenario, TileId};
 
 use crate::agent::Merge;
 use crate::coordinator::planning::{Plan, PlanRequest};
-use crate::model_info::ModelInfo;
+use crate::model_info::{ModelInfo, ModelOrder};
 use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -44,10 +44,7 @@ pub(crate) enum Task {
     },
     TakeInventory(HistoryId),
     Plan(PlanRequest),
-    BuildModel {
-        scenario: Scenario,
-        budget_bytes: u64,
-    },
+    BuildModel(ModelOrder),
     ReadManifest {
         run: RunId,
         id: CheckpointId,
@@ -126,6 +123,11 @@ pub(crate) enum TaskOutput {
 }
 
 impl TaskResult {
+    /// See [`BlockingTask::model_order`].
+    pub fn of_model(epoch: EpochId, built: Result<ModelInfo, StopReason>) -> Self {
+        Self { epoch, output: TaskOutput::ModelInfo(built), bytes_written: None, manifest_of: None }
+    }
+
     /// Whether it is the balancer's, which fits only the epoch's own workers.
     pub fn is_plan(&self) -> bool {
         matches!(self.output, TaskOutput::Plan(_))
@@ -152,6 +154,11 @@ impl Task {
 impl BlockingTask {
     pub fn is_plan(&self) -> bool {
         matches!(self.task, Task::Plan(_))
+    }
+
+    /// A model may be built elsewhere instead, and that may be given up once the agent no longer coordinates the epoch.
+    pub fn model_order(&self) -> Option<(EpochId, &ModelOrder)> {
+        if let Task::BuildModel(order) = &self.task { Some((self.epoch, order)) } else { None }
     }
 
     /// Roughly. `None` if it does not change the disk.
@@ -195,7 +202,7 @@ fn perform(
             TaskOutput::Scrubbed { bad: store.scrub(&files, &mut unread, bytes), unread, tombstones }
         }
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
-        Task::BuildModel { scenario, budget_bytes } => {
+        Task::BuildModel(ModelOrder { scenario, budget_bytes, .. }) => {
             TaskOutput::ModelInfo(ModelInfo::build(&scenario, catalog, budget_bytes))
         }
         Task::ReadManifest { run, id } => {

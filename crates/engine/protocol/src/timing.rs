@@ -107,6 +107,8 @@ pub const REST_AFTER_FAILURE: Duration = ms(100);
 pub const BURST: Duration = ms(1000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
+/// A submission that has not begun after this long must give way, if its room is needed.
+pub const SLOW_SUBMISSION: Duration = ms(10_000);
 /// Added to a run's patience while its recoveries leave out a machine that is alive.
 pub const FURTHER_TRIES: Duration = ms(15_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.

@@ -63,6 +63,9 @@ enum Command<C: Commands> {
     /// What an agent starts
     #[command(hide = true)]
     Worker,
+    /// What a coordinator starts
+    #[command(hide = true)]
+    Builder,
 }
 
 impl<C: Commands> CommandLine<C> {
@@ -82,6 +85,7 @@ impl<C: Commands> CommandLine<C> {
             Command::Report(options) => report::report::<C>(&options, &models),
             Command::Completions(options) => completions::completions(&options, Self::command()),
             Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog(None)),
+            Command::Builder => tidewarp_node::run_builder(models.into_catalog(None)),
             Command::Worker => tidewarp_node::run_worker(|url, credentials| {
                 models.into_catalog(Some(OwnAgent::at(url, credentials)))
             }),

@@ -4,14 +4,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Manifest};
+use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_kernel::Catalog;
-use tidewarp_protocol::{Agent, AgentInput, AgentOutput, Refusal, Swapped};
+use tidewarp_protocol::{Agent, AgentInput, AgentOutput, BlockingTask, Refusal, Swapped, TaskResult};
 use tidewarp_register::{Register, Swap};
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
+use super::builders::Builders;
 use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
 use super::workers::{Workers, trial};
@@ -25,11 +27,13 @@ pub(crate) struct Io {
     pub handle: Handle,
     pub links: Arc<Links>,
     pub workers: Workers,
+    pub builders: Arc<Builders>,
     pub register: Register,
     pub disk: SharedStorage,
     pub catalog: Catalog,
     /// Its blocking threads do the tasks and nothing else.
     pub tasks: Runtime,
+    pub transfer: Runtime,
 }
 
 pub(crate) struct Driver {
@@ -39,12 +43,22 @@ pub(crate) struct Driver {
     requests: u64,
     unanswered: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
     coordinator: Option<Address>,
+    /// The models that are being built, each for an epoch.
+    builds: Vec<(EpochId, AbortHandle)>,
 }
 
 impl Driver {
     /// The agent's clock starts now.
     pub(crate) fn new(agent: Agent, io: Io) -> Self {
-        Self { agent, io, began: Instant::now(), requests: 0, unanswered: HashMap::new(), coordinator: None }
+        Self {
+            agent,
+            io,
+            began: Instant::now(),
+            requests: 0,
+            unanswered: HashMap::new(),
+            coordinator: None,
+            builds: Vec::new(),
+        }
     }
 
     pub(crate) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) {
@@ -74,6 +88,12 @@ impl Driver {
             if deadline != timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
+            self.builds.retain(|(epoch, build)| {
+                if !self.agent.coordinates(*epoch) {
+                    build.abort();
+                }
+                !build.is_finished()
+            });
             if self.agent.coordinator() != self.coordinator.as_ref() {
                 self.coordinator = self.agent.coordinator().cloned();
                 tracing::info!(coordinator = self.coordinator.as_deref(), "coordinator changed");
@@ -117,14 +137,13 @@ impl Driver {
                     self.began.elapsed(),
                     AgentInput::WorkersSeen { epoch, usages: io.workers.usages(epoch) },
                 ),
-                AgentOutput::BlockingTask(task) => {
-                    let (disk, catalog) = (io.disk.clone(), io.catalog.clone());
-                    let done = io.tasks.spawn_blocking(move || task.run(&*disk, &catalog));
-                    // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
-                    io.tell_when_done(async {
-                        AgentInput::TaskDone(done.await.unwrap_or_else(|_| std::process::exit(1)))
-                    });
-                }
+                AgentOutput::BlockingTask(task) => match task.model_order() {
+                    Some((epoch, _)) => self.builds.push((epoch, io.build_model(task))),
+                    None => {
+                        let done = perform(task, io.tasks.clone(), io.disk.clone(), io.catalog.clone());
+                        io.tell_when_done(async { AgentInput::TaskDone(done.await) });
+                    }
+                },
                 AgentOutput::ReadRegister => {
                     let register = io.register.clone();
                     io.tell_when_done(async move {
@@ -159,8 +178,33 @@ impl Driver {
 }
 
 impl Io {
+    fn build_model(&self, task: BlockingTask) -> AbortHandle {
+        let (handle, builders) = (self.handle.clone(), self.builders.clone());
+        let (tasks, disk, catalog) = (self.tasks.clone(), self.disk.clone(), self.catalog.clone());
+        let build = async move {
+            let (epoch, order) = task.model_order().expect("the task is to build a model");
+            let result = match builders.build(order).await {
+                Some(built) => TaskResult::of_model(epoch, built),
+                None => perform(task, tasks, disk, catalog).await,
+            };
+            handle.tell(AgentInput::TaskDone(result)).await;
+        };
+        self.transfer.spawn(build).abort_handle()
+    }
+
     fn tell_when_done(&self, work: impl Future<Output = AgentInput> + Send + 'static) {
         let handle = self.handle.clone();
         tokio::spawn(async move { handle.tell(work.await).await });
     }
+}
+
+fn perform(
+    task: BlockingTask,
+    tasks: Runtime,
+    disk: SharedStorage,
+    catalog: Catalog,
+) -> impl Future<Output = TaskResult> {
+    let done = tasks.spawn_blocking(move || task.run(&*disk, &catalog));
+    // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
+    async { done.await.unwrap_or_else(|_| std::process::exit(1)) }
 }

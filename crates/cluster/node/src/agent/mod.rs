@@ -1,5 +1,6 @@
 //! What the agent's state machine acts through: its links to other agents, its workers and the register.
 
+mod builders;
 mod coordination;
 mod driver;
 mod handle;
@@ -10,6 +11,7 @@ mod workers;
 
 pub(crate) use workers::trial::stand_trial;
 
+pub(crate) use builders::Builders;
 pub(crate) use coordination::Coordination;
 pub(crate) use driver::{Driver, Io};
 pub(crate) use handle::Handle;

@@ -19,6 +19,7 @@ use super::{Api, Failure, Run, Shared};
 /// Outlasts an election.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const MOST_DEAD_GUESTS: usize = 1000;
 
 #[derive(Deserialize)]
 pub(super) struct FirstTry {
@@ -35,14 +36,18 @@ pub(super) async fn submit(
         first_try.lineage.map(|text| text.parse()).transpose().map_err(Failure::bad_input)?;
     let content_type = request.headers.get(header::CONTENT_TYPE);
     let is_json = content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"));
-    let body = request.body.clone();
+    let (body, requests) = (request.body.clone(), api.budget.requests.clone());
+    let turn = requests.turn_to_decode().await;
     let decode = move || {
+        let _turn = turn;
         let Submission { scenario, settings } =
             if is_json { json(&body)? } else { SUBMISSION.decode(&body).map_err(Failure::bad_input)? };
-        Ok(Command::Submit { history: HistoryId::of(run, &scenario), scenario, settings, first_tried_under })
+        let (room, history) =
+            (requests.take_more(body.len(), scenario.bytes())?, HistoryId::of(run, &scenario));
+        Ok::<_, Failure>((Command::Submit { history, scenario, settings, first_tried_under }, room))
     };
-    let command: Result<_, Failure> = tokio::task::spawn_blocking(decode).await.map_err(Failure::unsure)?;
-    api.command(command?, &request).await
+    let (command, _room) = tokio::task::spawn_blocking(decode).await.map_err(Failure::unsure)??;
+    api.command(command, &request).await
 }
 
 pub(super) async fn cancel(
@@ -71,6 +76,9 @@ pub(super) async fn resume(
 ) -> Result<Response, Failure> {
     let Resumption { settings, recompute, dead } = json(&request.body)?;
     let identity = &api.context.identity;
+    if dead.len() > identity.hosts.len() + MOST_DEAD_GUESTS {
+        return Err(Failure::bad_input("`dead` names far more machines than the cluster has"));
+    }
     let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();
     // Any other name may be a guest's. But while etcd is down, it is more likely that of a host, mistyped.
     if let Some(other) = dead.iter().find(|name| identity.position_of(name).is_none())

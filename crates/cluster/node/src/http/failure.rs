@@ -7,6 +7,9 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidewarp_api::ErrorBody;
 
+/// A decoder's complaint may quote all that it was sent.
+const LONGEST_ERROR: usize = 8000;
+
 #[derive(Clone, Debug)]
 pub(super) struct Failure {
     pub status: StatusCode,
@@ -15,7 +18,7 @@ pub(super) struct Failure {
 
 impl Failure {
     pub(super) fn new(status: StatusCode, error: impl Display) -> Self {
-        Self { status, error: error.to_string() }
+        Self { status, error: format!("{:.LONGEST_ERROR$}", error.to_string()) }
     }
 
     pub(super) fn bad_input(error: impl Display) -> Self {

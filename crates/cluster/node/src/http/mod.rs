@@ -1,5 +1,6 @@
 //! The HTTP API, as `docs/reference/http.md` describes it.
 
+mod answering;
 mod budget;
 mod commands;
 mod failure;
@@ -10,6 +11,7 @@ mod pieces;
 mod published;
 mod results;
 mod server;
+mod socket;
 mod stream;
 mod watching;
 
@@ -69,7 +71,7 @@ impl Api {
         Ok(Self {
             pools: peers::Pools::new(&context.credentials)?,
             published: published::Memory::new(&context),
-            encoded_parts: stream::cache(budget.cache_bytes()),
+            encoded_parts: stream::cache(budget.cache_bytes),
             budget,
             open_streams: Gauge::default(),
             context,
@@ -84,6 +86,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))
         .route("/runs/{run}/resume", post(commands::resume))
+        .route("/runs/{run}/holders", get(results::holders))
         .route("/runs/{run}/manifest", get(results::manifest))
         .route("/runs/{run}/manifests/{id}", get(results::manifest_on_disk))
         .route("/runs/{run}/parts-kept", get(pieces::lately_kept))
@@ -97,21 +100,22 @@ fn router(api: Arc<Api>) -> Router {
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
+        .layer(middleware::from_fn_with_state(api.clone(), answering::count))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
     // These tell nothing of any run, and so need no token.
     let open = Router::new().route("/health", get(watching::health)).route("/live", get(watching::live_page));
-    guarded.merge(open).with_state(api)
+    guarded.merge(open).layer(middleware::from_fn(answering::finish)).with_state(api)
 }
 
 async fn demand_token(State(api): Shared, request: Request, next: Next) -> Response {
     let presented = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     if presented.is_some_and(|presented| api.context.credentials.token().accepts_header(presented)) {
         if let Some(handle) = request.extensions().get::<ConnectionHandle>() {
-            handle.admit();
+            handle.admit(&api.budget.connections);
         }
         return next.run(request).await;
     }
-    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
+    let headers = [(header::WWW_AUTHENTICATE, "Bearer")];
     (headers, Failure::new(StatusCode::UNAUTHORIZED, "the token is missing or wrong")).into_response()
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::uri::PathAndQuery;
 use axum::http::{HeaderMap, Method, Request, Response, StatusCode, Uri, header};
@@ -15,7 +15,6 @@ use tidewarp_credentials::Credentials;
 use tidewarp_protocol::Agent;
 use tokio::time::timeout;
 
-use super::budget::on_drop;
 use super::{Api, Failure};
 
 /// Marks a request that has been passed on once, and must not be again.
@@ -25,8 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_millis(300);
 /// Short, since a peer that lost its power does not close its end.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
-/// An upload that stands still for this long gives up its room.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+const LARGEST_BUT_FOR_A_SUBMISSION: usize = 1 << 20;
 const MOST_IDLE_TO_ONE_PEER: usize = 8;
 
 /// Connections to other agents, which are kept open between requests.
@@ -68,26 +66,8 @@ impl axum::extract::FromRequest<Arc<Api>> for BufferedRequest {
 
     async fn from_request(request: Request<Body>, api: &Arc<Api>) -> Result<Self, Failure> {
         let (Parts { method, uri, headers, .. }, body) = request.into_parts();
-        let announced = body.size_hint().exact().map(|bytes| bytes as usize);
-        let limit = announced.unwrap_or(api.budget.largest_request());
-        let mut chunks = body.into_data_stream();
-        let room = match api.budget.admit_request(limit).await {
-            Ok(room) => room,
-            Err(refusal) => {
-                // A client that is still sending would not see the refusal.
-                timeout(LONGEST_PAUSE, chunks.for_each(async |_| ())).await.ok();
-                return Err(refusal);
-            }
-        };
-        let mut body = Vec::with_capacity(announced.unwrap_or(0));
-        while let Some(chunk) = timeout(LONGEST_PAUSE, chunks.next()).await.map_err(Failure::unsure)? {
-            let chunk = chunk.map_err(Failure::bad_input)?;
-            if body.len() + chunk.len() > limit {
-                return Err(api.budget.too_large(body.len() + chunk.len()));
-            }
-            body.extend_from_slice(&chunk);
-        }
-        Ok(Self { method, uri, headers, body: on_drop(body.into(), move || drop(room)) })
+        let largest = if method == Method::PUT { usize::MAX } else { LARGEST_BUT_FOR_A_SUBMISSION };
+        Ok(Self { body: api.budget.requests.read(body, largest).await?, method, uri, headers })
     }
 }
 

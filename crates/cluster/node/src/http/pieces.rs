@@ -10,8 +10,8 @@ use tidewarp_checkpoint::{PieceId, PieceKind, PieceRef, PieceStore};
 use tidewarp_protocol::AgentInput;
 use tokio::time::timeout;
 
+use super::budget::{Size, Source, Turn};
 use super::published::Published;
-use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared};
 
 #[derive(Deserialize)]
@@ -24,17 +24,18 @@ pub(super) async fn serve(
     State(api): Shared,
     Path(name): Path<String>,
     Query(scope): Query<Scope>,
-    Extension(handle): Extension<ConnectionHandle>,
-) -> Result<Bytes, Failure> {
+) -> Result<(Extension<Turn>, Bytes), Failure> {
     let id = PieceId::parse(&name).ok_or_else(|| Failure::not_found("that is not the name of a piece"))?;
+    let size =
+        if matches!(id.kind, PieceKind::Scenario | PieceKind::State(_)) { Size::Any } else { Size::Modest };
+    let turn =
+        api.budget.answers.turn(if scope.local { Source::Here } else { Source::Elsewhere }, size).await?;
     let bytes = if scope.local {
-        // Another agent asks, and holds its own room meanwhile. If this waited too, two could wait for each other.
-        api.piece_here(id).await?.map_err(|_| Failure::not_found("this agent has no intact copy"))?
+        api.piece_here(id, &turn).await?.map_err(|_| Failure::not_found("this agent has no intact copy"))?
     } else {
-        let _room = api.budget.room_for_an_answer().await;
-        api.piece(id).await?
+        api.piece(id, &turn).await?
     };
-    Ok(handle.unsent.track(api.budget.count(bytes)))
+    Ok((Extension(turn), bytes))
 }
 
 #[derive(Deserialize)]
@@ -55,8 +56,8 @@ pub(super) async fn lately_kept(
 }
 
 impl Api {
-    pub(super) async fn piece(&self, id: PieceId) -> Result<Bytes, Failure> {
-        let holders = match self.piece_here(id).await? {
+    pub(super) async fn piece(&self, id: PieceId, turn: &Turn) -> Result<Bytes, Failure> {
+        let holders = match self.piece_here(id, turn).await? {
             Ok(bytes) => return Ok(bytes),
             Err(held) => held.holders,
         };
@@ -67,9 +68,9 @@ impl Api {
     }
 
     /// The piece, or failing that what the published manifest says of it.
-    async fn piece_here(&self, id: PieceId) -> Result<Result<Bytes, PieceRef>, Failure> {
-        let disk = self.context.disk.clone();
-        let read = tokio::task::spawn_blocking(move || PieceStore(&*disk).piece(id));
+    async fn piece_here(&self, id: PieceId, turn: &Turn) -> Result<Result<Bytes, PieceRef>, Failure> {
+        let (disk, turn) = (self.context.disk.clone(), turn.clone());
+        let read = tokio::task::spawn_blocking(move || turn.during(|| PieceStore(&*disk).piece(id)));
         if let Ok(bytes) = read.await.map_err(Failure::unsure)? {
             return Ok(Ok(bytes));
         }

@@ -1,12 +1,13 @@
 //! What a run has published, as of some moment after the question was asked.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use moka::future::Cache;
-use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, PieceStore, RunId};
+use tidewarp_checkpoint::{Address, CheckpointId, Manifest, Outcome, PieceStore, RunId};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::{Entry, NoAnswer, Record, RunList};
+use tidewarp_protocol::{Entry, Holders, NoAnswer, Record, RunList};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -50,6 +51,14 @@ pub(super) struct Published {
     pub manifest: Arc<Manifest>,
 }
 
+/// Of a manifest, from the machines that are up.
+#[derive(Clone, Copy)]
+enum Absence {
+    Proved,
+    /// The coordinator could not be asked, or may not have heard from them all.
+    Unproved,
+}
+
 impl Api {
     /// Fails with [`Failure::stopped`] if the run is stopped and its manifest is lost.
     pub(super) async fn published(&self, run: RunId) -> Result<Published, Failure> {
@@ -60,15 +69,17 @@ impl Api {
             let entry = self.entry(run).await?;
             match (self.manifest(run, entry.manifest).await, &entry.outcome) {
                 // Clients of an earlier record may have seen it finished.
-                (Some(manifest), _) if entry.awaits_proof_of(&manifest) => {
+                (Ok(manifest), _) if entry.awaits_proof_of(&manifest) => {
                     Err(Failure::unsure("the run had reached its end, and its pieces are being looked for"))
                 }
-                (Some(manifest), _) => Ok(Published { entry, manifest }),
+                (Ok(manifest), _) => Ok(Published { entry, manifest }),
                 // A manifest that the record no longer names may just have been tidied away.
-                (None, Outcome::Stopped { reason }) if self.entry(run).await?.manifest == entry.manifest => {
+                (Err(Absence::Proved), Outcome::Stopped { reason })
+                    if self.entry(run).await?.manifest == entry.manifest =>
+                {
                     Err(Failure::stopped(reason))
                 }
-                (None, _) => Err(Failure::unsure("no agent within reach has the published manifest")),
+                (Err(_), _) => Err(Failure::unsure("no agent within reach has the published manifest")),
             }
         })
         .await
@@ -104,18 +115,38 @@ impl Api {
         Record::decode(&bytes).map_err(Failure::unsure)
     }
 
-    async fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {
+    async fn manifest(&self, run: RunId, id: CheckpointId) -> Result<Arc<Manifest>, Absence> {
         let is_wanted = |manifest: &Arc<Manifest>| (manifest.run(), manifest.id) == (run, id);
+        let path = format!("/runs/{run}/manifests/{id}");
+        let fetch = |agents| {
+            self.fetch_from_any(agents, &path, |bytes| MANIFEST.decode(&bytes).ok().filter(is_wanted))
+        };
         let find = async {
             if let Some(manifest) = self.manifest_here(run, id).await {
-                return Some(manifest);
+                return Ok(manifest);
             }
-            let agents =
-                self.coordinator().await.into_iter().chain(self.context.identity.hosts.clone()).collect();
-            let path = format!("/runs/{run}/manifests/{id}");
-            self.fetch_from_any(agents, &path, |bytes| MANIFEST.decode(&bytes).ok().filter(is_wanted)).await
+            let (coordinator, hosts) = (self.coordinator().await, &self.context.identity.hosts);
+            let mut from_hosts = pin!(fetch(coordinator.iter().chain(hosts).cloned().collect()));
+            let mut from_holders = pin!(async {
+                let holders = self.holders(run, coordinator.clone()).await.ok_or(Absence::Unproved)?;
+                let absence = if holders.is_settled { Absence::Proved } else { Absence::Unproved };
+                fetch(holders.machines).await.ok_or(absence)
+            });
+            // Either search may be held up by a machine that is frozen.
+            tokio::select! {
+                found = &mut from_hosts => if let Some(manifest) = found { Ok(manifest) } else { from_holders.await },
+                found = &mut from_holders => if found.is_ok() { found } else { from_hosts.await.map_or(found, Ok) },
+            }
         };
-        self.published.manifests.optionally_get_with((run, id), find).await
+        self.published.manifests.try_get_with((run, id), find).await.map_err(|absence| *absence)
+    }
+
+    async fn holders(&self, run: RunId, coordinator: Option<Address>) -> Option<Holders> {
+        if let Some(holders) = self.context.agent.inspect(move |agent| agent.holders(run)).await {
+            return Some(holders);
+        }
+        let path = format!("/runs/{run}/holders");
+        self.fetch_from_any(vec![coordinator?], &path, |bytes| serde_json::from_slice(&bytes).ok()).await
     }
 
     pub(super) async fn manifest_here(&self, run: RunId, id: CheckpointId) -> Option<Arc<Manifest>> {

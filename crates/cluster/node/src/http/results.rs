@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tidewarp_api::{INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, positioned};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::{Entry, RunList};
+use tidewarp_protocol::{Entry, Holders, Refusal, RunList};
 use tokio::time::{Instant, timeout_at};
 
 use super::published::{Published, retry_while_unsure};
@@ -122,6 +122,12 @@ pub(super) async fn manifest(
             return Ok(StatusCode::NO_CONTENT.into_response());
         }
     }
+}
+
+/// For an agent that lacks a run's manifest. Only the coordinator knows of the machines that are not among the hosts.
+pub(super) async fn holders(State(api): Shared, Run(run): Run) -> Result<Json<Holders>, Failure> {
+    let holders = api.context.agent.inspect(move |agent| agent.holders(run)).await;
+    holders.map(Json).ok_or_else(|| Failure::unsure(Refusal::NotCoordinator))
 }
 
 /// For an agent that knows from the record which manifest is published, but lacks it.

@@ -13,7 +13,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
-use super::budget::Unsent;
+use super::budget::{Connection, Connections};
+use super::socket::Socket;
 use super::{Api, Context};
 use crate::transport::unauthenticated::Admission;
 
@@ -26,12 +27,19 @@ const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 pub(super) struct ConnectionHandle {
     admission: Arc<Admission>,
     demoted: Arc<Notify>,
-    pub unsent: Unsent,
+    pub connection: Arc<Connection>,
 }
 
 impl ConnectionHandle {
-    pub(super) fn admit(&self) {
-        self.admission.admit();
+    pub(super) fn admit(&self, among: &Connections) {
+        if !self.is_admitted() {
+            self.admission.admit();
+            among.enter(&self.connection);
+        }
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        self.admission.is_admitted()
     }
 
     /// Moves the connection for good, with its copying and encryption, to threads that give way to the run.
@@ -73,24 +81,22 @@ impl Server {
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {
-        // Finds clients that vanished. One that is merely slow answers, and may stay.
-        socket2::SockRef::from(&socket).set_keepalive(true)?;
+        let connection = Connection::new();
+        let socket = Socket::new(socket, admission.clone(), connection.clone())?;
+        let handle = ConnectionHandle { admission, demoted: Arc::default(), connection };
         match &self.tls {
-            Some(tls) => self.serve_http(tls.accept(socket).await?, admission).await,
-            None => self.serve_http(socket, admission).await,
+            Some(tls) => self.serve_http(tls.accept(socket).await?, handle).await,
+            None => self.serve_http(socket, handle).await,
         }
     }
 
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        admission: Arc<Admission>,
+        handle: ConnectionHandle,
     ) -> io::Result<()> {
-        let (demoted, unsent, api) = (Arc::new(Notify::new()), Unsent::default(), self.api.clone());
-        let (router, handle) = (
-            TowerToHyperService::new(self.router.clone()),
-            ConnectionHandle { admission, demoted: demoted.clone(), unsent: unsent.clone() },
-        );
+        let (demoted, watched) = (handle.demoted.clone(), handle.connection.clone());
+        let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {
             request.extensions_mut().insert(handle.clone());
             router.call(request)
@@ -100,7 +106,7 @@ impl Server {
         let mut connection = Box::pin(async move {
             tokio::select! {
                 ended = serving => ended,
-                () = api.budget.wants_back(&unsent) => Ok(()),
+                () = watched.until_cut() => Ok(()),
             }
         });
         tokio::select! {

@@ -23,6 +23,7 @@ use tidewarp_rows::{ROWS_IN_A_BATCH, Tail};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::budget::{Size, Source};
 use super::published::Published;
 use super::results::table_number;
 use super::server::ConnectionHandle;
@@ -72,7 +73,6 @@ pub(super) async fn rows(
     handle.demote();
     let messages =
         futures_util::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
-    let messages = messages.map(move |message| message.map(|bytes| handle.unsent.track(bytes)));
     let headers =
         [(header::CONTENT_TYPE, "application/vnd.apache.arrow.stream"), (header::CONNECTION, "close")];
     Ok((headers, Body::from_stream(messages.fuse())).into_response())
@@ -182,14 +182,16 @@ impl Reader {
 impl Api {
     async fn encoded(&self, table: &Table, part: PieceId, skip: u64) -> Result<Arc<[Bytes]>, Failure> {
         let encode = async {
-            let _room = self.budget.room_for_an_answer().await;
-            let (bytes, table) = (self.piece(part).await?, table.clone());
-            let messages = self.context.background.spawn_blocking(move || match part.kind {
-                PieceKind::Part => transcode_part(bytes, skip as usize),
-                _ => transcode_tail(&table, &bytes, skip),
+            let turn = self.budget.answers.turn(Source::Elsewhere, Size::Modest).await?;
+            let (bytes, table) = (self.piece(part, &turn).await?, table.clone());
+            let messages = self.context.background.spawn_blocking(move || {
+                turn.during(|| match part.kind {
+                    PieceKind::Part => transcode_part(bytes, skip as usize),
+                    _ => transcode_tail(&table, &bytes, skip),
+                })
             });
             let messages = messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)?;
-            Ok(messages.iter().map(|message| self.budget.count(message.clone())).collect())
+            Ok(messages.iter().map(|message| self.budget.answers.count(message.clone())).collect())
         };
         let messages = self.encoded_parts.try_get_with((part, skip), encode).await;
         // The cache evicts only when it is made to, and what it holds keeps other readers waiting.

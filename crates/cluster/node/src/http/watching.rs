@@ -1,14 +1,15 @@
 //! The live view of a run and of this agent. None of it is saved or promised.
 
-use axum::Json;
 use axum::extract::{Query, State};
 use axum::response::{Html, IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use tidewarp_api::AgentStatus;
 use tidewarp_checkpoint::RunId;
 use tidewarp_format::{TIMELINE, TRACE};
 use tidewarp_protocol::Agent;
 
+use super::budget::{Size, Source};
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
@@ -51,7 +52,7 @@ pub(super) async fn tiles(
     Run(run): Run,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    api.ask_coordinator(run, &request, Json, move |agent| agent.tile_map(run)).await
+    api.ask_coordinator_in_turn(run, &request, Json, move |agent| agent.tile_map(run)).await
 }
 
 pub(super) async fn trace(
@@ -59,7 +60,8 @@ pub(super) async fn trace(
     Run(run): Run,
     request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    api.ask_coordinator(run, &request, |trace| TRACE.encode(&trace), move |agent| agent.trace(run)).await
+    let present = |trace| TRACE.encode(&trace);
+    api.ask_coordinator_in_turn(run, &request, present, move |agent| agent.trace(run)).await
 }
 
 #[derive(Deserialize)]
@@ -79,11 +81,31 @@ pub(super) async fn timeline(
     let present = |rows: Vec<_>| {
         if query.postcard { TIMELINE.pack(&rows).into_response() } else { Json(rows).into_response() }
     };
-    api.ask_coordinator(run, &request, present, move |agent| Some(agent.timeline(run, query.from).to_vec()))
-        .await
+    let look = move |agent: &Agent| Some(agent.timeline(run, query.from).to_vec());
+    api.ask_coordinator_in_turn(run, &request, present, look).await
 }
 
 impl Api {
+    /// [`Self::ask_coordinator`] for a view that may be of any size.
+    async fn ask_coordinator_in_turn<T: Send + 'static, R: IntoResponse>(
+        &self,
+        run: RunId,
+        request: &BufferedRequest,
+        present: impl FnOnce(T) -> R,
+        look: impl FnOnce(&Agent) -> Option<T> + Send + 'static,
+    ) -> Result<Response, Failure> {
+        let is_here = self.demand_coordinator().await? == self.context.identity.address;
+        let turn = self
+            .budget
+            .answers
+            .turn(if is_here { Source::Here } else { Source::Elsewhere }, Size::Any)
+            .await?;
+        let extension = Extension(turn.clone());
+        let view =
+            self.ask_coordinator(run, request, present, move |agent| turn.during(|| look(agent))).await?;
+        Ok((extension, view).into_response())
+    }
+
     /// `look` runs on the state machine's thread, and so only copies. `present` does the encoding.
     async fn ask_coordinator<T: Send + 'static, R: IntoResponse>(
         &self,

@@ -56,6 +56,10 @@ impl Connection {
         self.socket.peer_addr().is_err() && self.socket.shutdown(Shutdown::Both).is_ok()
     }
 
+    pub(super) fn discard(self) {
+        net::discard_on_close(&self.socket);
+    }
+
     /// Header and frame share a TLS record, and so a packet.
     pub(super) fn queue(&mut self, frame: &[u8]) -> io::Result<()> {
         let header = framing::header(frame.len());

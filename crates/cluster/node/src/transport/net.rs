@@ -30,6 +30,11 @@ pub(crate) fn tune(socket: &impl AsFd, patience: Duration) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(patience))
 }
 
+/// The system would otherwise keep what a peer has not taken for minutes after the socket is closed, with no limit of ours on it.
+pub(crate) fn discard_on_close(socket: &impl AsFd) {
+    SockRef::from(socket).set_linger(Some(Duration::ZERO)).ok();
+}
+
 /// For both ends of a connection between agents.
 pub(crate) fn retransmit_soon(socket: &impl AsFd) {
     tidewarp_process::set_least_retransmission_time(socket.as_fd(), LEAST_RETRANSMISSION_TIME);

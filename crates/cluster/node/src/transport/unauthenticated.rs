@@ -9,23 +9,35 @@ use tokio::sync::Notify;
 
 /// The oldest is closed, and not the newest refused, so that idle intruders cannot keep everyone else out.
 const MOST_UNAUTHENTICATED: usize = 1024;
-const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(10);
+pub(crate) const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub(crate) struct Unauthenticated(VecDeque<Weak<Admission>>);
+/// On one port. Strangers must not use up the files that the process may open.
+pub(crate) fn most_strangers(usual: usize) -> usize {
+    usual.min((tidewarp_process::most_files() / 8) as usize)
+}
+
+pub(crate) struct Unauthenticated {
+    places: usize,
+    waiting: VecDeque<Weak<Admission>>,
+}
 
 impl Unauthenticated {
+    pub(crate) fn new() -> Self {
+        Self { places: most_strangers(MOST_UNAUTHENTICATED), waiting: VecDeque::new() }
+    }
+
     pub(crate) fn enter(&mut self) -> Arc<Admission> {
-        if self.0.len() == MOST_UNAUTHENTICATED {
-            self.0.retain(|admission| admission.upgrade().is_some_and(|admission| !admission.is_admitted()));
+        if self.waiting.len() == self.places {
+            self.waiting
+                .retain(|admission| admission.upgrade().is_some_and(|admission| !admission.is_admitted()));
         }
-        if self.0.len() == MOST_UNAUTHENTICATED
-            && let Some(oldest) = self.0.pop_front().and_then(|admission| admission.upgrade())
+        if self.waiting.len() == self.places
+            && let Some(oldest) = self.waiting.pop_front().and_then(|admission| admission.upgrade())
         {
             oldest.evicted.notify_one();
         }
         let admission = Arc::default();
-        self.0.push_back(Arc::downgrade(&admission));
+        self.waiting.push_back(Arc::downgrade(&admission));
         admission
     }
 }
@@ -42,7 +54,7 @@ impl Admission {
         self.admitted.store(true, Ordering::Relaxed);
     }
 
-    fn is_admitted(&self) -> bool {
+    pub(crate) fn is_admitted(&self) -> bool {
         self.admitted.load(Ordering::Relaxed)
     }
 
@@ -70,10 +82,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_closes_the_oldest_strangers_and_never_an_admitted_connection() {
-        let mut unauthenticated = Unauthenticated::default();
+        let mut unauthenticated = Unauthenticated::new();
         let member = unauthenticated.enter();
         member.admit();
-        let crowd: Vec<_> = (0..MOST_UNAUTHENTICATED + 10).map(|_| unauthenticated.enter()).collect();
+        let crowd: Vec<_> = (0..unauthenticated.places + 10).map(|_| unauthenticated.enter()).collect();
         let is_out = |admission: &Arc<Admission>| {
             tokio::task::unconstrained(admission.supervise(std::future::pending::<()>()))
                 .now_or_never()

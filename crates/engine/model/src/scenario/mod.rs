@@ -1,5 +1,6 @@
 //! A scenario as data: it travels to agents whole, and they read no path that it names.
 
+mod bounded;
 mod clock;
 mod earlier_run;
 mod setting;
@@ -24,8 +25,10 @@ pub struct Scenario {
     pub file: String,
     pub text: String,
     /// `KEY=VALUE` settings that replace the text's.
+    #[serde(deserialize_with = "bounded::overrides")]
     pub overrides: Vec<String>,
     /// The contents of the files that the `[files]` table names, by key.
+    #[serde(deserialize_with = "bounded::files")]
     pub files: BTreeMap<String, Bytes>,
     /// Where [`Setting::earlier_run`] finds rows. Each process that runs the model supplies its own.
     #[serde(skip)]
@@ -80,6 +83,15 @@ impl Scenario {
         let value = read(&root)?;
         root.refuse_unknown_keys()?;
         Ok(value)
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        const BYTES_FOR_AN_ITEM: usize = 128;
+        let files = self.files.iter().map(|(key, contents)| key.len() + contents.len());
+        let items =
+            self.overrides.iter().map(String::len).chain(files).map(|bytes| bytes + BYTES_FOR_AN_ITEM);
+        self.model.len() + self.file.len() + self.text.len() + items.sum::<usize>()
     }
 
     /// The settings, with no check for unknown keys: for a look at one of them.

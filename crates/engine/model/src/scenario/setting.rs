@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
-use super::tree::{self, Node, Origin, Value};
+use super::tree::{self, Node, Origin, QUOTED, Value};
 use super::{EarlierRun, Scenario, ScenarioError, parse_clock, parse_duration};
 use crate::Time;
 
@@ -153,7 +153,11 @@ impl<'a> Setting<'a> {
     /// An error at this key, for rules of the model's own. The problem should say what is allowed.
     pub fn error(&self, problem: impl Display) -> ScenarioError {
         let separator = if self.key.is_empty() { "" } else { ": " };
-        ScenarioError(format!("{}: {}{separator}{problem}", self.origin().describe(self.scenario), self.key))
+        ScenarioError(format!(
+            "{}: {:.QUOTED$}{separator}{problem}",
+            self.origin().describe(self.scenario),
+            self.key
+        ))
     }
 
     /// Fails at the first key that nobody has asked for. [`Scenario::read`] does this itself.

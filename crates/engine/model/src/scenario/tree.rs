@@ -10,6 +10,10 @@ use super::{Scenario, ScenarioError};
 
 /// Bounds the recursion that a hostile override could cause.
 const MOST_STEPS_IN_A_KEY: usize = 16;
+/// The same for lists and tables within each other.
+const DEEPEST: usize = 100;
+/// A message quotes no more of a text, a key or an override.
+pub const QUOTED: usize = 200;
 
 #[derive(Clone, Copy)]
 pub enum Origin {
@@ -23,7 +27,9 @@ impl Origin {
     pub fn describe(self, scenario: &Scenario) -> String {
         match self {
             Self::Byte(byte) => format!("{}:{}", scenario.file, 1 + lines_before(scenario, byte)),
-            Self::Override(index) => format!("{} (--set {})", scenario.file, scenario.overrides[index]),
+            Self::Override(index) => {
+                format!("{} (--set {:.QUOTED$})", scenario.file, scenario.overrides[index])
+            }
         }
     }
 }
@@ -56,7 +62,10 @@ impl fmt::Display for Value {
             Self::Flag(flag) => write!(formatter, "{flag}"),
             Self::Integer(integer) => write!(formatter, "{integer}"),
             Self::Float(float) => write!(formatter, "{float:?}"),
-            Self::Text(text) => write!(formatter, "{text:?}"),
+            Self::Text(text) => match text.char_indices().nth(QUOTED) {
+                Some((end, _)) => write!(formatter, "{:?}...", &text[..end]),
+                None => write!(formatter, "{text:?}"),
+            },
             Self::List(items) => write!(formatter, "a list of {}", items.len()),
             Self::Table(_) => write!(formatter, "a table"),
         }
@@ -74,7 +83,10 @@ pub fn parse(scenario: &Scenario) -> Result<Rc<Node>, ScenarioError> {
         let place = Origin::Byte(byte).describe(scenario);
         ScenarioError(format!("{place}: `{line:.60}` is not valid TOML: {}", error.message()))
     })?;
-    let mut root = convert(&DeValue::Table(table.into_inner()), 0, &Origin::Byte);
+    let mut root = convert(&DeValue::Table(table.into_inner()), 0, 0, &Origin::Byte).map_err(|origin| {
+        let place = origin.describe(scenario);
+        ScenarioError(format!("{place}: lists and tables are nested more than {DEEPEST} deep"))
+    })?;
     for (index, setting) in scenario.overrides.iter().enumerate() {
         let origin = Origin::Override(index);
         apply_override(&mut root, setting, origin)
@@ -83,7 +95,16 @@ pub fn parse(scenario: &Scenario) -> Result<Rc<Node>, ScenarioError> {
     Ok(root)
 }
 
-fn convert(value: &DeValue, byte: usize, origin: &dyn Fn(usize) -> Origin) -> Rc<Node> {
+/// Fails with the place of a value that lies too deep.
+fn convert(
+    value: &DeValue,
+    byte: usize,
+    depth: usize,
+    origin: &dyn Fn(usize) -> Origin,
+) -> Result<Rc<Node>, Origin> {
+    if depth > DEEPEST {
+        return Err(origin(byte));
+    }
     let value = match value {
         DeValue::Boolean(flag) => Value::Flag(*flag),
         DeValue::Integer(integer) => i128::from_str_radix(integer.as_str(), integer.radix())
@@ -92,23 +113,30 @@ fn convert(value: &DeValue, byte: usize, origin: &dyn Fn(usize) -> Origin) -> Rc
         DeValue::String(text) => Value::Text(text.to_string()),
         DeValue::Datetime(time) => Value::Text(time.to_string()),
         DeValue::Array(items) => {
-            Value::List(items.iter().map(|item| convert(item.get_ref(), item.span().start, origin)).collect())
+            let items =
+                items.iter().map(|item| convert(item.get_ref(), item.span().start, depth + 1, origin));
+            Value::List(items.collect::<Result<_, _>>()?)
         }
         DeValue::Table(table) => {
             let entry = |(key, value): (&toml::Spanned<toml::de::DeString>, &toml::Spanned<DeValue>)| {
-                (key.get_ref().to_string(), convert(value.get_ref(), key.span().start, origin))
+                Ok((
+                    key.get_ref().to_string(),
+                    convert(value.get_ref(), key.span().start, depth + 1, origin)?,
+                ))
             };
-            Value::Table(table.iter().map(entry).collect())
+            Value::Table(table.iter().map(entry).collect::<Result<_, _>>()?)
         }
     };
-    node(origin(byte), value)
+    Ok(node(origin(byte), value))
 }
 
 /// Reads one value. Shells strip quotes, so what is not TOML is taken as text, or as a list of such values.
 pub fn parse_loosely(text: &str, origin: Origin) -> Rc<Node> {
     let text = text.trim();
-    if let Ok(value) = DeValue::parse(text) {
-        return convert(value.get_ref(), 0, &|_| origin);
+    if let Ok(value) = DeValue::parse(text)
+        && let Ok(node) = convert(value.get_ref(), 0, 0, &|_| origin)
+    {
+        return node;
     }
     match text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
         Some(items) if !items.contains('[') => {

@@ -36,6 +36,7 @@ use scrubber::Scrubber;
 use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId};
 use tidewarp_model::WorkerId;
 
+use crate::coordinator::Holders;
 use crate::election::Election;
 use crate::message::{DiskFault, Stamp};
 use crate::outbox::Outbox;
@@ -251,6 +252,11 @@ impl Agent {
         self.election.leader().map(|(leader, _)| leader)
     }
 
+    /// Whether it is the coordinator, and one of its jobs is in this epoch.
+    pub fn coordinates(&self, epoch: EpochId) -> bool {
+        self.election.coordinator().is_some_and(|coordinator| coordinator.has_job_in(epoch))
+    }
+
     /// Why the cluster has no coordinator, if the record is the reason.
     pub fn obstacle(&self) -> Option<&UnusableRecord> {
         self.election.obstacle()
@@ -278,6 +284,11 @@ impl Agent {
         let kept = record.runs.iter().filter(|entry| !self.deleter.is_deleted(entry.run()));
         let entries = kept.map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
         Ok(RunList { entries, unheard })
+    }
+
+    /// Only the coordinator knows.
+    pub fn holders(&self, run: RunId) -> Option<Holders> {
+        Some(self.election.coordinator()?.holders(run))
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest runs.
@@ -535,7 +546,9 @@ impl Agent {
             _ => {}
         }
         match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {
-            (TaskOutput::ModelInfo(info), Some(coordinator), _) => coordinator.take_model_info(epoch, info),
+            (TaskOutput::ModelInfo(info), Some(coordinator), _) => {
+                coordinator.take_model_info(now, epoch, info)
+            }
             (TaskOutput::Plan(plan), Some(coordinator), _) => coordinator.take_plan(epoch, plan),
             (output, _, Some(member)) => member.take_output(now, output, &mut self.outbox),
             _ => {}

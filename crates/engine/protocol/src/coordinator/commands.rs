@@ -6,7 +6,7 @@ use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Sett
 
 use super::confirmation::Confirmation;
 use super::job::{Intent, Job};
-use super::{Coordinator, attempts};
+use super::{Coordinator, attempts, submissions};
 use crate::outbox::Outbox;
 use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, timing};
 
@@ -93,7 +93,11 @@ impl Coordinator {
                 Err(Refusal::OtherFormat(run))
             }
             (None, _) if self.record.encode().len() > LARGEST_RECORD => Err(Refusal::RecordFull),
-            (None, _) => self.start(now, history, intent),
+            (None, None) => {
+                let has_room = self.make_room_for_submission(now, intent.unsaved_bytes());
+                if has_room { self.start(now, history, intent) } else { Err(submissions::busy()) }
+            }
+            (None, Some(_)) => self.start(now, history, intent),
         }
     }
 

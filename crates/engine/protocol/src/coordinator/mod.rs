@@ -33,6 +33,7 @@ mod repairs;
 mod roster;
 mod rounds;
 mod stage;
+mod submissions;
 mod telemetry;
 mod throttle;
 mod triage;
@@ -46,6 +47,7 @@ use context::{JobContext, JobEvent};
 use job::{Intent, Job};
 use queue::{Pool, Queue};
 use repairs::Repairs;
+pub use roster::Holders;
 use roster::Roster;
 use telemetry::Telemetry;
 use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
@@ -138,6 +140,10 @@ impl Coordinator {
         self.telemetry.get(&run)
     }
 
+    pub fn holders(&self, run: RunId) -> Holders {
+        self.roster.holders(run)
+    }
+
     pub fn overviews(&self) -> Vec<Overview> {
         self.telemetry.values().filter_map(Telemetry::overview).collect()
     }
@@ -221,15 +227,20 @@ impl Coordinator {
         self.jobs.values_mut().for_each(|job| job.stage.link_broke(peer));
     }
 
+    pub fn has_job_in(&self, epoch: EpochId) -> bool {
+        self.jobs.values().any(|job| job.stage.epoch() == Some(epoch))
+    }
+
     pub fn take_plan(&mut self, epoch: EpochId, plan: planning::Plan) {
         if let Some(job) = self.job_in(epoch) {
             job.take_plan(plan);
         }
     }
 
-    pub fn take_model_info(&mut self, epoch: EpochId, info: Result<ModelInfo, StopReason>) {
+    pub fn take_model_info(&mut self, now: Duration, epoch: EpochId, info: Result<ModelInfo, StopReason>) {
         if let Some(job) = self.job_in(epoch) {
             job.take_model_info(info);
+            self.make_room_for_submission(now, None);
         }
     }
 
@@ -352,6 +363,9 @@ impl Coordinator {
             attempts::forget(&mut self.record, run);
             if job.may_be_saved && self.record.entry(run).is_none() {
                 attempts::note(&mut self.record, run);
+            }
+            if self.record.entry(run).is_none() {
+                self.telemetry.remove(&run);
             }
             self.is_review_due = true;
             let ended = self

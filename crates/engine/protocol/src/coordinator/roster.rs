@@ -42,6 +42,14 @@ pub struct Roster {
     worst_lateness: Duration,
 }
 
+/// The machines that are up and have a manifest of some run, those with the newest first.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Holders {
+    pub machines: Vec<Address>,
+    /// Whether every machine that is up has had time to say what it holds.
+    pub is_settled: bool,
+}
+
 struct Machine {
     heartbeat: AgentHeartbeat,
     /// Its last sign of life: a heartbeat, or its part in a round of GVT.
@@ -340,6 +348,21 @@ impl Roster {
     pub fn shows_end_of(&self, entry: &Entry) -> bool {
         let is_last = |it: &ManifestSummary| it.id == entry.manifest && it.outcome == Outcome::Finished;
         entry.published_gvt().is_none() && self.manifests(entry.run()).any(is_last)
+    }
+
+    pub fn holders(&self, run: RunId) -> Holders {
+        let newest =
+            |machine: &Machine| machine.holdings.get(&run)?.manifests.iter().map(|it| it.summary.id).max();
+        let alive = self.machines.iter().filter(|(_, machine)| machine.is_alive);
+        let mut holders: Vec<_> =
+            alive.filter_map(|(address, it)| Some((newest(it)?, address.clone()))).collect();
+        holders.sort();
+        let machines = holders.into_iter().rev().map(|(_, address)| address).collect();
+        let has_said = |machine: &Machine| !machine.is_alive || machine.holdings_version > 0;
+        Holders {
+            machines,
+            is_settled: self.has_settled(self.last_tick) && self.machines.values().all(has_said),
+        }
     }
 
     /// Each machine that is alive, with what it holds of a run.

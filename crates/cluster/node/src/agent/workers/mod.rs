@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pool::Pool;
 use process::WorkerProcess;
+pub(super) use process::stderr_tail;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_credentials::Credentials;
 use tidewarp_model::WorkerId;

@@ -119,8 +119,8 @@ impl WorkerProcess {
     }
 }
 
-/// The end of what a worker wrote to its standard error.
-async fn stderr_tail(errors: Option<&mut ChildStderr>) -> String {
+/// The end of what a process wrote to its standard error.
+pub(crate) async fn stderr_tail(errors: Option<&mut ChildStderr>) -> String {
     let mut words = Vec::new();
     if let Some(errors) = errors {
         while errors.read_buf(&mut words).await.is_ok_and(|count| count > 0) {

@@ -23,6 +23,7 @@ use tidewarp_protocol::{Rank, RelayGreeting};
 
 use super::connection::Connection;
 use crate::transport::net;
+use crate::transport::unauthenticated::{TIME_TO_AUTHENTICATE, most_strangers};
 
 const LISTENER: Token = Token(usize::MAX - 2);
 /// Connections that have not said who they are. A further one closes the oldest.
@@ -66,8 +67,8 @@ pub(crate) struct PeerSockets {
     server: Arc<ServerConfig>,
     connections: Slab<(Role, Connection)>,
     channels: HashMap<Rank, Channel>,
-    /// Oldest first.
-    strangers: VecDeque<usize>,
+    /// Oldest first, each with the time when it came.
+    strangers: VecDeque<(usize, Instant)>,
     /// The connections that may have something to read, and whether the peer has closed them.
     unread: BTreeMap<usize, bool>,
 }
@@ -126,13 +127,21 @@ impl PeerSockets {
 
     fn accept(&mut self) {
         while let Ok((socket, _)) = self.listener.accept() {
-            if self.strangers.len() == MOST_STRANGERS {
-                self.close(self.strangers[0]);
+            if self.strangers.len() >= most_strangers(MOST_STRANGERS) {
+                self.close(self.strangers[0].0);
             }
             let tls = ServerConnection::new(self.server.clone()).map_err(io::Error::other);
             if let Ok(slot) = tls.and_then(|tls| self.enrol(Role::Stranger, socket, tls.into())) {
-                self.strangers.push_back(slot);
+                self.strangers.push_back((slot, Instant::now()));
             }
+        }
+    }
+
+    pub(crate) fn close_overdue_strangers(&mut self, now: Instant) {
+        while let Some(&(slot, since)) = self.strangers.front()
+            && now >= since + TIME_TO_AUTHENTICATE
+        {
+            self.close(slot);
         }
     }
 
@@ -253,7 +262,7 @@ impl PeerSockets {
         self.connections[slot].0 = Role::Open(peer);
         let earlier = self.channels.insert(peer, Channel::Open { slot });
         if accepted {
-            self.strangers.retain(|&stranger| stranger != slot);
+            self.strangers.retain(|&(stranger, _)| stranger != slot);
             self.greet(slot, peer)?;
         }
         if let Some(Channel::Dialling { slot: dialled, held, .. }) = earlier {
@@ -302,8 +311,9 @@ impl PeerSockets {
 
     fn close(&mut self, slot: usize) {
         self.unread.remove(&slot);
-        if let (Role::Stranger, _) = self.connections.remove(slot) {
-            self.strangers.retain(|&stranger| stranger != slot);
+        if let (Role::Stranger, connection) = self.connections.remove(slot) {
+            connection.discard();
+            self.strangers.retain(|&(stranger, _)| stranger != slot);
         }
     }
 }

@@ -143,3 +143,17 @@ fn strangers_are_bounded_and_do_not_keep_a_peer_out() {
     assert!(ends[1].channels.connections.len() <= MOST_STRANGERS + 1);
     assert!(ends.iter().all(|end| end.broken.is_empty()));
 }
+
+#[test]
+fn a_stranger_has_a_deadline_and_a_peer_has_none() {
+    let credentials = credentials();
+    let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+    let port = ends[1].port;
+    let _stranger = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+    ends[0].send(1, port, b"frame");
+    run_until(&mut ends, |[_, end]| end.frames.len() == 1 && end.channels.connections.len() == 2);
+    ends[1].channels.close_overdue_strangers(Instant::now() + TIME_TO_AUTHENTICATE);
+    assert_eq!(ends[1].channels.connections.len(), 1);
+    ends[0].send(1, port, b"another");
+    run_until(&mut ends, |[_, end]| end.frames.len() == 2);
+}

@@ -90,6 +90,7 @@ impl RelayThread {
                 self.take_batch()?;
             }
             self.sockets.dial_again_if_unanswered();
+            self.sockets.close_overdue_strangers(Instant::now());
             let may_read_on = self.read_links(&mut buffer)?;
             self.endpoint.flush();
             self.send()?;

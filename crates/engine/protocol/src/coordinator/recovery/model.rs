@@ -7,7 +7,7 @@ use tidewarp_model::Scenario;
 
 use super::findings::Findings;
 use crate::coordinator::context::{EpochEnd, JobContext};
-use crate::model_info::ModelInfo;
+use crate::model_info::{ModelInfo, ModelOrder};
 use crate::task::Task;
 use crate::{ToAgent, timing};
 
@@ -30,18 +30,21 @@ impl Model {
         }
     }
 
+    /// Of what has been built.
+    pub fn bytes(&self) -> u64 {
+        if let Self::Built(_, Ok(info)) = self { info.bytes() } else { 0 }
+    }
+
     /// Has a scenario that is at hand built while the epoch's machines are enrolled.
     pub fn build_early(&mut self, epoch: EpochId, context: &mut JobContext) {
         if let Self::Unbuilt(scenario) = self {
-            *self = Self::start_building(std::mem::take(scenario), epoch, context);
+            *self = Self::start_building(std::mem::take(scenario), false, epoch, context);
         }
     }
 
-    fn start_building(scenario: Scenario, epoch: EpochId, context: &mut JobContext) -> Self {
-        context.outbox.push(
-            Task::BuildModel { scenario: scenario.clone(), budget_bytes: context.budget_bytes }
-                .for_epoch(epoch),
-        );
+    fn start_building(scenario: Scenario, is_saved: bool, epoch: EpochId, context: &mut JobContext) -> Self {
+        let order = ModelOrder { scenario: scenario.clone(), budget_bytes: context.budget_bytes, is_saved };
+        context.outbox.push(Task::BuildModel(order).for_epoch(epoch));
         Self::Building { epoch, scenario }
     }
 
@@ -49,6 +52,7 @@ impl Model {
     pub fn advance(
         &mut self,
         findings: &Findings,
+        is_saved: bool,
         context: &mut JobContext,
     ) -> Result<Option<(Scenario, ModelInfo)>, EpochEnd> {
         let current = findings.epoch;
@@ -57,7 +61,7 @@ impl Model {
             (Self::Built(_, Err(reason)), _) => return Err(EpochEnd::Fatal(reason.clone())),
             (Self::Building { epoch, .. }, _) if *epoch == current => {}
             (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
-                *self = Self::start_building(scenario.clone(), current, context);
+                *self = Self::start_building(scenario.clone(), is_saved, current, context);
             }
             (Self::Fetching { epoch, deadline }, None) if *epoch == current => {
                 if context.now > *deadline {

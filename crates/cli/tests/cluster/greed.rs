@@ -1,0 +1,146 @@
+//! Clients that have the token, and would make an agent hold more than its budget.
+
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use reqwest::{Method, StatusCode};
+use serde_json::json;
+use tidewarp_checkpoint::Settings;
+
+use crate::intruders::{Tls, dial_api, is_open};
+use crate::job::{Job, SCENARIO, command, settings};
+use crate::rig::{Cluster, eventually};
+use crate::scenarios::{peak_mib, submission, submit};
+
+const MIB: usize = 1 << 20;
+
+fn small_cluster() -> Cluster {
+    Cluster::pair(&["--memory", "64MiB"])
+}
+
+fn padded(bytes: usize) -> String {
+    format!("{SCENARIO}\n#{}", "x".repeat(bytes))
+}
+
+/// Sends a request's head, and reads nothing.
+fn begin(cluster: &Cluster, line: &str, length: usize) -> Tls {
+    let (mut stream, token) = (dial_api(cluster, cluster.coordinator()), &cluster.api.token);
+    let head =
+        format!("{line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n");
+    stream.write_all(head.as_bytes()).unwrap();
+    stream
+}
+
+#[test]
+fn idle_connections_give_way_to_new_ones() {
+    const PLACES: usize = 512;
+    let cluster = small_cluster();
+    let ask = |_| {
+        let mut stream = begin(&cluster, "GET /agent", 0);
+        stream.read_exact(&mut [0; 12]).unwrap();
+        stream.sock
+    };
+    let mut idle: Vec<_> = (0..PLACES + 100).map(ask).collect();
+    eventually("the idlest to be closed", || {
+        idle.retain(is_open);
+        (idle.len() <= PLACES).then_some(())
+    });
+}
+
+#[test]
+fn an_upload_that_is_only_announced_takes_no_room() {
+    let cluster = small_cluster();
+    let mut upload = begin(&cluster, "PUT /runs/1", 16 * MIB);
+    std::thread::scope(|scope| {
+        let other =
+            scope.spawn(|| command(&cluster, Method::PUT, "/runs/2", submission(&padded(MIB), &settings())));
+        while !other.is_finished() && upload.write_all(b" ").is_ok() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+}
+
+#[test]
+fn stalled_readers_of_any_answer_stay_within_the_budget() {
+    let cluster = small_cluster();
+    let mut job = Job::submit(&cluster, &[], &settings());
+    job.finish(&cluster);
+    command(&cluster, Method::PUT, "/runs/1", submission(&padded(12 * MIB), &settings()));
+    job.path = "/runs/1".into();
+    let piece = format!("/pieces/{}?local=true", job.wait_for_end(&cluster).scenario.id);
+    let before = peak_mib(&cluster);
+    let mut readers: Vec<_> = (0..30).map(|_| begin(&cluster, &format!("GET {piece}"), 0)).collect();
+    // Each is answered, refused or cut in the end.
+    readers.iter_mut().for_each(|reader| _ = reader.read(&mut [0; 12]));
+    let growth = peak_mib(&cluster) - before;
+    assert!(growth < 128, "{growth} MiB");
+    assert!(
+        eventually("a reader that reads to be served", || cluster.api.get(cluster.coordinator(), &piece))
+            .len()
+            > 12 * MIB
+    );
+}
+
+#[test]
+fn a_stalled_reader_of_a_view_is_cut_when_its_room_is_needed() {
+    let cluster = small_cluster();
+    let text = SCENARIO.replace("lps = 1000", "lps = 4_000_000").replace("50_000_000", "1");
+    command(&cluster, Method::PUT, "/runs/1", submission(&text, &settings()));
+    let view = eventually("a map of the tiles", || cluster.api.get(cluster.coordinator(), "/runs/1/tiles"));
+    let ask = |_| {
+        let stream = begin(&cluster, "GET /runs/1/tiles", 0);
+        rustix::net::sockopt::set_socket_recv_buffer_size(&stream.sock, 1).unwrap();
+        stream
+    };
+    let readers: Vec<_> = (0..128 * MIB / view.len()).map(ask).collect();
+    eventually("a reader to be cut", || readers.iter().find_map(|reader| reader.sock.take_error().unwrap()));
+}
+
+#[test]
+fn submissions_that_wait_for_machines_give_way_to_others() {
+    let cluster = small_cluster();
+    let hopeless = Settings { copies: 9, patience: Duration::from_secs(86_400), ..settings() };
+    let body = submission(&padded(6 * MIB), &hopeless);
+    for run in 1..=30 {
+        let request = cluster.api.request(Method::PUT, cluster.coordinator(), &format!("/runs/{run:x}"));
+        request.timeout(Duration::from_millis(300)).body(body.clone()).send().ok();
+    }
+    command(&cluster, Method::PUT, "/runs/ff", submission(&padded(6 * MIB), &settings()));
+    let peak = peak_mib(&cluster);
+    assert!(peak < 300, "{peak} MiB");
+}
+
+#[test]
+fn long_lists_are_refused_before_they_are_decoded() {
+    let cluster = small_cluster();
+    let send = |method, path, body: serde_json::Value| {
+        let request = cluster
+            .api
+            .request(method, cluster.coordinator(), path)
+            .header("Content-Type", "application/json");
+        request.timeout(Duration::from_secs(60)).body(body.to_string()).send().unwrap().status()
+    };
+    let before = peak_mib(&cluster);
+    let many = vec![""; 4 * MIB];
+    assert_eq!(send(Method::POST, "/runs/1/resume", json!({ "dead": many })), StatusCode::PAYLOAD_TOO_LARGE);
+    assert_eq!(
+        send(Method::POST, "/runs/1/resume", json!({ "dead": many[..9999] })),
+        StatusCode::BAD_REQUEST
+    );
+    let scenario = json!({ "model": "phold", "file": "f", "text": SCENARIO, "overrides": many, "files": {} });
+    assert_eq!(send(Method::PUT, "/runs/1", json!({ "scenario": scenario })), StatusCode::BAD_REQUEST);
+    let growth = peak_mib(&cluster) - before;
+    assert!(growth < 64, "{growth} MiB");
+}
+
+#[test]
+fn a_refusal_quotes_little() {
+    let cluster = small_cluster();
+    let long = "x".repeat(MIB);
+    for text in [SCENARIO.replace("5\n", &format!("'{long}'\n")), format!("{SCENARIO}\n{long} = 1")] {
+        let (status, words) = submit(&cluster, "/runs/1", &text);
+        assert!(status == StatusCode::BAD_REQUEST && words.len() < 2000, "{status}: {words:.2000}");
+        assert!(words.contains("expected") || words.contains("unknown key"), "{words}");
+    }
+    assert!(cluster.log(cluster.coordinator()).len() < MIB / 8);
+}

@@ -1,0 +1,74 @@
+//! The process that builds a model for the coordinator, within limits on its memory and time.
+
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use tidewarp_kernel::Catalog;
+use tidewarp_model::Scenario;
+use tidewarp_process::Priority;
+use tidewarp_protocol::ModelInfo;
+
+use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME};
+
+/// The exit code of a builder that has used up its memory.
+pub(crate) const OUT_OF_MEMORY: i32 = 12;
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// The system can limit only the memory that is asked for, much of which is never touched. So its limit is a backstop, at
+/// this many times ours, and more for the parser, which asks for room for a token at every byte.
+const BACKSTOP: u64 = 4;
+const BYTES_FOR_A_TOKEN: u64 = 32;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Limits {
+    pub bytes: u64,
+    pub cpu_seconds: u64,
+}
+
+/// The first frame from the agent. The scenario's text follows, and then each file, so that the agent need copy neither.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub limits: Limits,
+    pub budget_bytes: u64,
+    /// With its text and its files emptied.
+    pub outline: Scenario,
+}
+
+/// Builds one model for the agent that started this process. Standard input is a socket to the agent.
+pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
+    let mut agent = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    agent.peer_addr().map_err(|_| anyhow!("only an agent can start a builder"))?;
+    rustix::thread::set_name(c"tidewarp-build").ok();
+    let Order { limits, budget_bytes, outline: mut scenario } = framing::decode(&receive(&mut agent)?)?;
+    scenario.text = String::from_utf8(receive(&mut agent)?)?;
+    for file in scenario.files.values_mut() {
+        *file = receive(&mut agent)?.into();
+    }
+    std::thread::Builder::new().spawn(move || {
+        while tidewarp_process::resident_bytes().1 <= limits.bytes {
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+        std::process::exit(OUT_OF_MEMORY)
+    })?;
+    tidewarp_process::lower_priority(Priority::Simulation);
+    let backstop =
+        limits.bytes.saturating_mul(BACKSTOP).saturating_add(BYTES_FOR_A_TOKEN * scenario.text.len() as u64);
+    for (resource, limit) in
+        [(Resource::Data, backstop), (Resource::Cpu, limits.cpu_seconds), (Resource::Core, 0)]
+    {
+        let Rlimit { current, maximum } = getrlimit(resource);
+        setrlimit(resource, Rlimit { current: Some(limit.min(current.unwrap_or(u64::MAX))), maximum })?;
+    }
+    Ok(agent.write_all(&framing::encode(&ModelInfo::build(&scenario, &catalog, budget_bytes)))?)
+}
+
+fn receive(agent: &mut UnixStream) -> io::Result<Vec<u8>> {
+    let mut header = [0; HEADER_BYTES];
+    agent.read_exact(&mut header)?;
+    let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];
+    agent.read_exact(&mut frame).map(|()| frame)
+}

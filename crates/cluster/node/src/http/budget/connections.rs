@@ -1,0 +1,148 @@
+//! The connections that have shown the token, and what each is doing. One is cut when its place or its room is needed.
+
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::{OnDrop, guarded};
+
+/// The buffers of HTTP and TLS.
+const BYTES_FOR_A_CONNECTION: u64 = 128 << 10;
+/// However small the budget is.
+const FEWEST_PLACES: u64 = 256;
+/// Longer than clients keep a connection for their next request.
+pub(super) const LONGEST_IDLENESS: Duration = Duration::from_secs(120);
+/// A reader that has taken nothing for this long has stalled.
+pub(super) const STALL: Duration = Duration::from_secs(1);
+
+pub(in crate::http) struct Connections {
+    places: usize,
+    open: Mutex<Vec<Weak<Connection>>>,
+}
+
+impl Connections {
+    /// They get a quarter of the files that the process may open. Disks, links and workers must never lack one.
+    pub(super) fn new(budget_bytes: u64, most_files: u64) -> Self {
+        let places = (budget_bytes / BYTES_FOR_A_CONNECTION).max(FEWEST_PLACES).min(most_files / 4);
+        Self { places: places as usize, open: Mutex::default() }
+    }
+
+    /// A newcomer always gets a place, so that no client can keep the others out. It may be that of the connection which has
+    /// been idle longest or, if none is, of the one which has been silent longest.
+    pub(in crate::http) fn enter(&self, newcomer: &Arc<Connection>) {
+        let mut open = self.open.lock().expect("nothing panics while holding the lock");
+        open.retain(|connection| connection.strong_count() > 0);
+        if open.len() >= self.places {
+            let placed: Vec<_> = open.iter().filter_map(Weak::upgrade).filter(|it| !it.is_cut()).collect();
+            let claim = |connection: &&Arc<Connection>| {
+                let activity = connection.activity();
+                (!activity.is_idle(), activity.moved_at)
+            };
+            if placed.len() >= self.places
+                && let Some(weakest) = placed.iter().min_by_key(claim)
+            {
+                weakest.cut();
+            }
+        }
+        open.push(Arc::downgrade(newcomer));
+    }
+
+    /// Cuts the readers that have stalled, and with `is_urgent` the one that has had its answer longest. Says whether any
+    /// connection holds an answer.
+    pub(super) fn win_back_room(&self, is_urgent: bool) -> bool {
+        let open = self.open.lock().expect("nothing panics while holding the lock");
+        let holders: Vec<_> =
+            open.iter().filter_map(Weak::upgrade).filter(|it| it.activity().unsent > 0).collect();
+        holders.iter().filter(|it| it.activity().moved_at.elapsed() > STALL).for_each(|it| it.cut());
+        if is_urgent && let Some(slowest) = holders.iter().min_by_key(|it| it.activity().changed_at) {
+            slowest.cut();
+        }
+        !holders.is_empty()
+    }
+}
+
+pub(in crate::http) struct Connection {
+    activity: Mutex<Activity>,
+    is_cut: watch::Sender<bool>,
+}
+
+struct Activity {
+    /// Those that have not been answered to the end.
+    requests: usize,
+    /// Messages that it has been given to send, and has not yet written.
+    unsent: usize,
+    /// When either of these last changed.
+    changed_at: Instant,
+    /// The same, or when the socket last took something.
+    moved_at: Instant,
+}
+
+impl Activity {
+    fn is_idle(&self) -> bool {
+        self.requests + self.unsent == 0
+    }
+}
+
+impl Connection {
+    pub(in crate::http) fn new() -> Arc<Self> {
+        let now = Instant::now();
+        let activity = Activity { requests: 0, unsent: 0, changed_at: now, moved_at: now };
+        Arc::new(Self { activity: activity.into(), is_cut: watch::Sender::new(false) })
+    }
+
+    /// The connection is at work until the result is dropped.
+    pub(in crate::http) fn begin_request(self: &Arc<Self>) -> impl Send + Sync + use<> {
+        self.change(|activity| activity.requests += 1);
+        let connection = self.clone();
+        OnDrop(move || connection.change(|activity| activity.requests -= 1))
+    }
+
+    pub(in crate::http) fn track(self: &Arc<Self>, message: Bytes) -> Bytes {
+        self.change(|activity| activity.unsent += 1);
+        let connection = self.clone();
+        guarded(message, OnDrop(move || connection.change(|activity| activity.unsent -= 1)))
+    }
+
+    pub(in crate::http) fn note_written(&self) {
+        self.activity().moved_at = Instant::now();
+    }
+
+    pub(in crate::http) fn is_cut(&self) -> bool {
+        *self.is_cut.borrow()
+    }
+
+    /// Returns when the connection is to be closed at once.
+    pub(in crate::http) async fn until_cut(&self) {
+        let idleness = async {
+            loop {
+                sleep(LONGEST_IDLENESS / 4).await;
+                let activity = self.activity();
+                if activity.is_idle() && activity.changed_at.elapsed() >= LONGEST_IDLENESS {
+                    return self.cut();
+                }
+            }
+        };
+        let mut is_cut = self.is_cut.subscribe();
+        tokio::select! {
+            _ = is_cut.wait_for(|&is_cut| is_cut) => {}
+            () = idleness => {}
+        }
+    }
+
+    fn cut(&self) {
+        self.is_cut.send_replace(true);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Activity)) {
+        let (mut activity, now) = (self.activity(), Instant::now());
+        change(&mut activity);
+        (activity.changed_at, activity.moved_at) = (now, now);
+    }
+
+    fn activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock().expect("nothing panics while holding the lock")
+    }
+}
