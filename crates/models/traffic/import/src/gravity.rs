@@ -56,7 +56,7 @@ pub fn demand(trips: f64, roads: &Roads, options: &Options, notes: &mut Notes) -
         "THE DEMAND IS MADE UP, by a gravity model over {} zones. It says nothing of real traffic (--demand)",
         zones.len()
     ));
-    table.into_trips(&zones, |_, id| unreachable!("zone {id} was made here"))
+    table.into_trips(zones, roads, |_, id| unreachable!("zone {id} was made here"))
 }
 
 /// The centroids if there are any, and otherwise the squares of a grid.

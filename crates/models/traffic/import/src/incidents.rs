@@ -2,19 +2,80 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use rstar::PointDistance;
 use rstar::primitives::Line;
 use tidewarp_model::{LpId, ScenarioError, Setting};
-use tidewarp_traffic::Incident;
+use tidewarp_traffic::{Incident, Link};
 
 use crate::compiled::Compiled;
+use crate::crs::is_in_degrees;
 use crate::labels::Labels;
 use crate::link_names::find_links;
 use crate::network::file_error;
-use crate::roads::{Point, bounds, is_in_degrees, metres_per_degree};
+use crate::roads::{Point, bounds, metres_per_degree};
 
-pub fn read(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, BTreeSet<u32>)>, ScenarioError> {
+pub struct Incidents {
+    all: Vec<(Incident, Extent)>,
+    /// By intersection. They are unpacked only for a link that a project adds.
+    positions: OnceLock<Vec<Option<Point>>>,
+}
+
+struct Extent {
+    /// Among those that were imported.
+    links: BTreeSet<u32>,
+    circle: Option<Circle>,
+}
+
+struct Circle {
+    centre: Point,
+    radius: f64,
+    /// From the coordinates to the unit of the radius.
+    scale: Point,
+}
+
+impl Incidents {
+    pub fn read(root: &Setting, file: &Compiled) -> Result<Self, ScenarioError> {
+        Ok(Self { all: read(root, file)?, positions: OnceLock::new() })
+    }
+
+    pub fn on(&self, link: &Link, file: &Compiled) -> Vec<Incident> {
+        let affects = |extent: &Extent| match &extent.circle {
+            Some(circle) if link.id >= file.links() => {
+                self.line(link, file).is_some_and(|line| circle.touches(&line))
+            }
+            _ => extent.links.contains(&link.id),
+        };
+        self.all.iter().filter(|(_, extent)| affects(extent)).map(|(incident, _)| *incident).collect()
+    }
+
+    /// A link that a project adds runs straight.
+    fn line(&self, link: &Link, file: &Compiled) -> Option<[Point; 2]> {
+        let positions = self.positions.get_or_init(|| {
+            file.labels()
+                .into_iter()
+                .flat_map(|labels| labels.intersections)
+                .map(|node| node.position)
+                .collect()
+        });
+        let [from, to] = [link.from, link.to].map(|end| *positions.get(end as usize)?);
+        Some([from?, to?])
+    }
+}
+
+impl Circle {
+    fn touches(&self, ends: &[Point]) -> bool {
+        let from_centre =
+            |point: Point| [0, 1].map(|axis| (point[axis] - self.centre[axis]) * self.scale[axis]);
+        let [from, to] = [ends[0], ends[1]].map(from_centre);
+        // A line of no length has no distance.
+        Line::new(from, to).distance_2(&[0.0, 0.0]).min(from.distance_2(&[0.0, 0.0]))
+            <= self.radius * self.radius
+    }
+}
+
+fn read(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, Extent)>, ScenarioError> {
     let tables = root.get("incident").list()?;
     let is_circle =
         |table: &Setting| table.get("radius").optional().is_some() && table.get("links").optional().is_none();
@@ -29,7 +90,10 @@ pub fn read(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, BTreeSet<u
         if is_circle(table) {
             return links_in_circle(table, labels.as_ref().map_err(|&problem| damaged(problem))?);
         }
-        links_named(&table.get("links"), file, &ids, node_id)
+        if let Some(radius) = table.get("radius").optional() {
+            return Err(radius.error("expected either `links`, or x, y and radius, and not both"));
+        }
+        Ok(Extent { links: links_named(&table.get("links"), file, &ids, node_id)?, circle: None })
     };
     tables.iter().map(|table| Ok((Incident::read(table)?, links(table)?))).collect()
 }
@@ -56,23 +120,20 @@ fn links_named(
 }
 
 /// The radius is in metres if the coordinates are degrees, and otherwise in their own unit.
-fn links_in_circle(table: &Setting, labels: &Labels) -> Result<BTreeSet<u32>, ScenarioError> {
+fn links_in_circle(table: &Setting, labels: &Labels) -> Result<Extent, ScenarioError> {
     let coordinate = |key| table.get(key).number(-1e15..=1e15);
     let (centre, radius) = ([coordinate("x")?, coordinate("y")?], table.get("radius").number(0.0..=1e15)?);
-    let in_degrees = labels.crs.as_deref().is_some_and(is_in_degrees);
-    let scale = if in_degrees { metres_per_degree(centre[1]) } else { [1.0, 1.0] };
-    let from_centre = |point: Point| [0, 1].map(|axis| (point[axis] - centre[axis]) * scale[axis]);
-    let touches = |ends: &[Point]| {
-        let [from, to] = [ends[0], ends[1]].map(from_centre);
-        // A line of no length has no distance.
-        Line::new(from, to).distance_2(&[0.0, 0.0]).min(from.distance_2(&[0.0, 0.0])) <= radius * radius
-    };
-    let touching = (0..).zip(&labels.links).filter(|(_, link)| link.shape.windows(2).any(touches));
-    let numbers: BTreeSet<u32> = touching.map(|(number, _)| number).collect();
-    if !numbers.is_empty() {
-        return Ok(numbers);
+    let positions = || labels.intersections.iter().filter_map(|node| node.position);
+    let in_degrees = labels.crs.as_deref().is_some_and(|crs| is_in_degrees(crs, positions()));
+    let circle =
+        Circle { centre, radius, scale: if in_degrees { metres_per_degree(centre[1]) } else { [1.0, 1.0] } };
+    let touching =
+        (0..).zip(&labels.links).filter(|(_, link)| link.shape.windows(2).any(|ends| circle.touches(ends)));
+    let links: BTreeSet<u32> = touching.map(|(number, _)| number).collect();
+    if !links.is_empty() {
+        return Ok(Extent { links, circle: Some(circle) });
     }
-    let [[west, south], [east, north]] = bounds(labels.intersections.iter().filter_map(|node| node.position));
+    let [[west, south], [east, north]] = bounds(positions());
     Err(table.get("radius").error(if west > east {
         "this network has no coordinates; expected `links` in place of x, y and radius".into()
     } else {

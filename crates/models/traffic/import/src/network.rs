@@ -1,13 +1,11 @@
 //! A compiled network, as the traffic model sees it.
 
-use std::collections::BTreeSet;
-
 use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
-use crate::incidents;
+use crate::incidents::Incidents;
 use crate::provenance::Provenance;
 use crate::units::HOUR;
 
@@ -21,10 +19,12 @@ pub struct Imported {
     file: Compiled,
     tiles: u32,
     seed: u64,
+    /// Trips that leave before the run starts are no part of it.
+    start: Time,
     factors: Factors,
     sample: Option<Sample>,
     least_travel_ms: u32,
-    incidents: Vec<(Incident, BTreeSet<u32>)>,
+    incidents: Incidents,
     /// One trip in so many departs. Only a trial run leaves any out.
     thinning: u32,
 }
@@ -57,10 +57,11 @@ impl Network for Imported {
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
         Ok(Self {
             seed: settings.seed,
+            start: settings.start,
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
             sample: Sample::of(Provenance::read(root)?.sample),
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
-            incidents: incidents::read(root, &file)?,
+            incidents: Incidents::read(root, &file)?,
             thinning: 1,
             tiles: file.tiles(),
             file,
@@ -104,14 +105,15 @@ impl Network for Imported {
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
-        let affecting = self.incidents.iter().filter(|(_, links)| links.contains(&link.id));
-        affecting.map(|(incident, _)| *incident).collect()
+        self.incidents.on(link, &self.file)
     }
 
     fn guide(&self, lps: &LpSet) -> Timetable {
         let departures = |lp| {
             let mut departures = self.file.departures(lp, self.seed);
-            departures.retain(|departure| departure.trip.is_multiple_of(self.thinning));
+            departures.retain(|departure| {
+                departure.time >= self.start && departure.trip.is_multiple_of(self.thinning)
+            });
             departures
         };
         Timetable { lps: lps.clone(), departures: lps.iter().map(departures).collect() }
@@ -140,9 +142,14 @@ impl Network for Imported {
 }
 
 impl Imported {
-    /// All that were imported, whether or not they leave before the run's end.
+    /// All that were imported, whether or not they leave within the run.
     pub fn trips(&self) -> u32 {
         self.file.trips().div_ceil(self.thinning)
+    }
+
+    /// Whether the import was told that no route may use this link.
+    pub fn is_barred(&self, link: u32) -> bool {
+        link < self.file.links() && self.file.link(link).barred != 0
     }
 
     /// Keeps one trip in so many, and narrows the roads to match.

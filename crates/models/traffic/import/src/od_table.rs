@@ -9,7 +9,7 @@ use crate::demand::{Demand, Journey, Reason, Target, Trip};
 use crate::options::Options;
 use crate::problem::{InputError, Located, Place, Result};
 use crate::profile::Profile;
-use crate::roads::Roads;
+use crate::roads::{Roads, id_order};
 
 /// Far beyond any real demand; it turns a wrong column into an error instead of exhausted memory.
 const MOST_TRIPS: f64 = 500e6;
@@ -46,9 +46,9 @@ struct Cell {
 /// The sum of any number of tables, under the names that they give their zones.
 #[derive(Default)]
 pub struct OdTable {
-    /// Whether a table's headings say that its zones are nodes.
-    pub names_nodes: bool,
-    numbers: HashMap<String, u32>,
+    zones: HashMap<String, u32>,
+    /// The names under headings which say that they are nodes. They are numbered along with the zones.
+    nodes: HashMap<String, u32>,
     /// For each zone, where it first has any trips.
     first_uses: Vec<Option<Place>>,
     profiles: Vec<Profile>,
@@ -67,15 +67,30 @@ impl OdTable {
 
     /// The number for a zone's name.
     pub fn zone(&mut self, id: &str) -> u32 {
-        self.numbers.get(id).copied().unwrap_or_else(|| {
-            self.numbers.insert(id.into(), self.first_uses.len() as u32);
-            self.first_uses.push(None);
-            self.first_uses.len() as u32 - 1
-        })
+        number_for(id, &mut self.zones, &mut self.first_uses)
     }
 
-    pub fn names(&self) -> impl Iterator<Item = &String> {
-        self.numbers.keys()
+    pub fn node(&mut self, id: &str) -> u32 {
+        number_for(id, &mut self.nodes, &mut self.first_uses)
+    }
+
+    pub fn zone_names(&self) -> impl Iterator<Item = &String> {
+        self.zones.keys()
+    }
+
+    pub fn node_names(&self) -> impl Iterator<Item = &String> {
+        self.nodes.keys()
+    }
+
+    pub fn has_trips(&self, zone: &str) -> bool {
+        self.zones.get(zone).is_some_and(|&number| self.first_uses[number as usize].is_some())
+    }
+
+    /// Overrules the headings, if they all say nodes.
+    pub fn take_nodes_for_zones(&mut self) {
+        if self.zones.is_empty() {
+            self.zones = std::mem::take(&mut self.nodes);
+        }
     }
 
     pub fn add(&mut self, ends: [u32; 2], volume: f64, at: &impl Located) -> Result<()> {
@@ -106,17 +121,24 @@ impl OdTable {
     /// name that has trips but is not among them.
     pub fn into_trips(
         mut self,
-        zones: &[Zone],
+        mut zones: Vec<Zone>,
+        roads: &Roads,
         unknown: impl Fn(Place, &str) -> InputError,
     ) -> Result<Demand> {
-        let named = || zones.iter().zip(0..).filter(|(zone, _)| self.numbers.contains_key(&zone.id));
-        let mut positions = vec![None; self.numbers.len()];
-        named().for_each(|(zone, position)| positions[self.numbers[&zone.id] as usize] = Some(position));
-        let strays = self.numbers.iter().filter(|&(_, &number)| positions[number as usize].is_none());
+        let positions = self.locate(&mut zones, roads);
         let strays =
-            strays.filter_map(|(id, &number)| Some((number, id, self.first_uses[number as usize].as_ref()?)));
-        if let Some((_, id, place)) = strays.min_by_key(|&(number, ..)| number) {
-            return Err(unknown(place.clone(), id));
+            self.zones.iter().chain(&self.nodes).filter(|&(_, &number)| positions[number as usize].is_none());
+        let strays =
+            strays.filter_map(|(id, &number)| Some((number, id, self.first_uses[number as usize].clone()?)));
+        if let Some((number, id, place)) = strays.min_by_key(|&(number, ..)| number) {
+            return Err(if self.nodes.get(id) == Some(&number) {
+                place.error(
+                    format!("no node has the node_id `{id}`"),
+                    "correct the node, or the column's heading",
+                )
+            } else {
+                unknown(place, id)
+            });
         }
 
         let mut profiles = self.profiles.clone();
@@ -128,10 +150,38 @@ impl OdTable {
             cell.ends = cell.ends.map(|zone| positions[zone as usize].expect("strays were refused"));
         }
         self.cells.par_sort_unstable();
-        let mut demand = whole_trips(&self.cells, zones, &profiles);
-        demand.zones = named().map(|(zone, _)| (zone.id.clone(), zone.nodes[0])).collect();
+        let mut demand = whole_trips(&self.cells, &zones, &profiles);
+        let named = positions.iter().flatten().map(|&position| &zones[position as usize]);
+        demand.zones = named.map(|zone| (zone.id.clone(), zone.nodes[0])).collect();
         Ok(demand)
     }
+
+    /// The position of each name among the zones. A node that is no zone of its own becomes one.
+    fn locate(&self, zones: &mut Vec<Zone>, roads: &Roads) -> Vec<Option<u32>> {
+        let known: HashMap<String, u32> = zones.iter().map(|zone| zone.id.clone()).zip(0..).collect();
+        let mut positions = vec![None; self.first_uses.len()];
+        self.zones.iter().for_each(|(id, &number)| positions[number as usize] = known.get(id).copied());
+        let mut nodes =
+            Vec::from_iter(self.nodes.iter().filter_map(|(id, &number)| Some((id, number, roads.node(id)?))));
+        nodes.sort_by_key(|&(id, ..)| id_order(id));
+        for (id, number, node) in nodes {
+            let own = known.get(id).copied().filter(|&position| zones[position as usize].nodes == [node]);
+            positions[number as usize] = own.or_else(|| {
+                let id = if known.contains_key(id) { format!("node {id}") } else { id.clone() };
+                zones.push(Zone { id, nodes: vec![node] });
+                Some(zones.len() as u32 - 1)
+            });
+        }
+        positions
+    }
+}
+
+fn number_for(id: &str, numbers: &mut HashMap<String, u32>, first_uses: &mut Vec<Option<Place>>) -> u32 {
+    numbers.get(id).copied().unwrap_or_else(|| {
+        numbers.insert(id.into(), first_uses.len() as u32);
+        first_uses.push(None);
+        first_uses.len() as u32 - 1
+    })
 }
 
 /// The cells are sorted, and their ends are positions among the zones.

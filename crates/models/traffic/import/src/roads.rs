@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use tidewarp_model::Time;
 use tidewarp_traffic::Signal;
 
+use crate::crs::is_in_degrees;
 use crate::link_names::{are_one_road, long_name};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Place, Result};
@@ -97,6 +98,8 @@ pub struct Roads {
     pub crs: Option<String>,
     pub coordinates: Coordinates,
     unwanted: Vec<String>,
+    /// Those of the links that were left out which cars could use, but for the user.
+    barred: Vec<Link>,
     node_numbers: HashMap<String, usize>,
     /// An id's links. An undirected link is two of them.
     link_numbers: HashMap<String, Vec<usize>>,
@@ -165,7 +168,7 @@ impl Roads {
         nodes.iter().zip(0..).for_each(|((old, _), new)| renumbered[*old] = new);
         self.nodes = nodes.into_iter().map(|(_, node)| node).collect();
         self.node_numbers.values_mut().for_each(|node| *node = renumbered[*node]);
-        for links in [&mut self.links, &mut self.left_out] {
+        for links in [&mut self.links, &mut self.left_out, &mut self.barred] {
             links
                 .iter_mut()
                 .for_each(|link| (link.from, link.to) = (renumbered[link.from], renumbered[link.to]));
@@ -189,8 +192,12 @@ impl Roads {
     /// Puts back the links that the user took out. Done after routing, this leaves them empty but on the map,
     /// and gives runs with and without them the same link numbers, so that the two can be compared.
     pub fn restore_unwanted(&mut self) {
-        let restored = |link: &mut Link| self.unwanted.contains(&link.id) && link.capacity > 0.0;
-        self.links.extend(self.left_out.extract_if(.., restored));
+        self.barred.dedup_by(|one, other| (one.from, one.to, &one.id) == (other.from, other.to, &other.id));
+        self.links.append(&mut self.barred);
+    }
+
+    pub fn is_unwanted(&self, link: &Link) -> bool {
+        self.unwanted.contains(&link.id)
     }
 
     pub fn add_node(&mut self, node: Node, at: &impl Located, notes: &mut Notes) -> Result<()> {
@@ -230,6 +237,7 @@ impl Roads {
             .map(|&n| &self.links[n])
             .find(|twin| (twin.from, twin.to) == (link.from, link.to));
         let (kind, reason_to_leave_out) = if self.unwanted.contains(&link.id) {
+            self.barred.extend((for_cars && link.capacity > 0.0 && link.lanes > 0.0).then(|| link.clone()));
             (Kind::Remark, "links that no route may use, by --without-link")
         } else if !for_cars {
             (Kind::Remark, "links left out because cars may not use them")
@@ -259,13 +267,13 @@ impl Roads {
     /// Whether the coordinates are longitudes and latitudes: by the coordinate system if that is known,
     /// and otherwise if they are in range, span no more than a country, and are not all whole numbers.
     pub fn in_degrees(&self) -> bool {
+        let positions = || self.nodes.iter().filter_map(|node| node.position);
         if let Some(crs) = &self.crs {
-            return is_in_degrees(crs);
+            return is_in_degrees(crs, positions());
         }
         if self.coordinates == Coordinates::Flat {
             return false;
         }
-        let positions = || self.nodes.iter().filter_map(|node| node.position);
         let Some(first) = positions().next() else { return false };
         let plausible = |[x, y]: Point| {
             x.abs() <= 180.0 && y.abs() <= 90.0 && (x - first[0]).abs() < 20.0 && (y - first[1]).abs() < 20.0
@@ -299,10 +307,6 @@ pub fn bounds(points: impl Iterator<Item = Point>) -> [Point; 2] {
     points.fold([[f64::MAX; 2], [f64::MIN; 2]], |[low, high], [x, y]| {
         [[low[0].min(x), low[1].min(y)], [high[0].max(x), high[1].max(y)]]
     })
-}
-
-pub fn is_in_degrees(crs: &str) -> bool {
-    ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs)
 }
 
 /// A key that sorts ids which are whole numbers by their values.

@@ -20,19 +20,20 @@ const SCALE_FIX: &str = "find out what unit the capacities are in, and give the 
 pub fn repair(roads: &mut Roads, scale: Option<f64>, notes: &mut Notes) {
     let has_curves = roads.links.iter().any(|link| link.curve.rises());
     let [mut unfolded, mut unlimited, mut flat, mut widened] = [0; 4];
+    let no_limit = UNLIMITED / scale.unwrap_or(1.0);
     for link in &mut roads.links {
         let Curve { b, power } = link.curve;
         let is_connector = roads.nodes[link.from].centroid || roads.nodes[link.to].centroid;
         let is_nominal = link.capacity == 1.0;
         if link.curve.rises() && is_nominal && b < 0.1 {
             // The same curve, written for the volume at which the time doubles.
-            link.capacity = libm::pow(b, -1.0 / power).min(UNLIMITED);
+            link.capacity = libm::pow(b, -1.0 / power).min(no_limit);
             link.curve.b = b * libm::pow(link.capacity, power);
             unfolded += 1;
         } else if !link.curve.rises() {
             if has_curves && (is_nominal || is_connector) {
-                unlimited += usize::from(link.capacity < UNLIMITED);
-                link.capacity = link.capacity.max(UNLIMITED);
+                unlimited += usize::from(link.capacity < no_limit);
+                link.capacity = link.capacity.max(no_limit);
                 link.free_flow_s *= 1.0 + b;
             } else {
                 flat += 1;

@@ -23,7 +23,9 @@ pub type Route = [u32; 2];
 const MAGIC: [u8; 7] = *b"TWROADS";
 /// Of the layout and of the rules of the road, so that no run is begun under one set and resumed under another.
 /// It is a digit, and follows the magic in every version.
-const VERSION: u8 = b'7';
+const VERSION: u8 = b'8';
+/// It differs only in that no link is barred.
+const EARLIER_VERSION: u8 = b'7';
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -88,8 +90,10 @@ pub struct LinkRecord {
     /// Vehicles an hour, for the whole population.
     pub capacity: f32,
     pub lanes: f32,
-    /// A signal's cycle, offset and green time in seconds, and a zero. All zero if there is none.
-    signal: [u8; 4],
+    /// A signal's cycle, offset and green time in seconds. All zero if there is none.
+    signal: [u8; 3],
+    /// 1 if no route may use it.
+    pub barred: u8,
 }
 
 impl LinkRecord {
@@ -100,7 +104,7 @@ impl LinkRecord {
 
     /// A light that is never green would hold vehicles for ever, so it counts as none.
     pub fn signal(&self) -> Option<Signal> {
-        let [cycle_s, offset_s, green_s, _] = self.signal;
+        let [cycle_s, offset_s, green_s] = self.signal;
         (1..cycle_s).contains(&green_s).then_some(Signal { cycle_s, offset_s, green_s })
     }
 }

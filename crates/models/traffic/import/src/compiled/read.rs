@@ -11,7 +11,8 @@ use tidewarp_traffic::{Departure, MAX_DEGREE};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Header, IntersectionRecord, LinkRecord, MAGIC, Route, SECTIONS, Section, VERSION, step_bits, take_varint,
+    EARLIER_VERSION, Header, IntersectionRecord, LinkRecord, MAGIC, Route, SECTIONS, Section, VERSION,
+    step_bits, take_varint,
 };
 use crate::demand::Period;
 use crate::labels::StoredLabels;
@@ -28,7 +29,7 @@ pub struct Compiled {
 impl Compiled {
     pub fn open(file: Bytes) -> Result<Self, String> {
         match file.strip_prefix(&MAGIC) {
-            Some([VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
+            Some([VERSION | EARLIER_VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
             Some([other, ..]) => Err(format!(
                 "this network was compiled as version {}, and this build reads version {}",
                 other.escape_ascii(),

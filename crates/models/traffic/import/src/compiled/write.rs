@@ -136,7 +136,8 @@ impl Graph {
                 lanes: link.lanes as f32,
                 signal: link
                     .signal
-                    .map_or([0; 4], |signal| [signal.cycle_s, signal.offset_s, signal.green_s, 0]),
+                    .map_or([0; 3], |signal| [signal.cycle_s, signal.offset_s, signal.green_s]),
+                barred: roads.is_unwanted(link).into(),
             };
         }
         Ok(Self { layout, lps, entering, leaving, link_order, records })

@@ -15,16 +15,18 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 pub struct Folder {
     pub path: PathBuf,
     files: Vec<PathBuf>,
+    pub subfolders: Vec<PathBuf>,
 }
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         let entries = fs::read_dir(path)
             .map_err(|error| Place::whole(path).error(error, "give the folder that holds the files"))?;
-        let mut files: Vec<_> =
-            entries.flatten().map(|entry| entry.path()).filter(|file| file.is_file()).collect();
+        let mut files: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
         files.sort();
-        Ok(Self { path: path.into(), files })
+        let subfolders = files.extract_if(.., |path| path.is_dir()).collect();
+        files.retain(|file| file.is_file());
+        Ok(Self { path: path.into(), files, subfolders })
     }
 
     /// The folder that a file is in.
@@ -35,6 +37,12 @@ impl Folder {
     /// The files whose names, in lower case and without `.gz`, pass the test.
     pub fn named(&self, test: impl Fn(&str) -> bool) -> Vec<PathBuf> {
         self.files.iter().filter(|file| test(plain_name(file).as_str())).cloned().collect()
+    }
+
+    /// The file that the user means by a path, which is from this folder or from the working directory.
+    pub fn find(&self, path: &Path) -> PathBuf {
+        let is_from_here = path.starts_with(".") && path.is_file();
+        Some(self.path.join(path)).filter(|within| within.is_file() && !is_from_here).unwrap_or(path.into())
     }
 
     /// Settles on a file: the user's choice, as a path or a name in this folder, or else the first candidate.
@@ -51,8 +59,22 @@ impl Folder {
             notes.guess(format!("of several files that may be {wanted}, only {first} was read ({option})"));
         }
         let chosen = match choice {
-            Some(path) if self.path.join(path).is_file() => self.path.join(path),
-            Some(path) => path.into(),
+            Some(path) => {
+                let places = [self.path.join(path), path.into()];
+                if places.iter().all(|place| place.is_file()) && !is_same_file(&places[0], &places[1]) {
+                    let which = if self.find(path) == path {
+                        "the working directory"
+                    } else {
+                        "the network's folder"
+                    };
+                    notes.guess(format!(
+                        "{} is read from {which}, although that path leads to a file from both the working directory \
+                         and the network's folder ({option}, with an absolute path)",
+                        path.display()
+                    ));
+                }
+                self.find(path)
+            }
             None => candidates.into_iter().next().ok_or_else(|| {
                 let fix = format!("add the file, or name it with {option}");
                 Place::whole(&self.path).error(format!("found no {wanted}"), fix)
@@ -61,6 +83,10 @@ impl Folder {
         notes.mark_read(&chosen);
         Ok(chosen)
     }
+}
+
+pub fn is_same_file(one: &Path, other: &Path) -> bool {
+    one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|other| one == other))
 }
 
 /// A file's name in lower case, without `.gz`.

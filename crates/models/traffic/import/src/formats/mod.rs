@@ -44,9 +44,9 @@ impl Factors {
 }
 
 pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
-    unused::refuse_options(options)?;
     let extract = options.format == Format::Osm && options.path.is_file();
     let folder = if extract { Folder::around(&options.path)? } else { Folder::open(&options.path)? };
+    unused::refuse_options(&folder, options)?;
     let mut roads = Roads::without(&options.without_link);
     roads.crs = options.crs.as_deref().and_then(standard_crs);
     let mut factors = Factors::for_sample(options.sample.unwrap_or(1.0));

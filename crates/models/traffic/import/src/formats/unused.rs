@@ -3,9 +3,10 @@
 //! What is known to be harmless is left out, and all the rest is listed, so that a file of an unforeseen kind is
 //! never passed over in silence.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::input::{Folder, Input, plain_name};
+use super::matsim;
 use crate::notes::{Notes, file_name};
 use crate::options::{Format, Options};
 use crate::problem::{Place, Result};
@@ -27,6 +28,10 @@ const HARMLESS: [&str; 11] = [
     "location.",
     "counts",
 ];
+/// Any of these marks a folder of this program's own results.
+const OWN_FILES: [&str; 3] = ["network.bin", "run.json", "chain.json"];
+/// Symbolic links may lead round in a circle.
+const DEEPEST_SUBFOLDER: u32 = 3;
 /// A part of a file's name, and what such a file holds.
 const CONTENTS: [(&str, &str); 14] = [
     ("movement", "turn bans, and the delays and capacities of turns"),
@@ -46,6 +51,23 @@ const CONTENTS: [(&str, &str); 14] = [
 ];
 
 pub fn note_files(folder: &Folder, notes: &mut Notes) {
+    let describe = |file: PathBuf| {
+        let contents = CONTENTS.iter().find(|(part, _)| plain_name(&file).contains(part));
+        file_name(&file) + &contents.map(|(_, contents)| format!(" ({contents})")).unwrap_or_default()
+    };
+    let files = Vec::from_iter(unread_files(folder, notes).into_iter().map(describe));
+    if !files.is_empty() {
+        notes.unused(format!("files that were not read: {}", files.join(", ")));
+    }
+    let subfolders =
+        folder.subfolders.iter().filter(|path| holds_unread_files(path, DEEPEST_SUBFOLDER, notes));
+    let subfolders = Vec::from_iter(subfolders.map(|path| file_name(path)));
+    if !subfolders.is_empty() {
+        notes.unused(format!("folders with files that were not read: {}", subfolders.join(", ")));
+    }
+}
+
+fn unread_files(folder: &Folder, notes: &Notes) -> Vec<PathBuf> {
     let mut files = folder.named(may_bear_on_traffic);
     // Many tools write every table of the specification, and leave most with nothing but a heading.
     let has_rows = |mut input: Input| (0..2).all(|_| input.advance().unwrap_or(true));
@@ -53,16 +75,16 @@ pub fn note_files(folder: &Folder, notes: &mut Notes) {
         !notes.has_read(file)
             && (!plain_name(file).ends_with(".csv") || Input::open(file).is_ok_and(has_rows))
     });
-    let describe = |file: &PathBuf| {
-        let contents = CONTENTS.iter().find(|(part, _)| plain_name(file).contains(part));
-        file_name(file) + &contents.map(|(_, contents)| format!(" ({contents})")).unwrap_or_default()
+    files
+}
+
+fn holds_unread_files(path: &Path, depth: u32, notes: &Notes) -> bool {
+    let is_own = OWN_FILES.iter().any(|name| path.join(name).exists());
+    let has_some = |folder: Folder| {
+        !unread_files(&folder, notes).is_empty()
+            || folder.subfolders.iter().any(|path| depth == 0 || holds_unread_files(path, depth - 1, notes))
     };
-    if !files.is_empty() {
-        notes.unused(format!(
-            "files that were not read: {}",
-            Vec::from_iter(files.iter().map(describe)).join(", ")
-        ));
-    }
+    !is_own && !file_name(path).starts_with('.') && Folder::open(path).is_ok_and(has_some)
 }
 
 fn may_bear_on_traffic(name: &str) -> bool {
@@ -73,10 +95,10 @@ fn may_bear_on_traffic(name: &str) -> bool {
 }
 
 /// An option that has no effect would let its user believe that something had been put right.
-pub fn refuse_options(options: &Options) -> Result<()> {
+pub fn refuse_options(folder: &Folder, options: &Options) -> Result<()> {
     use Format::{Gmns, Matsim, Osm, Tntp};
     let format = options.format;
-    let has_table = format != Matsim || options.gravity.is_some();
+    let has_table = format != Matsim || matsim::takes_tables(folder, options);
     let cases = [
         ("--length-unit", options.length_unit.is_some(), format != Osm),
         ("--speed-unit", options.speed_unit.is_some(), matches!(format, Gmns | Matsim)),
@@ -84,6 +106,10 @@ pub fn refuse_options(options: &Options) -> Result<()> {
         ("--capacity-per", options.capacity_per.is_some(), matches!(format, Gmns | Tntp)),
         ("--centroids", options.centroids.is_some(), matches!(format, Gmns | Tntp)),
         ("--zones", options.zones.is_some(), format == Gmns),
+        ("--crs", options.crs.is_some(), format != Osm),
+        ("--network", options.network.is_some(), !options.path.is_file()),
+        ("--matrix", options.matrix.is_some(), has_table),
+        ("--lookup", options.lookup.is_some(), has_table),
         ("--period", options.period.is_some(), has_table),
         ("--profile", !options.profile.is_empty(), has_table),
         ("--demand-scale", options.demand_scale.is_some(), has_table),

@@ -4,6 +4,7 @@ use tidewarp_import::Provenance;
 
 use crate::gmns::{town, town_with_demand};
 use crate::matsim::ring;
+use crate::osm::block;
 use crate::rig::{Files, Import};
 use crate::tntp::corridor;
 
@@ -37,6 +38,8 @@ fn ring_with_config(parameter: &str, value: &str) -> Files {
 fn files_that_leave_nothing_open_give_no_warning() {
     let files = town_with_links("free_speed,capacity,lanes,toll,jurisdiction", "36,1800,1,0,county")
         .with("movement.csv", "mvmt_id,node_id\n")
+        .with("pictures/map.png", "")
+        .with("earlier/network.bin", "")
         .with("README.md", "A town");
     assert_eq!(warnings(&files.import(&["--period", "07:00-08:00"])), "");
 }
@@ -82,6 +85,7 @@ fn what_is_given_and_not_used_reaches_the_results() {
         (town().with("demand.csv", "origin,destination,trips,trucks\nA,D,1,4\n"), "`trucks`"),
         (town().with("movement.csv", "mvmt_id,node_id\n1,B\n"), "movement.csv (turn bans"),
         (town().with("bans.txt", "west bridge\n"), "bans.txt"),
+        (town().with("signals/am/timing.csv", "node_id,cycle\nB,90\n"), "not read: signals"),
         (town().with("settings.yml", trucks), "pce"),
         (town_with_demand("A,D,1\nD,A,4\n"), "4 trips that have no route"),
         (town().edit("link.csv", "bridge,", "west,A,B,true,1,72,900,1,,\nbridge,"), "other figures"),
@@ -106,6 +110,11 @@ fn an_option_that_would_have_no_effect_is_refused() {
         (ring(), ["--period", "06:00-22:00"]),
         (corridor(), ["--speed-unit", "mph"]),
         (town(), ["--time-unit", "hours"]),
+        (ring(), ["--matrix", "am"]),
+        (ring(), ["--lookup", "taz"]),
+        (town(), ["--matrix", "am"]),
+        (corridor(), ["--lookup", "taz"]),
+        (block(""), ["--crs", "EPSG:3067"]),
     ] {
         assert!(files.try_import(&option).err().unwrap().problem.contains("no effect"), "{option:?}");
     }

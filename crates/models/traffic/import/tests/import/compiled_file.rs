@@ -68,3 +68,11 @@ fn an_unknown_version_is_refused_by_name() {
     let error = ImportedTraffic::from_scenario(&scenario).err().unwrap().0;
     assert!(error.contains("version 9"), "{error}");
 }
+
+#[test]
+fn the_version_before_barred_links_is_still_read() {
+    let (mut scenario, mut file) = scenario_and_file();
+    file[7] = b'7';
+    scenario.files.insert("network".into(), file.into());
+    assert!(ImportedTraffic::from_scenario(&scenario).is_ok());
+}

@@ -57,13 +57,13 @@ pub fn old_ring() -> Files {
     ring().with("plans.xml", OLD_PLANS)
 }
 
-fn population(persons: usize, plan: &str) -> String {
+pub fn population(persons: usize, plan: &str) -> String {
     let persons: String =
         (0..persons).map(|id| format!("<person id='{id}'><plan>{plan}</plan></person>\n")).collect();
     format!("<population>{persons}</population>")
 }
 
-const COMMUTE: &str = "<activity link='home' end_time='08:00'/><leg mode='car'/><activity link='work'/>";
+pub const COMMUTE: &str = "<activity link='home' end_time='08:00'/><leg mode='car'/><activity link='work'/>";
 
 #[test]
 fn given_routes_are_kept_in_old_and_current_formats() {
@@ -151,4 +151,37 @@ fn of_several_populations_the_largest_is_read_unless_another_is_named() {
     assert_eq!(files.import(&["--plans", "plans.xml"]).summary.trips, 2);
     let config = r#"<config><module name="plans"><param name="inputPlansFile" value="in/plans.xml.gz"/></module></config>"#;
     assert_eq!(files.with("config.xml", config).import(&[]).summary.trips, 2);
+}
+
+#[test]
+fn plans_in_another_coordinate_system_are_refused_or_noted() {
+    let plans = |east: u32, system: &str| {
+        let plan = format!(
+            "<activity x='{}' y='30' end_time='08:00'/><leg mode='car'/><activity x='{}' y='-1400'/>",
+            east + 400,
+            east + 1600
+        );
+        let stated = format!(
+            "<population><attributes><attribute name='coordinateReferenceSystem'>{system}</attribute></attributes>\n"
+        );
+        ring().with("plans.xml", population(3, &plan).replace("<population>", &stated))
+    };
+    for system in ["EPSG:21781", ""] {
+        let error = plans(2_000_000, system).try_import(&[]).err().unwrap();
+        assert!(error.problem.contains("from every road") && error.place.line == Some(2), "{error}");
+    }
+    assert!(
+        plans(0, "EPSG:21781").import(&[]).has_note("guess: the activities' coordinates are taken to be")
+    );
+    assert!(!plans(0, "EPSG:2056").import(&[]).has_note("the activities' coordinates"));
+}
+
+#[test]
+fn a_table_may_stand_in_for_plans() {
+    let files = ring().with("od.csv", "origin,destination,trips\nb,e,4\n");
+    let import = files.import(&["--demand", "od.csv", "--demand-scale", "0.5", "--period", "05:00-06:00"]);
+    assert_eq!(import.routes(), ["fast work"; 2]);
+    let error = files.try_import(&["--demand", "network.xml"]).err().unwrap();
+    assert!(error.problem.contains("no plans"), "{error}");
+    assert_eq!(files.with("demand.toml", "[[table]]\nfile = 'od.csv'").import(&[]).summary.trips, 4);
 }

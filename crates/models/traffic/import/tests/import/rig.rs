@@ -54,7 +54,10 @@ impl Files {
 
     pub fn try_import(&self, arguments: &[&str]) -> Result<Import, InputError> {
         let folder = TempDir::new().unwrap();
-        self.files.iter().for_each(|(name, contents)| fs::write(folder.path().join(name), contents).unwrap());
+        for (name, contents) in &self.files {
+            let file = folder.path().join(name);
+            fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, contents)).unwrap();
+        }
         let (path, out) = (folder.path().to_str().unwrap(), folder.path().join("out"));
         let fixed = ["import", self.format, path, "--out", out.to_str().unwrap()];
         let summary = import(&Options::parse_from(fixed.iter().chain(arguments)));

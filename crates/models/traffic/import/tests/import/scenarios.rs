@@ -85,3 +85,13 @@ fn a_sample_of_a_table_meets_the_delay_of_the_whole() {
         assert!(count == trips && seconds.abs_diff(200 + delay) < 20, "{count} trips of {seconds} s");
     }
 }
+
+#[test]
+fn an_incident_has_links_or_a_circle_and_never_both() {
+    let import = town().import(&[]);
+    for radius in ["500", "nan"] {
+        let error =
+            import.model(&incident(&format!("links = ['bridge']\nradius = {radius}"), 0.0)).err().unwrap().0;
+        assert!(error.contains("radius") && error.contains("not both"), "{error}");
+    }
+}

@@ -106,3 +106,16 @@ fn columns_in_another_order_are_refused() {
     let files = corridor().edit("Corridor_net.tntp", "b power", "lanes power");
     assert!(files.try_import(&[]).err().unwrap().problem.contains("column of lanes"));
 }
+
+#[test]
+fn capacities_in_another_unit_give_the_same_roads_once_they_are_scaled() {
+    let links = |times: f64| {
+        let row = |(tail, capacity): (u32, f64)| {
+            format!("{tail} {} {} 2.5 2 0.15 4 0 0 1 ;\n", tail + 1, times * capacity)
+        };
+        let rows = String::from_iter([(1, 5400.0), (2, 1800.0), (3, 2700.0)].map(row));
+        let files = Files::new("tntp").with("a_net.tntp", rows).with("a_trips.tntp", "Origin 1\n4 : 3;\n");
+        files.import(&["--capacity-scale", &(1.0 / times).to_string()]).text("links.csv")
+    };
+    assert_eq!([links(10.0), links(0.25)], [links(1.0), links(1.0)]);
+}

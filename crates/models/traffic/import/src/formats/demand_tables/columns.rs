@@ -17,9 +17,12 @@ pub fn read(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
     let mut table = Table::open(path)?;
     let ends = [table.required_column(&ORIGINS)?, table.required_column(&DESTINATIONS)?];
     let volume = table.required_column(&VOLUMES)?;
-    trips.names_nodes |= table.heading(ends[0]).ends_with("node_id");
+    let ends = ends.map(|end| (end, table.heading(end).ends_with("node_id")));
     while table.advance()? {
-        let [origin, destination] = ends.map(|end| Ok(trips.zone(table.required_id(end)?)));
+        let [origin, destination] = ends.map(|(end, names_nodes)| {
+            let id = table.required_id(end)?;
+            Ok(if names_nodes { trips.node(id) } else { trips.zone(id) })
+        });
         let volume = table.amount_in(volume)?.ok_or_else(|| table.empty(volume))?;
         if volume > 0.0 {
             trips.add([origin?, destination?], volume, &table)?;

@@ -27,6 +27,12 @@ pub struct DemandFile {
     pub scale: Option<f64>,
 }
 
+impl DemandFile {
+    fn is_omx(&self) -> bool {
+        matches!(plain_name(&self.path).rsplit('.').next(), Some("omx" | "h5" | "hdf5"))
+    }
+}
+
 /// Whether the user has said where the demand comes from, which overrules other programs' settings.
 pub fn are_chosen(folder: &Folder, options: &Options) -> bool {
     options.demand.is_some()
@@ -61,6 +67,7 @@ pub fn choose(
 }
 
 pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Result<OdTable> {
+    refuse_idle_options(files, options)?;
     let mut trips = OdTable::default();
     for file in files {
         let (name, period) =
@@ -79,7 +86,7 @@ pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Resul
             .map_err(|problem| Place::whole(&file.path).error(problem, "correct the profile"))?;
         trips.begin(profile, file.scale.unwrap_or(1.0), options);
         match plain_name(&file.path).rsplit('.').next() {
-            Some("omx" | "h5" | "hdf5") => omx::read(file, options, &mut trips, notes)?,
+            _ if file.is_omx() => omx::read(file, options, &mut trips, notes)?,
             Some("tntp") => tntp::read_trips(&file.path, &mut trips, notes)?,
             Some("csv") => columns::read(&file.path, &mut trips, notes)?,
             _ if options.format == Format::Tntp => tntp::read_trips(&file.path, &mut trips, notes)?,
@@ -94,4 +101,16 @@ pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Resul
     }
     omx::note_unused(files, options, notes);
     Ok(trips)
+}
+
+fn refuse_idle_options(files: &[DemandFile], options: &Options) -> Result<()> {
+    let matrices = || files.iter().filter(|file| file.is_omx());
+    let cases = [
+        ("--matrix", options.matrix.is_some() && matrices().all(|file| file.matrix.is_some())),
+        ("--lookup", options.lookup.is_some() && matrices().all(|file| file.lookup.is_some())),
+    ];
+    cases.into_iter().find(|&(_, is_idle)| is_idle).map_or(Ok(()), |(option, _)| {
+        let problem = format!("{option} would have no effect, since no OMX file is left for it to choose in");
+        Err(Place::whole(&options.path).error(problem, "leave it out"))
+    })
 }

@@ -134,7 +134,11 @@ impl LinkRow {
         let times = if units.capacity_per == CapacityPer::Lane { lanes } else { 1.0 };
         let capacity = self.capacity.map(|capacity| capacity * times).or(self.link_capacity);
         let capacity = capacity.unwrap_or_else(|| {
-            default(LANE_CAPACITY * lanes, "links without a capacity, given 1800 an hour a lane")
+            // All capacities are scaled later, and this one is not in the file's unit.
+            default(
+                LANE_CAPACITY * lanes / units.capacity_scale,
+                "links without a capacity, given 1800 an hour a lane",
+            )
         });
         if self.link_capacity.is_some_and(|other| other > 0.0 && !(0.8..1.25).contains(&(other / capacity))) {
             let what = "links whose VDF_cap or link_capacity is ignored, because it disagrees with their capacity and lanes";
@@ -156,9 +160,14 @@ impl LinkRow {
         })
     }
 
+    /// Its length, if the row gives one.
+    pub fn stated_m(&self, unit: LengthUnit) -> Option<f64> {
+        let given = self.length.map(|length| length * unit.metres());
+        given.or(self.miles.map(|miles| miles * LengthUnit::Miles.metres()))
+    }
+
     fn length_m(&self, units: &Units, roads: &Roads, notes: &mut Notes) -> Result<f64> {
-        let given = self.length.map(|length| length * units.length.metres());
-        if let Some(metres) = given.or(self.miles.map(|miles| miles * LengthUnit::Miles.metres())) {
+        if let Some(metres) = self.stated_m(units.length) {
             return Ok(metres);
         }
         let [Some(tail), Some(head)] = self.ends.map(|node| roads.nodes[node].position) else {
@@ -166,7 +175,7 @@ impl LinkRow {
         };
         notes.tally(Kind::Guess, "links without a length, measured on the map", self);
         let line = [&[tail], &self.shape[..], &[head]].concat();
-        Ok(distance_along(&line, units.map.is_none()) * units.map.map_or(1.0, LengthUnit::metres))
+        Ok(distance_along(&line, units.map_m.is_none()) * units.map_m.unwrap_or(1.0))
     }
 }
 

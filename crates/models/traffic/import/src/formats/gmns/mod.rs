@@ -31,8 +31,8 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let path = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network", notes)?;
     let links = links::read(&path, table_named(folder, "geometry").as_deref(), roads, notes)?;
 
-    let trips = demand_tables::read(&demand_files(folder, &settings, options, notes)?, options, notes)?;
-    let (mut zones, column) = zones::find(&trips, options, roads, notes);
+    let mut trips = demand_tables::read(&demand_files(folder, &settings, options, notes)?, options, notes)?;
+    let (mut zones, column) = zones::find(&mut trips, options, roads, notes);
     let zone_nodes = zones.iter().flat_map(|zone| &zone.nodes).copied().collect();
     centroids::mark(&zone_nodes, &links, &settings, options.centroids, roads, notes);
     zones::keep_centroids(&mut zones, roads);
@@ -40,7 +40,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
     links::add(&links, &units, roads, notes)?;
     roads.sort();
-    zones::place_trips(trips, &zones, column)
+    zones::place_trips(trips, zones, column, roads)
 }
 
 /// The user's table, or those that the settings list, or else one with a likely name.
@@ -65,8 +65,17 @@ fn demand_files(
     let has_own_period =
         |file: &DemandFile| file.period.is_some() && demand_tables::are_chosen(folder, options);
     for file in files.iter_mut().filter(|file| options.period.is_none() && !has_own_period(file)) {
-        file.period = file.period.or_else(|| listed(&file.path)?.period).or(settings.period);
-        if let Some(period) = file.period {
+        if let Some((_, error)) = settings.unknown_periods.iter().find(|(path, _)| *path == file.path) {
+            return Err(error.clone());
+        }
+        let own = file.period.or_else(|| listed(&file.path)?.period);
+        file.period = own.or(settings.periods.first().copied());
+        if let (None, [first, _, ..]) = (own, &settings.periods[..]) {
+            let name = file_name(&file.path);
+            notes.guess(format!(
+                "the trips of {name} leave in {first}, the first of the settings' periods (--period)"
+            ));
+        } else if let Some(period) = file.period {
             let times = file.scale.filter(|&scale| scale != 1.0).map(|scale| format!(", times {scale},"));
             let (path, times) = (file_name(&file.path), times.unwrap_or_default());
             notes.remark(format!("by the settings, {path}{times} leaves in {period} (--period)"));

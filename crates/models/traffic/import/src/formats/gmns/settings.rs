@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use clap::ValueEnum;
 use tidewarp_model::{Time, parse_clock};
@@ -18,7 +18,7 @@ use crate::formats::demand_tables::DemandFile;
 use crate::formats::input::{Folder, Input, plain_name};
 use crate::formats::table::{Table, says_something};
 use crate::notes::{Notes, file_name};
-use crate::problem::{Located, Result};
+use crate::problem::{InputError, Located, Place, Result};
 use crate::roads::standard_crs;
 use crate::units::{HOUR, LengthUnit, SpeedUnit};
 
@@ -43,15 +43,17 @@ pub struct Settings {
     pub connector_types: BTreeSet<String>,
     /// Routes may not pass through a node with a lower id.
     pub first_through_node: Option<i64>,
-    /// The first period that is named.
-    pub period: Option<Period>,
+    /// In the order in which they are named, each once.
+    pub periods: Vec<Period>,
+    /// The tables that are listed for a period whose times the settings do not give, or not so that they can be read.
+    pub unknown_periods: Vec<(PathBuf, InputError)>,
     /// The tables of trips by road.
     pub demand_files: Vec<DemandFile>,
 }
 
 impl Settings {
     pub fn read(folder: &Folder, notes: &mut Notes) -> Result<Self> {
-        let mut records = Vec::new();
+        let (mut records, mut sources) = (Vec::new(), Vec::new());
         for path in folder.named(|name| FILES.contains(&name)) {
             let read = if plain_name(&path).ends_with(".csv") { read_csv } else { read_yaml };
             // These are other programs' files, and the network may do without them.
@@ -59,6 +61,7 @@ impl Settings {
                 notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error));
             }
             notes.mark_read(&path);
+            sources.resize(records.len(), path);
         }
         note_unused(&records, notes);
         let first = |key| records.iter().find_map(|record| record.get(&[key]));
@@ -72,13 +75,26 @@ impl Settings {
             first_through_node: first("first_through_node_id")
                 .and_then(|id| id.parse().ok())
                 .filter(|&id| id > 0),
-            period: records.iter().find_map(Record::period),
-            demand_files: records
-                .iter()
-                .filter_map(|file| file.demand_file(&records, folder, notes))
-                .collect(),
             ..Self::default()
         };
+        for period in records.iter().filter_map(Record::period) {
+            if !settings.periods.contains(&period) {
+                settings.periods.push(period);
+            }
+        }
+        let has_periods = records.iter().any(|record| record.get(&["time_period"]).is_some());
+        for (record, source) in records.iter().zip(&sources) {
+            let Some(file) = record.demand_file(&records, folder, notes) else { continue };
+            if let Some(name) = record.period_name().filter(|_| has_periods && file.period.is_none()) {
+                let problem = format!(
+                    "{} is for the period `{name}`, which has no time_period that can be read",
+                    file_name(&file.path)
+                );
+                let fix = "give that period a time_period such as 0600_0900, or give --period";
+                settings.unknown_periods.push((file.path.clone(), Place::whole(source).error(problem, fix)));
+            }
+            settings.demand_files.push(file);
+        }
         if let Some(path) = table_named(folder, "config") {
             settings.read_config(&path)?;
             notes.mark_read(&path);
@@ -166,14 +182,23 @@ impl Record {
 
     fn period(&self) -> Option<Period> {
         let hours = |key| Some((self.get(&[key])?.parse::<f64>().ok()? * HOUR as f64) as Time);
-        let clock = |text: &str| parse_clock(&format!("{}:{}", text.get(..2)?, text.get(2..)?));
+        let clock = |text: &str| {
+            let text = text.trim();
+            // In `630`, `0630` and `0630:15`, no colon follows the hours.
+            match text.split(':').next()?.len().checked_sub(2)? {
+                0 => parse_clock(text),
+                hours => parse_clock(&format!("{}:{}", text.get(..hours)?, text.get(hours..)?)),
+            }
+        };
         let span = match self.period_name().and(self.get(&["time_period"])) {
             Some(text) => {
                 text.split_once(['_', '-']).and_then(|(from, to)| Some(clock(from)?..clock(to)?))?
             }
             None => hours("demand_period_starting_hours")?..hours("demand_period_ending_hours")?,
         };
-        Period::checked(span)
+        // The night runs on into the next day.
+        let end = if span.end < span.start { span.end + 24 * HOUR } else { span.end };
+        Period::checked(span.start..end)
     }
 
     fn demand_file(&self, records: &[Self], folder: &Folder, notes: &mut Notes) -> Option<DemandFile> {

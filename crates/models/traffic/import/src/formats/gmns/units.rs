@@ -1,5 +1,9 @@
 //! What the numbers of `link.csv` mean. The evidence is taken from the strongest to the weakest.
 
+use std::ops::Range;
+
+use clap::ValueEnum;
+
 use super::links::LinkRow;
 use super::settings::Settings;
 use crate::caveats::Unit;
@@ -7,23 +11,27 @@ use crate::checks::map::{MapScale, Weight};
 use crate::checks::readings::{MOST_USUAL, Readings};
 use crate::checks::speed::USUAL_KPH;
 use crate::checks::{Check, Sample, capacity};
+use crate::crs::is_in_metres;
 use crate::notes::Notes;
 use crate::options::{CapacityPer, Options};
 use crate::problem::{Place, Result};
-use crate::roads::{Roads, roads_among};
+use crate::roads::{Roads, distance_along, roads_among};
 use crate::units::{LengthUnit, SpeedUnit};
 
 /// How far two columns that hold the same thing may differ, by rounding.
 const ROUNDING: f64 = 0.04;
+/// A link's length over the straight line between its ends.
+const WINDING: Range<f64> = 0.98..1.5;
 const FASTEST_MPH: f64 = 85.0;
 const SPEED_FIX: &str = "find out whether they are kph or mph, and give that as --speed-unit";
 
 pub struct Units {
     pub length: LengthUnit,
     pub speed: SpeedUnit,
-    /// Of the coordinates, or `None` if they are degrees.
-    pub map: Option<LengthUnit>,
+    /// The metres in a unit of the coordinates, or `None` if they are degrees.
+    pub map_m: Option<f64>,
     pub capacity_per: CapacityPer,
+    pub capacity_scale: f64,
 }
 
 impl Units {
@@ -51,12 +59,36 @@ impl Units {
         readings.explain(stated, ("speeds", Unit::Speed), SpeedUnit::name, matters, notes);
         let (length, speed) = readings.first();
         map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
-        let usual_on_maps = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
-        let map = (!roads.in_degrees()).then_some(settings.short_length.unwrap_or(usual_on_maps));
+        let map_m = (!roads.in_degrees()).then(|| {
+            map_unit_by_links(&rows, length, roads).unwrap_or_else(|| {
+                let usual = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
+                let by_system =
+                    roads.crs.as_deref().filter(|crs| is_in_metres(crs)).map(|_| LengthUnit::Metres);
+                let unit = by_system.or(settings.short_length).unwrap_or(usual);
+                if by_system.is_none() && links.iter().any(|row| row.length.or(row.miles).is_none()) {
+                    notes.guess(format!(
+                        "the coordinates are taken to be {}, since no link's length shows their unit",
+                        unit.name()
+                    ));
+                }
+                unit.metres()
+            })
+        });
         let capacity_per =
             options.capacity_per.map_or_else(|| capacity_per(&rows, options, place, notes), Ok)?;
-        Ok(Self { length, speed, map, capacity_per })
+        Ok(Self { length, speed, map_m, capacity_per, capacity_scale: options.capacity_scale.unwrap_or(1.0) })
     }
+}
+
+/// The metres in a unit of a flat map, as the links that have a length show it. The map may have a scale of its own.
+fn map_unit_by_links(rows: &[&LinkRow], length: LengthUnit, roads: &Roads) -> Option<f64> {
+    let ratio = |row: &&LinkRow| {
+        let [tail, head] = row.ends.map(|node| roads.nodes[node].position);
+        Some(row.stated_m(length)? / distance_along(&[tail?, head?], false))
+    };
+    let ratio = Sample::of(rows.iter().filter_map(ratio))?.median();
+    let mut units = LengthUnit::value_variants().iter().map(|unit| unit.metres());
+    Some(units.find(|metres| WINDING.contains(&(ratio / metres))).unwrap_or(ratio))
 }
 
 struct Evidence<'a> {

@@ -10,21 +10,29 @@ use crate::problem::Result;
 use crate::roads::{Roads, id_order};
 
 /// The zones, in the order of their ids, and the column of `node.csv` that names them.
-pub fn find(trips: &OdTable, options: &Options, roads: &Roads, notes: &mut Notes) -> (Vec<Zone>, ZoneColumn) {
-    let names: BTreeSet<String> = trips.names().cloned().collect();
-    let column = options.zones.or(trips.names_nodes.then_some(ZoneColumn::NodeId));
+pub fn find(
+    trips: &mut OdTable,
+    options: &Options,
+    roads: &Roads,
+    notes: &mut Notes,
+) -> (Vec<Zone>, ZoneColumn) {
+    if options.zones == Some(ZoneColumn::ZoneId) {
+        trips.take_nodes_for_zones();
+    }
+    // Rows of zeros often name zones that the network lacks, so they are no evidence.
+    let names: BTreeSet<String> = trips.zone_names().filter(|name| trips.has_trips(name)).cloned().collect();
+    let only_nodes = names.is_empty() && trips.node_names().next().is_some();
+    let column = options.zones.or(only_nodes.then_some(ZoneColumn::NodeId));
     let column = column.unwrap_or_else(|| likely_column(&names, roads));
     let text = format!("the zones of the demand table are matched to {}", heading(column));
-    if options.zones.is_none() && !trips.names_nodes && fit_both_columns(&names, roads) {
-        notes.guess(format!(
-            "{text}, although node_id and zone_id both fit, and give different nodes (--zones)"
-        ));
+    if let Some(doubt) = doubt(&names, column, roads).filter(|_| options.zones.is_none()) {
+        notes.guess(format!("{text}, although {doubt}, and give different nodes (--zones)"));
     } else if options.gravity.is_none() {
         notes.remark(format!("{text} (--zones)"));
     }
     let mut zones: Vec<Zone> = match column {
-        ZoneColumn::NodeId => names
-            .iter()
+        ZoneColumn::NodeId => BTreeSet::from_iter(trips.zone_names().chain(trips.node_names()))
+            .into_iter()
             .filter_map(|id| Some(Zone { id: id.clone(), nodes: vec![roads.node(id)?] }))
             .collect(),
         ZoneColumn::ZoneId => {
@@ -38,9 +46,9 @@ pub fn find(trips: &OdTable, options: &Options, roads: &Roads, notes: &mut Notes
     (zones, column)
 }
 
-pub fn place_trips(trips: OdTable, zones: &[Zone], column: ZoneColumn) -> Result<Demand> {
+pub fn place_trips(trips: OdTable, zones: Vec<Zone>, column: ZoneColumn, roads: &Roads) -> Result<Demand> {
     let fix = "correct the zone, or choose the other column of node.csv with --zones";
-    trips.into_trips(zones, |place, id| {
+    trips.into_trips(zones, roads, |place, id| {
         place.error(format!("no node has the {} `{id}`", heading(column)), fix)
     })
 }
@@ -65,12 +73,17 @@ fn likely_column(names: &BTreeSet<String>, roads: &Roads) -> ZoneColumn {
     }
 }
 
-/// Whether nearly all the names are found in both columns, and the choice makes a difference.
-fn fit_both_columns(names: &BTreeSet<String>, roads: &Roads) -> bool {
+/// What speaks for the other column, if the choice makes a difference. A few stray names can rule `zone_id` out, so
+/// any zone that is read as some other node is in doubt.
+fn doubt(names: &BTreeSet<String>, chosen: ZoneColumn, roads: &Roads) -> Option<&'static str> {
     let by_zone = nodes_by_zone(roads);
     let both =
         Vec::from_iter(names.iter().filter_map(|name| roads.node(name).zip(by_zone.get(name.as_str()))));
-    10 * both.len() >= 9 * names.len() && both.iter().any(|(node, nodes)| nodes[..] != [*node])
+    both.iter().find(|(node, nodes)| nodes[..] != [*node])?;
+    if 10 * both.len() >= 9 * names.len() {
+        return Some("node_id and zone_id both fit");
+    }
+    (chosen == ZoneColumn::NodeId).then_some("some of them fit zone_id too")
 }
 
 fn nodes_by_zone(roads: &Roads) -> HashMap<&str, Vec<usize>> {

@@ -5,10 +5,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use fast_paths::PathCalculator;
-use rstar::RTree;
-use rstar::primitives::{GeomWithData, Line};
 use tidewarp_model::Time;
 
+use super::nearest::Nearest;
 use super::plans::{Activity, Plan, PlannedLeg, Route};
 use crate::demand::{Demand, Journey, Leg, Period, Reason, Target, Trip};
 use crate::notes::{Kind, Notes};
@@ -29,7 +28,7 @@ pub struct Legs<'a> {
     /// Where the links that were left out end.
     left_out: HashMap<&'a str, Option<Point>>,
     /// These two are built when first needed.
-    map: Option<RTree<GeomWithData<Line<Point>, usize>>>,
+    map: Option<Nearest>,
     router: Option<(Router<'a>, PathCalculator)>,
 }
 
@@ -48,7 +47,9 @@ impl<'a> Legs<'a> {
         Self { demand, persons, other_modes, roads, notes, between, left_out, map: None, router: None }
     }
 
-    pub fn finish(self) -> Demand {
+    /// `crs` is the coordinate system that the plans state.
+    pub fn finish(self, crs: Option<String>) -> Result<Demand> {
+        self.map.map_or(Ok(()), |map| map.check([crs.as_deref(), self.roads.crs.as_deref()], self.notes))?;
         let modes = Vec::from_iter(self.other_modes.iter().map(|(mode, legs)| format!("{mode} ({legs})")));
         if !modes.is_empty() {
             self.notes.unused(format!(
@@ -56,7 +57,7 @@ impl<'a> Legs<'a> {
                 modes.join(", ")
             ));
         }
-        self.demand
+        Ok(self.demand)
     }
 
     /// Departures are fixed here, by playing the plan through on an empty network.
@@ -158,19 +159,12 @@ impl<'a> Legs<'a> {
             "ends of trips without a link for cars, put on the nearest",
             &activity.place,
         );
-        let roads = self.roads;
-        let map = self.map.get_or_insert_with(|| {
-            let lines = roads.links.iter().enumerate().filter_map(|(number, link)| {
-                let line = Line::new(roads.nodes[link.from].position?, roads.nodes[link.to].position?);
-                Some(GeomWithData::new(line, number))
-            });
-            RTree::bulk_load(lines.collect())
-        });
+        let map = self.map.get_or_insert_with(|| Nearest::new(self.roads));
         let position = activity.position.or_else(|| *self.left_out.get(named?)?);
-        let nearest = position.and_then(|position| map.nearest_neighbor(position));
+        let nearest = position.and_then(|position| map.link(position, &activity.place, self.notes));
         let nowhere =
             || activity.place.clone().error("cannot place this activity", "give it a link, or x and y");
-        Ok((nearest.ok_or_else(nowhere)?.data, true))
+        Ok((nearest.ok_or_else(nowhere)?, true))
     }
 
     /// `None` for a link that was left out.

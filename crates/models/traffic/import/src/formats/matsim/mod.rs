@@ -1,34 +1,28 @@
 //! MATSim: `network_v1` and `network_v2`, with `plans_v4`, `population_v5` or `population_v6`.
 
+mod config;
 mod legs;
+mod nearest;
 mod network;
 mod plans;
 mod xml;
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::io::{self, sink};
 use std::path::{Path, PathBuf};
 
-use super::Factors;
-use super::input::{Folder, Input, plain_name};
-use super::table::says_something;
+use super::input::{Folder, Input, is_same_file, plain_name};
+use super::{Factors, demand_tables};
 use crate::demand::Demand;
-use crate::notes::{Notes, file_name};
+use crate::notes::Notes;
+use crate::od_table::Zone;
 use crate::options::Options;
-use crate::problem::Result;
+use crate::problem::{Place, Result};
 use crate::roads::{Roads, id_order, standard_crs};
-use xml::{Tag, Xml};
+use config::Config;
+use xml::Xml;
 
-/// Parameters of a configuration that bear on traffic, and what they bring in.
-const UNUSED_PARAMETERS: [(&str, &str); 6] = [
-    ("tollLinksFile", "tolls"),
-    ("inputChangeEventsFile", "changes to links during the day"),
-    ("laneDefinitionsFile", "turning lanes"),
-    ("signalsystems", "signals"),
-    ("useTransit", "public transport"),
-    ("vehiclesFile", "the sizes and speeds of vehicles"),
-];
+const PLANS_ROOTS: [&str; 2] = ["population", "plans"];
 
 pub fn read(
     folder: &Folder,
@@ -37,41 +31,63 @@ pub fn read(
     factors: &mut Factors,
     notes: &mut Notes,
 ) -> Result<Demand> {
-    let mut configs = with_root(folder, &["config"]);
-    configs.sort_by_key(|path| plain_name(path) != "config.xml");
-    let config = match configs.first() {
-        Some(path) => read_config(path, notes)?,
-        None => HashMap::new(),
-    };
-    let mut choose = |choice: &Option<PathBuf>, roots, key: &str, wanted: &str, option: &str| {
-        let mut candidates = with_root(folder, roots);
-        if choice.is_none() && candidates.len() > 1 {
-            // The configuration's file comes first, and after it the one that holds the most.
-            let configured = config.get(key).map(|name| plain_name(name.as_ref()));
-            candidates
-                .sort_by_cached_key(|path| Reverse((Some(plain_name(path)) == configured, text_bytes(path))));
-        }
-        folder.choose(choice.as_deref(), candidates, wanted, option, notes)
-    };
-    let network = choose(&options.network, &["network"], "inputNetworkFile", "a <network>", "--network")?;
-    let plans = options
-        .gravity
-        .is_none()
-        .then(|| choose(&options.demand, &["population", "plans"], "inputPlansFile", "<plans>", "--plans"));
+    let mut paths = with_root(folder, &["config"]);
+    paths.sort_by_key(|path| plain_name(path) != "config.xml");
+    let mut configs = paths.iter().map(|path| Config::read(path)).collect::<Result<Vec<_>>>()?;
+    let populations = with_root(folder, &PLANS_ROOTS);
+    let plans = (!takes_tables(folder, options)).then(|| {
+        let named = configs.first().and_then(|config| config.get("plans", "inputPlansFile"));
+        let candidates = likeliest_first(populations.clone(), named, &options.demand);
+        folder.choose(options.demand.as_deref(), candidates, "<plans>", "--plans", notes)
+    });
     let plans = plans.transpose()?;
+    configs.sort_by_cached_key(|config| Reverse(plans.as_ref().map(|plans| config.fit(plans))));
+    configs.iter().take(1).for_each(|config| config.note_unused(notes));
+    let configured = |module, name| configs.first()?.get(module, name);
 
+    let networks = with_root(folder, &["network"]);
+    let networks = likeliest_first(networks, configured("network", "inputNetworkFile"), &options.network);
+    let network = folder.choose(options.network.as_deref(), networks, "a <network>", "--network", notes)?;
     network::read(&network, options, roads, notes)?;
     roads.sort();
-    roads.crs = roads.crs.take().or_else(|| standard_crs(config.get("coordinateSystem")?));
-    let Some(plans) = plans else { return Ok(Demand::default()) };
+    let system_of =
+        |module| standard_crs(configured(module, "inputCRS").or(configured("global", "coordinateSystem"))?);
+    roads.crs = roads.crs.take().or_else(|| system_of("network"));
+
+    let Some(plans) = plans else { return trips_of_tables(folder, options, roads, notes) };
     if options.sample.is_none() {
-        *factors = sample(&config, &plans, notes);
+        let are_alone = populations.iter().all(|other| is_same_file(other, &plans));
+        *factors = config::sample(&configs, &plans, are_alone, notes)?;
     }
     let mut legs = legs::Legs::new(roads, notes);
-    plans::read(&plans, |plan| legs.add(plan))?;
-    let mut demand = legs.finish();
+    let crs = plans::read(&plans, |plan| legs.add(plan))?;
+    let mut demand = legs.finish(crs.or_else(|| standard_crs(configured("plans", "inputCRS")?)))?;
     demand.trips.sort_by_key(|trip| trip.leg.map(|leg| id_order(&demand.legs[leg].person)));
     Ok(demand)
+}
+
+/// Whether the demand is origin-destination tables, given or made up, in place of plans.
+pub fn takes_tables(folder: &Folder, options: &Options) -> bool {
+    let is_xml = |path: &Path| plain_name(path).ends_with(".xml") || Xml::root(&folder.find(path)).is_some();
+    demand_tables::are_chosen(folder, options) && !options.demand.as_deref().is_some_and(is_xml)
+}
+
+/// A network has no zones, so the tables name its nodes.
+fn trips_of_tables(folder: &Folder, options: &Options, roads: &Roads, notes: &mut Notes) -> Result<Demand> {
+    let tables = demand_tables::choose(folder, Vec::new(), "table of trips", options, notes)?;
+    let unknown = |place: Place, id: &str| {
+        place.error(format!("there is no node `{id}`"), "on a MATSim network, name each zone by its node")
+    };
+    demand_tables::read(&tables, options, notes)?.into_trips(Zone::for_each_node(roads), roads, unknown)
+}
+
+/// The file that the configuration names comes first, and after it the one that holds the most.
+fn likeliest_first(mut files: Vec<PathBuf>, named: Option<&str>, choice: &Option<PathBuf>) -> Vec<PathBuf> {
+    if choice.is_none() && files.len() > 1 {
+        let named = named.map(|name| plain_name(name.as_ref()));
+        files.sort_by_cached_key(|path| Reverse((Some(plain_name(path)) == named, text_bytes(path))));
+    }
+    files
 }
 
 /// File names vary too much to go by, so files are told apart by their outermost element.
@@ -83,52 +99,4 @@ fn with_root(folder: &Folder, roots: &[&str]) -> Vec<PathBuf> {
 
 fn text_bytes(path: &Path) -> Option<u64> {
     io::copy(&mut Input::open(path).ok()?, &mut sink()).ok()
-}
-
-/// The first value of each parameter, whatever its module.
-fn read_config(path: &Path, notes: &mut Notes) -> Result<HashMap<String, String>> {
-    let (mut xml, mut parameters) = (Xml::open(path)?, HashMap::new());
-    while let Some(tag) = xml.next_tag()? {
-        if let (Tag::Open(_), Some(name), Some(value)) = (tag, xml.get("name"), xml.get("value")) {
-            parameters.entry(name.into()).or_insert_with(|| value.into());
-        }
-    }
-    notes.mark_read(path);
-    let is_set = |key: &str| parameters.get(key).is_some_and(|value: &String| says_something(value));
-    let unused =
-        Vec::from_iter(UNUSED_PARAMETERS.into_iter().filter(|(key, _)| is_set(key)).map(|(_, what)| what));
-    if !unused.is_empty() {
-        notes.unused(format!("in {}: {}", file_name(path), unused.join(", ")));
-    }
-    Ok(parameters)
-}
-
-/// The factors of the configuration, or else those for the customary `10pct` in the name of the plans.
-fn sample(config: &HashMap<String, String>, plans: &Path, notes: &mut Notes) -> Factors {
-    let factor = |name: &str| config.get(name)?.parse().ok().filter(|factor| Factors::RANGE.contains(factor));
-    if let Some(flow) = factor("flowCapacityFactor") {
-        notes.remark(format!("by the configuration, the plans are a sample of {flow} (--sample)"));
-        let storage = factor("storageCapacityFactor").unwrap_or(1.0);
-        if flow >= 1.0 {
-            return Factors { flow, storage };
-        }
-        if storage != flow {
-            notes.remark(format!(
-                "storage is scaled like flow, and not by {storage} (network.storage_factor)"
-            ));
-        }
-        return Factors::for_sample(flow);
-    }
-    let share = share_in(&plain_name(plans));
-    notes.guess(match share {
-        Some(share) => format!("by their file's name, the plans are a sample of {share} (--sample)"),
-        None => "the plans are taken for the whole population, since nothing says that they are a sample (--sample)".into(),
-    });
-    Factors::for_sample(share.unwrap_or(1.0))
-}
-
-fn share_in(name: &str) -> Option<f64> {
-    let digits = name.split_once("pct")?.0.rsplit(|c: char| !c.is_ascii_digit() && c != '.').next()?;
-    Some(digits.trim_start_matches('.').parse::<f64>().ok()? / 100.0)
-        .filter(|share| Factors::RANGE.contains(share))
 }

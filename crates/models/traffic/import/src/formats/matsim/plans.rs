@@ -4,9 +4,10 @@ use std::path::Path;
 
 use tidewarp_model::Time;
 
+use super::PLANS_ROOTS;
 use super::xml::{Tag, Xml};
 use crate::problem::{Located, Place, Result};
-use crate::roads::Point;
+use crate::roads::{Point, standard_crs};
 
 #[derive(Default)]
 pub struct Plan {
@@ -48,15 +49,23 @@ impl Located for PlannedLeg {
     }
 }
 
-/// Hands over each person's selected plan, or the first if none is selected.
-pub fn read(path: &Path, mut take: impl FnMut(Plan) -> Result<()>) -> Result<()> {
+/// Hands over each person's selected plan, or the first if none is selected. Gives the coordinate system that the file
+/// states.
+pub fn read(path: &Path, mut take: impl FnMut(Plan) -> Result<()>) -> Result<Option<String>> {
     let mut xml = Xml::open(path)?;
+    let routes_list_nodes = match xml.next_tag()? {
+        Some(Tag::Open(root)) if PLANS_ROOTS.contains(&root.as_str()) => root == "plans",
+        _ => {
+            return Err(
+                xml.error("this file holds no plans", "give one that begins with <population> or <plans>")
+            );
+        }
+    };
     let (mut person, mut plan, mut chosen) = (String::new(), Plan::default(), None::<Plan>);
-    let mut routes_list_nodes = false;
+    let mut crs = None;
     while let Some(tag) = xml.next_tag()? {
         match tag {
             Tag::Open(name) => match name.as_str() {
-                "plans" => routes_list_nodes = true,
                 "person" => person = xml.required("id")?.into(),
                 "plan" => {
                     let selected = matches!(xml.get("selected"), Some("yes" | "true"));
@@ -67,6 +76,9 @@ pub fn read(path: &Path, mut take: impl FnMut(Plan) -> Result<()>) -> Result<()>
                 _ => {}
             },
             Tag::Close(name) => match name.as_str() {
+                "attribute" if xml.get("name") == Some("coordinateReferenceSystem") => {
+                    crs = standard_crs(xml.text())
+                }
                 "route" => plan.add_route(&xml, routes_list_nodes)?,
                 "plan" if plan.legs.len() >= plan.activities.len().max(1) => {
                     return Err(xml.error("this plan ends with a leg", "add the activity that it leads to"));
@@ -79,7 +91,7 @@ pub fn read(path: &Path, mut take: impl FnMut(Plan) -> Result<()>) -> Result<()>
             },
         }
     }
-    Ok(())
+    Ok(crs)
 }
 
 impl Plan {

@@ -17,6 +17,8 @@ pub struct Extract {
     /// A way that crosses the extract's edge may have nodes that are not here.
     pub nodes: HashMap<i64, WayNode>,
     pub turn_bans: usize,
+    /// The roads that are closed to cars.
+    pub barred_ways: usize,
 }
 
 pub struct Way {
@@ -36,7 +38,7 @@ pub struct WayNode {
 impl Extract {
     /// Goes through the file twice, since few of its nodes are on roads.
     pub fn read(path: &Path) -> osmpbf::Result<Self> {
-        let turn_bans = AtomicUsize::new(0);
+        let [turn_bans, barred_ways] = [0; 2].map(AtomicUsize::new);
         let mut ways = gather(path, |element| {
             if let Element::Relation(relation) = &element
                 && relation.tags().any(|(key, value)| key == "type" && value.starts_with("restriction"))
@@ -46,6 +48,10 @@ impl Extract {
             let Element::Way(way) = element else { return None };
             way.tags().find(|&(key, _)| key == "highway")?;
             let road = Road::of(&way.tags().collect())?;
+            if road.directions == [None; 2] {
+                barred_ways.fetch_add(1, Ordering::Relaxed);
+                return None;
+            }
             Some(Way { road, id: way.id(), nodes: way.refs().collect(), unused: unused::of_tags(way.tags()) })
         })?;
         ways.sort_by_key(|way| way.id);
@@ -63,7 +69,12 @@ impl Extract {
             Element::DenseNode(at) => node(at.id(), [at.nano_lon(), at.nano_lat()], &mut at.tags()),
             Element::Way(_) | Element::Relation(_) => None,
         })?;
-        Ok(Self { ways, nodes: nodes.into_iter().collect(), turn_bans: turn_bans.into_inner() })
+        Ok(Self {
+            ways,
+            nodes: nodes.into_iter().collect(),
+            turn_bans: turn_bans.into_inner(),
+            barred_ways: barred_ways.into_inner(),
+        })
     }
 }
 

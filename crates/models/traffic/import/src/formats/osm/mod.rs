@@ -1,5 +1,6 @@
 //! OpenStreetMap extracts, in the PBF format.
 
+mod access;
 mod extract;
 mod signals;
 mod streets;
@@ -43,6 +44,9 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let of_ways = extract.ways.iter().flat_map(|way| &way.unused);
     let tagged = of_ways.chain(extract.nodes.values().flat_map(|node| &node.unused)).copied();
     unused::note(tagged.chain(std::iter::repeat_n("turn bans", extract.turn_bans)), notes);
+    if extract.barred_ways > 0 {
+        notes.remark(format!("roads left out because cars may not use them: {}", extract.barred_ways));
+    }
     notes.remark("the map is © OpenStreetMap contributors, under the Open Database License");
     zones::place_trips(demand_tables::read(&tables, options, notes)?, folder, roads, notes)
 }

@@ -19,25 +19,22 @@ const CYCLE_S: u8 = 60;
 const GREEN_S: u8 = CYCLE_S / 2 - 3;
 /// How far before its junction a stop line may be, and how far apart the nodes of one junction.
 const REACH_M: f64 = 30.0;
+/// Approaches at a smaller angle are carriageways of one road.
+const LEAST_SLANT_DEGREES: f64 = 10.0;
 
 /// The signal at the end of each stretch.
 pub fn plan(stretches: &[Stretch], extract: &Extract, notes: &mut Notes) -> Vec<Option<Signal>> {
     let mut signals = vec![None; stretches.len()];
     let mut junctions = 0;
     for approaches in approaches_by_junction(stretches, extract) {
-        let first = &stretches[approaches[0]];
-        let crosses = |&approach: &usize| {
-            let ([x, y], [east, north]) = (heading(first), heading(&stretches[approach]));
-            (x * north - y * east).abs() > (x * east + y * north).abs()
-        };
+        let headings = Vec::from_iter(approaches.iter().map(|&approach| heading(&stretches[approach])));
         // Where no roads cross, the signals are for people on foot.
-        if approaches.iter().any(crosses) {
-            junctions += 1;
-            let offset_s = (mix(first.ends()[1] as u64) % u64::from(CYCLE_S / 2)) as u8;
-            for approach in &approaches {
-                let offset_s = offset_s + if crosses(approach) { CYCLE_S / 2 } else { 0 };
-                signals[*approach] = Some(Signal { cycle_s: CYCLE_S, offset_s, green_s: GREEN_S });
-            }
+        let Some(crossing) = second_phase(&headings) else { continue };
+        junctions += 1;
+        let offset_s = (mix(stretches[approaches[0]].ends()[1] as u64) % u64::from(CYCLE_S / 2)) as u8;
+        for (approach, crosses) in approaches.into_iter().zip(crossing) {
+            let offset_s = offset_s + if crosses { CYCLE_S / 2 } else { 0 };
+            signals[approach] = Some(Signal { cycle_s: CYCLE_S, offset_s, green_s: GREEN_S });
         }
     }
     if junctions > 0 {
@@ -46,6 +43,24 @@ pub fn plan(stretches: &[Stretch], extract: &Extract, notes: &mut Notes) -> Vec<
         ));
     }
     signals
+}
+
+/// For each approach, whether it is in the other phase than the first. `None` if they all lie along one road.
+fn second_phase(headings: &[Point]) -> Option<Vec<bool>> {
+    // From 0 for the same heading to 180 for the opposite.
+    let degrees = |[x, y]: Point, [east, north]: Point| {
+        libm::atan2((x * north - y * east).abs(), x * east + y * north).to_degrees()
+    };
+    let slant = |one, other| 90.0 - (90.0 - degrees(one, other)).abs();
+    let square = Vec::from_iter(headings.iter().map(|&heading| slant(headings[0], heading) > 45.0));
+    if square.contains(&true) {
+        return Some(square);
+    }
+    // One road may bend, but two approaches that converge are of two roads.
+    let mut pairs = headings.iter().flat_map(|&one| headings.iter().map(move |&other| (one, other)));
+    let (one, other) =
+        pairs.find(|&(one, other)| (LEAST_SLANT_DEGREES..90.0).contains(&degrees(one, other)))?;
+    Some(headings.iter().map(|&heading| slant(heading, other) < slant(heading, one)).collect())
 }
 
 /// For each junction with signals, the stretches that enter it from outside.
@@ -67,8 +82,9 @@ fn approaches_by_junction(stretches: &[Stretch], extract: &Extract) -> impl Iter
             after_m <= REACH_M && (after_m <= before_m || is_split || stretch.is_one_way())
         })
     };
-    let signalled: HashSet<i64> =
+    let mut signalled: HashSet<i64> =
         stretches.iter().filter(|stretch| has_stop_line(stretch)).map(|stretch| stretch.ends()[1]).collect();
+    signalled.extend(beyond_stop_lines(stretches, &entering, extract));
 
     // A node goes by the first stretch that enters it.
     let number = |node: i64| entering[&node][0];
@@ -89,6 +105,45 @@ fn approaches_by_junction(stretches: &[Stretch], extract: &Extract) -> impl Iter
         }
     }
     approaches.into_values()
+}
+
+/// Ways are often split where a turning lane begins. These are the nodes from a stop line to its junction, where such
+/// a split lies between the two.
+fn beyond_stop_lines(
+    stretches: &[Stretch],
+    entering: &HashMap<i64, Vec<usize>>,
+    extract: &Extract,
+) -> Vec<i64> {
+    let mut neighbours = HashMap::<i64, HashSet<i64>>::new();
+    for Stretch { nodes, .. } in stretches {
+        neighbours.entry(nodes[0]).or_default().insert(nodes[1]);
+        neighbours.entry(nodes[nodes.len() - 1]).or_default().insert(nodes[nodes.len() - 2]);
+    }
+    let is_split = |node: i64| neighbours[&node].len() == 2;
+    let before = |later: &[i64]| {
+        let mut earlier = entering[&later[0]].iter().map(|&number| &stretches[number]);
+        earlier.find(|earlier| is_split(later[0]) && earlier.nodes[earlier.nodes.len() - 2] != later[1])
+    };
+    let from_stop_line = |last: &Stretch| {
+        // The road from the junction before, backwards. It cannot be a ring, since it ends at a junction.
+        let road = Vec::from_iter(std::iter::successors(Some(last), |later| before(&later.nodes)));
+        let (length_m, mut after_m) = (road.iter().map(|stretch| stretch.length_m).sum::<f64>(), 0.0);
+        for (count, stretch) in road.iter().enumerate() {
+            if let Some(at) =
+                (1..stretch.nodes.len()).rfind(|&at| extract.nodes[&stretch.nodes[at]].has_signals)
+            {
+                after_m += distance_along(&stretch.shape[at..], true);
+                let is_ours =
+                    count > 0 && after_m <= REACH_M && (2.0 * after_m <= length_m || stretch.is_one_way());
+                return is_ours
+                    .then(|| Vec::from_iter(road[..=count].iter().map(|stretch| stretch.ends()[1])));
+            }
+            after_m += stretch.length_m;
+        }
+        None
+    };
+    let last = stretches.iter().filter(|stretch| stretch.length_m <= REACH_M && !is_split(stretch.ends()[1]));
+    last.filter_map(from_stop_line).flatten().collect()
 }
 
 /// Metres east and north along a stretch's last straight piece.

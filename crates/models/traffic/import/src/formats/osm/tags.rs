@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use super::access::{self, ONE_WAY_KEYS, SIDES};
+
 const KPH_PER_MPH: f64 = 1.609_344;
 const WALKING_KPH: f64 = 7.0;
 /// What a lane passes in an hour of green light, whatever its class.
@@ -42,35 +44,38 @@ pub struct Direction {
 }
 
 impl Road {
-    /// `None` for paths, car parks, private roads and the like.
+    /// `None` for paths, car parks and the like.
     pub fn of(tags: &HashMap<&str, &str>) -> Option<Self> {
         let tag = |key: &str| tags.get(key).copied();
         let &(class, usual_kph, usual_lanes, lane_capacity) =
             CLASSES.iter().find(|(class, ..)| Some(*class) == tag("highway"))?;
-        // The most specific of these decides.
-        let access = ["motorcar", "motor_vehicle", "vehicle", "access"].into_iter().find_map(tag);
-        let is_barred = matches!(
-            access,
-            Some("no" | "private" | "agricultural" | "forestry" | "emergency" | "psv" | "bus")
-        );
-        if is_barred || tag("area") == Some("yes") {
+        if tag("area") == Some("yes") {
             return None;
         }
-        let is_open = match tag("oneway") {
-            Some("yes" | "true" | "1") => [true, false],
-            Some("-1" | "reverse") => [false, true],
-            Some("no" | "false" | "0" | "alternating") => [true, true],
-            // It changes with the time of day.
-            Some("reversible") => return None,
-            _ => [true, !(class == "motorway" || matches!(tag("junction"), Some("roundabout" | "circular")))],
-        };
+        let is_one_way = class == "motorway" || matches!(tag("junction"), Some("roundabout" | "circular"));
+        let stated = ONE_WAY_KEYS.into_iter().find_map(|key| access::directions(tag(key)?));
+        let (runs, admits) = (stated.unwrap_or([true, !is_one_way]), access::admits_cars(tags));
 
         let count =
             |key: &str| first_value(tag(key)?).parse().ok().filter(|lanes| (1.0..=12.0).contains(lanes));
         let own_lanes: [Option<f64>; 2] = ["lanes:forward", "lanes:backward"].map(count);
+        // `lanes` counts those in which buses run against a one-way street.
+        let contraflow = |side: usize| {
+            let has_buses = ["oneway:bus", "oneway:psv"].into_iter().any(|key| tag(key) == Some("no"))
+                || ["busway", "busway:left", "busway:right"]
+                    .into_iter()
+                    .any(|key| tag(key) == Some("opposite_lane"));
+            let stated =
+                ["bus", "psv"].into_iter().find_map(|mode| count(&format!("lanes:{mode}:{}", SIDES[side])));
+            stated.unwrap_or(f64::from(has_buses))
+        };
         let shared_out = |side: usize| {
             let total = count("lanes")? - count("lanes:both_ways").unwrap_or(0.0);
-            let others = if is_open[1 - side] { own_lanes[1 - side].unwrap_or(total / 2.0) } else { 0.0 };
+            let others = own_lanes[1 - side].unwrap_or(if runs[1 - side] {
+                total / 2.0
+            } else {
+                contraflow(1 - side)
+            });
             Some((total - others).max(1.0))
         };
         let lanes = [0, 1].map(|side| own_lanes[side].or_else(|| shared_out(side)));
@@ -83,7 +88,7 @@ impl Road {
         Some(Self {
             street: tag("name").or(tag("ref")).unwrap_or_default().into(),
             lane_capacity,
-            directions: [0, 1].map(|side| is_open[side].then(|| direction(side))),
+            directions: [0, 1].map(|side| (runs[side] && admits[side]).then(|| direction(side))),
             states_speed: speeds.iter().any(Option::is_some),
             states_lanes: lanes.iter().any(Option::is_some),
         })
@@ -114,6 +119,7 @@ mod tests {
     fn read(tags: &str) -> Option<[Option<(f64, f64)>; 2]> {
         let road = Road::of(&tags.split(',').filter_map(|tag| tag.split_once('=')).collect())?;
         Some(road.directions.map(|direction| direction.map(|Direction { lanes, kph }| (lanes, kph.round()))))
+            .filter(|directions| *directions != [None; 2])
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::access::{self, Access, MODES, ONE_WAY_KEYS, SIDES};
 use crate::notes::Notes;
 
 /// What each tag of a road or of one of its nodes stands for, if it bears on traffic and is not used.
@@ -14,11 +15,16 @@ pub fn of_tags<'a>(tags: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<&'stat
         ("highway", "stop" | "give_way") => Some("stop and give-way signs"),
         ("railway", "level_crossing") => Some("level crossings"),
         ("traffic_calming", _) => Some("traffic calming"),
-        (
-            "access" | "vehicle" | "motor_vehicle" | "motorcar",
-            "destination" | "delivery" | "customers" | "permit",
-        ) => Some("roads that are closed to through traffic"),
-        ("oneway", "alternating") => Some("roads on which the directions take turns"),
+        _ if is_rule_of_access(key) => match Access::of(value) {
+            Access::Open | Access::Barred => None,
+            Access::Local | Access::Deliveries => Some("roads that are closed to through traffic"),
+            Access::Unknown => Some("rules of access that are not understood"),
+        },
+        _ if ONE_WAY_KEYS.contains(&key) => match value {
+            "alternating" => Some("roads on which the directions take turns"),
+            "reversible" => Some("the hours of reversible roads, which are opened both ways"),
+            _ => access::directions(value).is_none().then_some("rules of direction that are not understood"),
+        },
         _ if key.ends_with(":conditional") => Some("rules for certain times"),
         _ if key.starts_with("turn:lanes") => Some("turning lanes"),
         _ if ["hov", "lanes:bus", "lanes:psv", "bus:lanes", "psv:lanes", "busway"]
@@ -33,6 +39,11 @@ pub fn of_tags<'a>(tags: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<&'stat
     meanings.sort_unstable();
     meanings.dedup();
     meanings
+}
+
+fn is_rule_of_access(key: &str) -> bool {
+    let (mode, side) = key.split_once(':').unwrap_or((key, SIDES[0]));
+    MODES.contains(&mode) && SIDES.contains(&side)
 }
 
 /// Each meaning comes once for every way, node or relation that has it.

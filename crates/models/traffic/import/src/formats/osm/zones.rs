@@ -31,7 +31,7 @@ pub fn place_trips(trips: OdTable, folder: &Folder, roads: &Roads, notes: &mut N
         None => Zone::for_each_node(roads),
     };
     let fix = "give its zone_id, longitude and latitude in a zone.csv beside the extract";
-    trips.into_trips(&zones, |place: Place, id| {
+    trips.into_trips(zones, roads, |place: Place, id| {
         place.error(format!("zone `{id}` has no place on the map"), fix)
     })
 }

@@ -41,10 +41,10 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     net.add_nodes(&positions, options.centroids, roads, notes)?;
     let units = units::settle(&mut net, &Place::whole(&net_path), options, roads, notes)?;
     let capacity_per = net.capacity_per(options, &Place::whole(&net_path), notes)?;
-    net.add_links(units, capacity_per, roads, notes)?;
+    net.add_links(units, capacity_per, options.capacity_scale.unwrap_or(1.0), roads, notes)?;
     let unknown =
         |place: Place, id: &str| place.error(format!("zone {id} is not in the network"), "correct the zone");
-    demand_tables::read(&tables, options, notes)?.into_trips(&Zone::for_each_node(roads), unknown)
+    demand_tables::read(&tables, options, notes)?.into_trips(Zone::for_each_node(roads), roads, unknown)
 }
 
 pub fn read_trips(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {

@@ -66,7 +66,8 @@ impl NetRow {
         })
     }
 
-    fn capacity_and_lanes(&self, per: CapacityPer, notes: &mut Notes) -> (f64, f64) {
+    /// The capacity stays in the file's unit, of which `scale` makes vehicles an hour.
+    fn capacity_and_lanes(&self, per: CapacityPer, scale: f64, notes: &mut Notes) -> (f64, f64) {
         match (self.lanes, per) {
             // A capacity of 1 only marks that the real one is folded into B.
             (Some(lanes), CapacityPer::Lane) if self.capacity != 1.0 => (self.capacity * lanes, lanes),
@@ -85,7 +86,7 @@ impl NetRow {
                     "links without a count of lanes, given one for each 1800 vehicles an hour",
                     self,
                 );
-                (self.capacity, (self.capacity / LANE_CAPACITY).round().max(1.0))
+                (self.capacity, (self.capacity * scale / LANE_CAPACITY).round().max(1.0))
             }
         }
     }
@@ -207,13 +208,14 @@ impl Net {
         &self,
         (length, seconds): (LengthUnit, f64),
         capacity_per: CapacityPer,
+        capacity_scale: f64,
         roads: &mut Roads,
         notes: &mut Notes,
     ) -> Result<()> {
         for parallel in self.rows.chunk_by(|a, b| a.ends == b.ends) {
             for (row, count) in parallel.iter().zip(1..) {
                 let ([tail, head], [from, to]) = (row.ends, row.nodes(roads));
-                let (capacity, lanes) = row.capacity_and_lanes(capacity_per, notes);
+                let (capacity, lanes) = row.capacity_and_lanes(capacity_per, capacity_scale, notes);
                 let link = Link {
                     street: String::new(),
                     signal: None,

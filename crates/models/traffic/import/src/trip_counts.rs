@@ -1,0 +1,46 @@
+//! How many of the imported trips a scenario's `start` and `end` take in.
+
+use tidewarp_model::Scenario;
+use tidewarp_traffic::{Network, Settings};
+
+use crate::network::{Imported, open};
+
+/// By the time at which they leave.
+#[derive(Default)]
+pub struct TripCounts {
+    before: u64,
+    pub within: u64,
+    after: u64,
+}
+
+impl TripCounts {
+    /// `None` unless it is a sound scenario of an imported network.
+    pub fn of(scenario: &Scenario) -> Option<Self> {
+        let root =
+            scenario.root().ok().filter(|_| scenario.model == "traffic" && Imported::accepts(scenario))?;
+        let (file, Settings { seed, start, end, .. }) = (open(&root).ok()?, Settings::read(&root).ok()?);
+        let mut counts = Self::default();
+        for departure in (0..file.intersections()).flat_map(|origin| file.departures(origin, seed)) {
+            *match departure.time {
+                time if time < start => &mut counts.before,
+                time if time < end => &mut counts.within,
+                _ => &mut counts.after,
+            } += 1;
+        }
+        Some(counts)
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        let all = self.before + self.within + self.after;
+        let sides = [
+            (self.before, "before `start`", "The roads start empty, without their queues."),
+            (self.after, "at or after `end`", "Set a later `end` to have them."),
+        ];
+        let warning = |(trips, when, advice)| {
+            format!(
+                "{trips} of the {all} imported trips leave {when}, and are not in these results. {advice}"
+            )
+        };
+        sides.into_iter().filter(|(trips, ..)| *trips > 0).map(warning).collect()
+    }
+}

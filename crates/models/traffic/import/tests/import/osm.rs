@@ -1,0 +1,104 @@
+//! Hand-made extracts. `python/tests` imports a real one.
+
+use crate::pbf::{Node, Way, extract};
+use crate::rig::{Files, Import};
+
+const MAIN_ROAD: &str = "highway=primary";
+
+fn map(nodes: &[Node], ways: &[Way], trip: &str) -> Files {
+    Files::new("osm")
+        .with("map.osm.pbf", extract(nodes, ways))
+        .with("demand.csv", format!("origin,destination,trips\n{trip},1\n"))
+}
+
+/// Way 10 is one side of a block, and has these tags.
+pub fn block(tags: &str) -> Files {
+    let nodes =
+        [(1, [0.0, 0.0], ""), (2, [1000.0, 0.0], ""), (3, [1000.0, 2000.0], ""), (4, [0.0, 2000.0], "")];
+    map(&nodes, &[(10, vec![1, 2], &format!("{MAIN_ROAD},{tags}")), (11, vec![2, 3, 4, 1], MAIN_ROAD)], "1,2")
+}
+
+/// The lanes along way 10 and against it.
+fn lanes(import: &Import) -> [f64; 2] {
+    let links = import.text("links.csv");
+    [",10-1,", ",10-1r,"].map(|id| {
+        let row = links.lines().find(|row| row.contains(id));
+        row.map_or(0.0, |row| row.split(',').nth(7).unwrap().parse().unwrap())
+    })
+}
+
+#[test]
+fn cars_keep_off_the_ways_and_directions_that_are_barred_to_them() {
+    for (tags, expected) in [
+        ("motor_vehicle=agricultural;forestry", [0.0, 0.0]),
+        ("access=private; delivery", [0.0, 0.0]),
+        ("access=military", [0.0, 0.0]),
+        ("access=agricultural;destination", [1.0, 1.0]),
+        ("oneway:motor_vehicle=yes", [1.0, 0.0]),
+        ("oneway=yes,oneway:motorcar=no", [1.0, 1.0]),
+        ("lanes=4,vehicle:backward=no", [2.0, 0.0]),
+        ("access=no,motorcar:backward=yes", [0.0, 1.0]),
+    ] {
+        let import = block(tags).import(&[]);
+        assert_eq!(lanes(&import), expected, "{tags}");
+        assert_eq!(import.has_note("cars may not use them: 1"), expected == [0.0; 2], "{tags}");
+    }
+    assert!(block("access=sometimes").import(&[]).has_note("not used: in the map: rules of access"));
+}
+
+#[test]
+fn a_reversible_road_is_kept_and_its_hours_are_listed_as_not_used() {
+    let import = block("oneway=reversible").import(&[]);
+    assert!(
+        import.routes() == ["10-1"] && import.has_note("not used: in the map: the hours of reversible roads")
+    );
+}
+
+#[test]
+fn a_lane_that_runs_against_a_one_way_street_is_not_for_cars() {
+    for (tags, expected) in [
+        ("lanes:backward=1", 2.0),
+        ("oneway:bus=no", 2.0),
+        ("lanes:psv:backward=2", 1.0),
+        ("oneway:bicycle=no", 3.0),
+    ] {
+        assert_eq!(
+            lanes(&block(&format!("oneway=yes,lanes=3,{tags}")).import(&[])),
+            [expected, 0.0],
+            "{tags}"
+        );
+    }
+}
+
+/// The approaches with a signal, where arms leave node 1 at these angles. Each has a stop line 20 m out, and is split
+/// into another way at each of these distances.
+fn signals(degrees: &[f64], splits_m: &[f64]) -> usize {
+    let (mut nodes, mut ways) = (vec![(1, [0.0; 2], "")], Vec::new());
+    for (angle, arm) in degrees.iter().map(|degrees| degrees.to_radians()).zip((10..).step_by(10)) {
+        let place = |metres: f64| [metres * angle.cos(), metres * angle.sin()];
+        nodes.extend([(arm, place(800.0), ""), (arm + 1, place(20.0), "highway=traffic_signals")]);
+        let mut way = vec![arm, arm + 1];
+        for (&metres, id) in splits_m.iter().zip(arm + 2..) {
+            nodes.push((id, place(metres), ""));
+            way.push(id);
+            ways.push((id as u64, std::mem::replace(&mut way, vec![id]), MAIN_ROAD));
+        }
+        ways.push((arm as u64, [way, vec![1]].concat(), MAIN_ROAD));
+    }
+    map(&nodes, &ways, "10,20").import(&[]).text("links.csv").matches(",true\n").count()
+}
+
+#[test]
+fn signals_are_kept_at_slanted_crossings_and_on_split_ways() {
+    for splits_m in [&[][..], &[10.0], &[15.0, 5.0]] {
+        for degrees in [90.0, 40.0, 15.0] {
+            assert_eq!(
+                signals(&[0.0, degrees, 180.0, 180.0 + degrees], splits_m),
+                4,
+                "{degrees} {splits_m:?}"
+            );
+        }
+        assert_eq!(signals(&[0.0, 30.0, 180.0], splits_m), 3);
+        assert_eq!(signals(&[0.0, 150.0], splits_m), 0, "a bend is no crossing");
+    }
+}

@@ -1,0 +1,67 @@
+//! Which nodes a table's zones stand for, and when its trips leave.
+
+use crate::rig::{Files, Import, at};
+
+/// Thirty nodes in a row. Zones 1, 2 and 3 are at the nodes 10, 20 and 30.
+fn street() -> Files {
+    let zone = |node: u32| if node.is_multiple_of(10) { (node / 10).to_string() } else { String::new() };
+    let nodes = String::from_iter((1..=30).map(|node| format!("{node},{},0,{}\n", 500 * node, zone(node))));
+    let links = String::from_iter((1..30).map(|node| format!("{node},{node},{},0.5,50,false\n", node + 1)));
+    Files::new("gmns")
+        .with("node.csv", format!("node_id,x_coord,y_coord,zone_id\n{nodes}"))
+        .with("link.csv", format!("link_id,from_node_id,to_node_id,length,free_speed,directed\n{links}"))
+}
+
+fn by_zones(rows: &str) -> String {
+    format!("o_zone_id,d_zone_id,volume\n{rows}\n")
+}
+
+fn ends(import: &Import) -> Vec<String> {
+    let mut ends =
+        Vec::from_iter(import.run("").iter().map(|trip| format!("{}-{}", trip.origin, trip.destination)));
+    ends.sort();
+    ends
+}
+
+#[test]
+fn a_stray_zone_does_not_move_the_others_in_silence() {
+    assert_eq!(ends(&street().with("demand.csv", by_zones("1,3,1\n4,4,0")).import(&[])), ["10-30"]);
+    let import = street().with("demand.csv", by_zones("1,3,1\n4,1,1")).import(&[]);
+    assert!(import.has_note("guess: the zones of the demand table are matched to node_id"));
+}
+
+#[test]
+fn each_column_names_what_its_heading_says() {
+    let files = street()
+        .with("cars.csv", by_zones("1,3,1"))
+        .with("through.csv", "o_node_id,d_node_id,volume\n1,29,1\n")
+        .with("inward.csv", "o_node_id,d_zone_id,volume\n3,2,1\n")
+        .with(
+            "demand.toml",
+            ["cars", "through", "inward"].map(|name| format!("[[table]]\nfile = '{name}.csv'\n")).concat(),
+        );
+    assert_eq!(ends(&files.import(&[])), ["1-29", "10-30", "3-20"]);
+}
+
+#[test]
+fn a_table_leaves_in_its_own_period_even_across_midnight() {
+    let with_night = |times: &str| {
+        let periods = format!(
+            "demand_periods:\n- {{period: AM, time_period: 0600_0900}}\n- {{period: NT, time_period: {times}}}\n"
+        );
+        let settings = periods + "demand_files:\n- {file_name: nt.csv, period: NT, agent_type: auto}\n";
+        street().with("nt.csv", by_zones("3,1,11")).with("settings.yml", settings)
+    };
+    for times in ["1900_0600", "1900_600", "19:00-06:00"] {
+        let trips = with_night(times).import(&[]).run("");
+        assert!(
+            (at("19:00")..at("20:00")).contains(&trips[0].depart) && trips[10].depart >= at("29:00"),
+            "{times}"
+        );
+    }
+    let error = with_night("late").try_import(&[]).err().unwrap();
+    assert!(error.place.path.ends_with("settings.yml") && error.problem.contains("`nt`"), "{error}");
+    let unlisted =
+        with_night("1900_0600").with("other.csv", by_zones("3,1,1")).import(&["--demand", "other.csv"]);
+    assert!(unlisted.has_note("guess: the trips of other.csv leave in 06:00:00-09:00:00"));
+}

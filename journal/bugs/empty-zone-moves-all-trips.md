@@ -1,0 +1,11 @@
+# A row of zero trips moved every trip to other nodes
+
+**How it showed.** Adding the row `4,4,0` turned 1,250 vehicle-km into 125, and the guess about zones vanished.
+
+**Cause.** The column of `node.csv` was chosen by all the names in the table. One name that was only a node tipped it, and then
+too few names fitted both columns for a guess.
+
+**Fix.** Only zones that have trips are evidence. If `node_id` is chosen and any of them is another node by `zone_id`, that is a
+guess, so a stray row with trips is not silent either.
+
+**Test.** `a_stray_zone_does_not_move_the_others_in_silence`, in `crates/models/traffic/import/tests/import/zones.rs`.

@@ -1,0 +1,10 @@
+# A link without a length was measured in the wrong unit
+
+**How it showed.** On a map in metres with `short_length` in feet, a link of 400 m became 122 m.
+
+**Cause.** The map's unit was taken to be that of short lengths.
+
+**Fix.** It is the one that the links with a length show, or their own ratio if that fits no unit. With no such link, a UTM system
+means metres, and anything else is a guess.
+
+**Test.** `a_link_is_measured_in_the_unit_that_the_others_show`, in `crates/models/traffic/import/tests/import/coordinates.rs`.

@@ -1,0 +1,13 @@
+# A MATSim sample was taken from an engine that is not run
+
+**How it showed.** A full configuration lists a `flowCapacityFactor` for JDEQSim and hermes before qsim's. A 10% sample was run on
+whole roads, and gave 7 vehicle-hours for 761.
+
+**Cause.** The first value of each parameter was kept, whatever its module.
+
+**Fix.** Parameters are kept by module, and the factor is that of the module which `mobsim` names, or qsim's. A factor that cannot
+be read is refused with its line.
+
+**Test.** `only_the_engine_that_is_run_gives_the_sample`, in `crates/models/traffic/import/tests/import/matsim_configs.rs`.
+
+**Cost.** Every configuration in the folder is now read, so a malformed one stops the import.

@@ -1,0 +1,10 @@
+# A night's trips were loaded in the morning
+
+**How it showed.** The table for `1900_0600` left from 06:00 to 09:00, with a note that the settings said so.
+
+**Cause.** A period that did not rise could not be read, and the first period stood in for it.
+
+**Fix.** Such a period runs on into the next day. A listed table whose period cannot be read is refused. A table that the settings
+do not list still gets the first of several periods, but as a guess.
+
+**Test.** `a_table_leaves_in_its_own_period_even_across_midnight`, in `crates/models/traffic/import/tests/import/zones.rs`.

@@ -1,0 +1,10 @@
+# A bus lane against a one-way street was given to the cars
+
+**How it showed.** `lanes=2` with `lanes:backward=1` gave cars two lanes.
+
+**Cause.** The other direction's lanes were subtracted only if cars could use it.
+
+**Fix.** They are always subtracted. Without `lanes:backward`, the lanes of buses in that direction are, or one if buses are
+exempt from `oneway`.
+
+**Test.** `a_lane_that_runs_against_a_one_way_street_is_not_for_cars`, in `crates/models/traffic/import/tests/import/osm.rs`.
