@@ -33,9 +33,9 @@ def curves(name, *columns):
 
 
 marks, waits = curves("link_times.parquet", "entered", "travel_ms"), curves("origin_waits.parquet", "depart", "entered")
-empty_ms, exits, centroids = {}, defaultdict(list), set()
+empty_ms, tails, exits, centroids = {}, {}, defaultdict(list), set()
 for link, tail, head, ms, is_centroid in rows("links.parquet", "link", "from_lp", "to_lp", "empty_ms", "enters_centroid"):
-    empty_ms[link] = ms
+    empty_ms[link], tails[link] = ms, tail
     exits[tail].append((link, head))
     centroids.update([head] * is_centroid)
 
@@ -71,6 +71,13 @@ def driven(links, depart):
     return now - depart
 
 
+def best(origin, destination, depart, links):
+    if origin != destination or not links:
+        return fastest(origin, destination, depart)
+    before = fastest(origin, tails[links[-1]], depart)
+    return leave(links[-1], depart + before, before == 0) - depart
+
+
 def gap(times):
     return sum(own - best for own, best in times) / max(1, sum(best for _, best in times))
 
@@ -78,7 +85,7 @@ def gap(times):
 sample = {trip: (own, best) for trip, own, best in rows("gap_sample.parquet", "trip", "own_ms", "best_ms")}
 chosen = list(sample)[:: max(1, len(sample) // int(sys.argv[2])) if sys.argv[2:] else 1]
 routes = rows("routes", "trip", "origin", "destination", "depart", "links", filters=[("trip", "in", chosen)])
-found = {trip: (driven(links, depart), fastest(origin, goal, depart)) for trip, origin, goal, depart, links in routes}
+found = {trip: (driven(links, depart), best(origin, goal, depart, links)) for trip, origin, goal, depart, links in routes}
 wrong = [trip for trip in chosen if found.get(trip) != sample[trip]]
 claimed = json.loads((study / "study.json").read_text())["gap"]
 print(f"{len(found)} trips give a gap of {gap(found.values()):.4%}; the study says {claimed:.4%}; {len(wrong)} trips differ")

@@ -1,8 +1,8 @@
 //! What road traffic adds to a results folder.
 
 use tidewarp::report::{ModelReport, Options, Run};
-use tidewarp::{Hooks, Model, Scenario, Summary};
-use tidewarp_import::{ImportedTraffic, Labels, Provenance};
+use tidewarp::{Hooks, Scenario, Summary};
+use tidewarp_import::{Labels, Provenance, TripCounts};
 
 pub struct TrafficHooks;
 
@@ -17,12 +17,11 @@ impl Hooks for TrafficHooks {
     }
 
     fn warnings(&self, scenario: &Scenario, summary: &Summary) -> Vec<String> {
-        let imported =
-            ImportedTraffic::accepts(scenario).then(|| ImportedTraffic::from_scenario(scenario).ok());
-        let imported = imported.flatten().map(|model| model.network.trips().into());
+        let imported = TripCounts::of(scenario);
         let total = |name: &str| summary.model.get(name).and_then(|total| total.as_u64()).unwrap_or(0);
         let of_demand = Provenance::of(scenario).unwrap_or_default().warnings();
-        let of_traffic = tidewarp_traffic::warnings(imported.or(summary.rows.get("trips").copied()), total);
-        [of_demand, of_traffic].concat()
+        let trips = imported.as_ref().map(|trips| trips.within).or(summary.rows.get("trips").copied());
+        let of_traffic = tidewarp_traffic::warnings(trips, total);
+        [of_demand, imported.unwrap_or_default().warnings(), of_traffic].concat()
     }
 }

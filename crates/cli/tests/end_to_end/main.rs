@@ -1,11 +1,13 @@
 //! The built program, with real processes and sockets, as a user would run it.
 
 mod bad_input;
+mod closures;
 mod cluster;
 mod comparing;
 mod critical_path;
 mod equality;
 mod following;
+mod fork;
 mod formats;
 mod importing;
 mod pacing;
@@ -17,6 +19,8 @@ mod rig;
 mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
+mod skims;
 mod studies;
+mod study_figures;
 mod verdicts;
 mod verifying;

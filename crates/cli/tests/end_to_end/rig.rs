@@ -252,7 +252,12 @@ impl Process {
     }
 
     pub fn peak_resident_bytes(self) -> u64 {
-        self.status("VmHWM:").expect("the process is alive").parse::<u64>().unwrap() * 1024
+        self.peak_so_far().expect("the process is alive")
+    }
+
+    /// In bytes, or `None` once it has ended.
+    pub fn peak_so_far(self) -> Option<u64> {
+        self.status("VmHWM:").map(|kib| kib.parse::<u64>().unwrap() * 1024)
     }
 
     pub fn cpu_time(self) -> Duration {

@@ -64,9 +64,15 @@ pub struct Iteration {
 }
 
 impl Iteration {
-    /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough.
+    /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough. Nor is it behind a
+    /// driver who waits at an incident.
     pub fn has_converged(&self, goal: f64) -> bool {
-        self.gap < goal && !self.has_extra_storage() && !self.is_locked_up()
+        self.gap < goal && !self.has_extra_storage() && !self.is_locked_up() && self.diverted() == 0
+    }
+
+    /// The trips that queued for an incident, although there was a faster way round.
+    pub fn diverted(&self) -> u64 {
+        self.replanning.total("diverted").unwrap_or(0)
     }
 
     pub fn is_cut_short(&self) -> bool {

@@ -83,7 +83,7 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
         for Departure { time, trip, mut route } in
             departures.take_while(|next| next.time < self.roads.span.end)
         {
-            let (time, destination) = (time.max(self.roads.span.start), network.destination(route));
+            let destination = network.destination(route);
             if let Some((plans, &route)) = earlier.as_ref().zip(routes.get(&trip)) {
                 plans.emit(lp, &Plan { time, trip, route });
             } else {

@@ -8,6 +8,7 @@
 //!
 //! [`Equilibrium`] alternates the last two. Nothing here does any I/O. `docs/guide/studies.md` is the user's guide.
 
+mod blockages;
 mod equilibrium;
 mod first_plans;
 mod loading;

@@ -15,6 +15,7 @@ use tidewarp_model::{
 };
 use tidewarp_traffic::Settings;
 
+use crate::blockages::{Blockages, Driver};
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, emit_route, planning_spec};
 use crate::roads::{BaseNetwork, Roads};
@@ -35,13 +36,14 @@ pub struct Replanning<N> {
     roads: Roads<N>,
     plans: EarlierRun,
     loading: EarlierRun,
+    has_incidents: bool,
     rule: Rule,
     step: u32,
     /// Decides, with a trip's number, its roll.
     draw: u64,
     /// One trip in this many is in the sample.
     sample_one_in: u64,
-    router: OnceLock<(Router, Landmarks)>,
+    router: OnceLock<(Router, Landmarks, Blockages)>,
     search: Mutex<Search>,
 }
 
@@ -57,10 +59,12 @@ pub struct Tally {
     switched: u64,
     /// The trips whose routes are closed, and that have no other.
     cut_off: u64,
+    /// Those that switched because they had queued for an incident.
+    diverted: u64,
 }
 
 impl Tally {
-    const NAMES: [&str; 5] = ["own_ms", "best_ms", "expected_ms", "switched", "cut_off"];
+    const NAMES: [&str; 6] = ["own_ms", "best_ms", "expected_ms", "switched", "cut_off", "diverted"];
 }
 
 impl<N: BaseNetwork> Model for Replanning<N> {
@@ -84,6 +88,7 @@ impl<N: BaseNetwork> Model for Replanning<N> {
                 roads: Roads::read(root, &settings)?,
                 plans: keys.get("plans").earlier_run()?,
                 loading: keys.get("loading").earlier_run()?,
+                has_incidents: !root.get("incident").list()?.is_empty(),
                 rule: keys.get("rule").choice(&Rule::NAMES)?,
                 step: keys.get("step").integer(0..=2 * WHOLE_STEP)?,
                 draw: mix(mix(settings.seed) ^ keys.get("draw").integer(0..=u64::MAX)?),
@@ -140,18 +145,23 @@ impl<N: BaseNetwork> Model for Replanning<N> {
 }
 
 impl<N: BaseNetwork> Replanning<N> {
-    fn router(&self) -> &(Router, Landmarks) {
+    fn router(&self) -> &(Router, Landmarks, Blockages) {
         self.router.get_or_init(|| {
             let graph = Graph::new(&self.roads);
             let (landmarks, times) = (Landmarks::new(&graph), TravelTimes::read(&self.loading, &graph));
-            (Router { graph, times }, landmarks)
+            let router = Router { graph, times };
+            // With no step, the loading is that of other roads or other departures.
+            let blockages = (self.step > 0 && self.has_incidents)
+                .then(|| Blockages::read(&self.loading, &self.plans, &router, &landmarks));
+            (router, landmarks, blockages.unwrap_or_default())
         })
     }
 
     fn replan(&self, lp: &mut Context<Self>, plan: &Plan, search: &mut Search) {
-        let ((router, landmarks), plans) = (self.router(), lp.constants);
+        let ((router, landmarks, blockages), plans) = (self.router(), lp.constants);
         let (origin, destination, trip) = (lp.id(), plan.route.destination, u64::from(plan.trip));
-        let own_ms = router.route_ms(plan.time, router.graph.follow(origin, plan, plans));
+        let (ends, own_route) = ([origin, destination], || router.graph.follow(origin, plan, plans));
+        let own_ms = router.route_ms(plan.time, own_route());
         let least_saving = self.rule.least_saving(self.step, mix(self.draw ^ trip) as u32);
         let to_beat_ms = match (own_ms, least_saving) {
             (None, _) => NEVER,
@@ -159,13 +169,9 @@ impl<N: BaseNetwork> Replanning<N> {
             (Some(_), None) => 0,
         };
         let sampled_ms = own_ms.filter(|_| mix(trip).is_multiple_of(self.sample_one_in));
-        let best_ms = router.fastest(
-            search,
-            landmarks,
-            [origin, destination],
-            plan.time,
-            sampled_ms.unwrap_or(to_beat_ms),
-        );
+        let journey = router.journey(search, ends, plan.time, own_route());
+        let after = |arc, elapsed_ms| router.after(arc, plan.time, elapsed_ms);
+        let best_ms = router.fastest_for(search, landmarks, journey, sampled_ms.unwrap_or(to_beat_ms), after);
 
         lp.state.expected_ms += own_ms.map_or(0, u64::from);
         if let Some(own_ms) = sampled_ms {
@@ -174,15 +180,17 @@ impl<N: BaseNetwork> Replanning<N> {
             lp.state.best_ms += best_ms;
             lp.emit(GAP_SAMPLE, &[trip, plan.time, own_ms, best_ms]);
         }
-        if best_ms.is_some_and(|best_ms| best_ms < to_beat_ms) {
+        let faster = best_ms.filter(|&best_ms| best_ms < to_beat_ms).map(|_| journey.route(search));
+        let way_round = (!blockages.is_empty()).then(|| {
+            let driver =
+                Driver { trip: plan.trip, ends, depart: plan.time, route: &Vec::from_iter(own_route()) };
+            blockages.way_round(&driver, router, landmarks, search)
+        });
+        let way_round = way_round.flatten();
+        lp.state.diverted += u64::from(way_round.is_some());
+        if let Some(route) = way_round.or(faster) {
             lp.state.switched += 1;
-            emit_route(
-                lp,
-                plan.trip,
-                plan.time,
-                destination,
-                &router.graph.encode(origin, search.route(destination)),
-            );
+            emit_route(lp, plan.trip, plan.time, destination, &router.graph.encode(origin, route));
         } else {
             lp.state.cut_off += u64::from(own_ms.is_none());
             plans.emit(lp, plan);

@@ -10,10 +10,20 @@ use tidewarp_traffic::{City, Link, MAX_DEGREE, Network, RoadClass, Settings};
 
 /// A network that a study can start from. Its `next_exit` makes no use of the guide, so an origin can follow
 /// its trips' routes to their ends.
-pub trait BaseNetwork: Network {}
+pub trait BaseNetwork: Network {
+    /// Whether no route may use a link, with or without a project.
+    fn bars(&self, _link: u32) -> bool {
+        false
+    }
+}
 
 impl BaseNetwork for City {}
-impl BaseNetwork for Imported {}
+
+impl BaseNetwork for Imported {
+    fn bars(&self, link: u32) -> bool {
+        self.is_barred(link)
+    }
+}
 
 /// Whether another seed gives the same trips on the same roads, at other times. It gives another synthetic city.
 pub fn seed_draws_only_departures(scenario: &Scenario) -> bool {
@@ -92,7 +102,7 @@ pub struct Roads<N> {
     pub span: Range<Time>,
 }
 
-impl<N: Network> Roads<N> {
+impl<N: BaseNetwork> Roads<N> {
     pub fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let (base, project) = (N::read(root, settings)?, root.get("project").or("'{}'"));
         let changes: Changes =
@@ -131,7 +141,7 @@ impl<N: Network> Roads<N> {
     }
 
     pub fn is_closed(&self, link: &Link) -> bool {
-        self.changes.get(&link.id).is_some_and(|change| change.closed)
+        self.base.bars(link.id) || self.changes.get(&link.id).is_some_and(|change| change.closed)
     }
 
     /// When incidents shut it, within the run.

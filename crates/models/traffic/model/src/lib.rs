@@ -13,7 +13,7 @@ mod warnings;
 
 pub use incident::{Circle, Incident};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
-pub use queues::{Traffic, delay_tables, link_stats_table};
+pub use queues::{Traffic, delay_tables, incident_waits_table, link_stats_table};
 pub use sample::Sample;
 pub use settings::Settings;
 pub use synthetic_city::City;

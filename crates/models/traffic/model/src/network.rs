@@ -195,7 +195,7 @@ impl Signal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Departure<Route> {
-    /// One before the run's start departs at the start. One at or after its end never does, and has no row.
+    /// Not before the run's start. One at or after its end never departs, and has no row.
     pub time: Time,
     /// The `trip` of the output tables, which no other trip may share.
     pub trip: u32,

@@ -17,6 +17,8 @@ pub struct Settings {
     pub(crate) events_table: Option<usize>,
     /// Where the two [`crate::delay_tables`] begin, if they are written.
     pub(crate) delay_tables: Option<usize>,
+    /// Where the [`crate::incident_waits_table`] is. It goes with those two, if there are incidents.
+    pub(crate) incident_waits_table: Option<usize>,
     /// How long a full link may hold up a vehicle before that is forced into it.
     pub(crate) stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
@@ -42,6 +44,8 @@ impl Settings {
             }
         }
         let [trips_table, link_stats_table, events_table] = tables;
+        let delay_tables = output.get("delays").or(false).flag()?.then(|| tables.iter().flatten().count());
+        let has_incidents = !root.get("incident").list()?.is_empty();
         Ok(Self {
             seed,
             start,
@@ -50,7 +54,8 @@ impl Settings {
             trips_table,
             link_stats_table,
             events_table,
-            delay_tables: output.get("delays").or(false).flag()?.then(|| tables.iter().flatten().count()),
+            delay_tables,
+            incident_waits_table: delay_tables.filter(|_| has_incidents).map(|first| first + 2),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
         })

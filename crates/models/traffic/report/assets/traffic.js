@@ -26,7 +26,8 @@ function linkCell({ link, name, street }) {
 function expandTrips({ trips, expansion }) {
   for (const sums of trips.sums) Object.keys(sums).forEach((name) => (sums[name] *= expansion));
   trips.delay_classes.trips = trips.delay_classes.trips.map((count) => count * expansion);
-  trips.crowded.forEach((row) => (row.trips *= expansion));
+  [...trips.crowded, ...trips.origins].forEach((row) => (row.trips *= expansion));
+  trips.origins.forEach((row) => (row.delay_ms *= expansion));
 }
 
 class TrafficReport {
@@ -44,6 +45,7 @@ class TrafficReport {
     if (this.morning.flows.some(Boolean)) this.showLinks();
     else byId("links").replaceChildren(element("p.card", "There is no map, since `link_stats` has no rows."));
     if (this.morning.departures) this.showTrips();
+    if (this.morning.trips.origins.length) this.showOrigins();
     this.showUnfinished();
   }
 
@@ -111,6 +113,26 @@ class TrafficReport {
     byId("traffic-figures").append(figure("Scaled up", factor, "all counts and totals, from a sample"));
   }
 
+  /** Trips queue for their first link off the road, so that time is in their delay and in no link's. */
+  originWaits() {
+    const { trips, linkDelayMs, unfinished } = this.morning;
+    const waitedMs = sum(trips.sums, (sums) => sums.delay_ms) - linkDelayMs;
+    const amount = unfinished === 0 && waitedMs >= 3_600_000 ? `: ${format.hours(waitedMs)} vehicle-hours` : "";
+    return `This leaves out the time that trips waited at their origins for a full first link${amount}.`;
+  }
+
+  showOrigins() {
+    const note = "The delay of the trips from each origin, with their wait there for a full first link";
+    const columns = [
+      ["Origin", ({ place }) => place.name],
+      ["Delay, vehicle-hours", (row) => element("b", format.hours(row.delay_ms))],
+      ["Trips", (row) => format.count(row.trips)],
+    ];
+    table(card(byId("morning"), "Worst origins", note), this.morning.trips.origins, columns, {
+      visit: ({ place }) => this.map?.visit(place.at),
+    });
+  }
+
   showLinks() {
     const { periods, worse, better } = this.traffic;
     const { bottlenecks } = this.morning;
@@ -126,7 +148,7 @@ class TrafficReport {
       ["Worst from", (row) => format.clock(periods.start + row.worst_period * periods.length)],
       ["Longest queue", (row) => format.count(row.longest_queue)],
     ];
-    const note = "The links on which most time was lost. Choose one to see it at its worst.";
+    const note = `The links on which most time was lost. Choose one to see it at its worst. ${this.originWaits()}`;
     table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, {
       visit,
       otherwise: "Nobody was delayed.",

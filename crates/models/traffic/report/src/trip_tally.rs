@@ -29,6 +29,8 @@ pub struct TripTally {
     delay_classes: [u64; DELAY_CLASSES_MS.len() + 1],
     /// How many unfinished trips were at or approaching each intersection.
     stranded: HashMap<LpId, u64>,
+    /// The trips from each origin, and their delay. Only an imported network starts many at one place.
+    origins: Option<HashMap<LpId, [u64; 2]>>,
     /// Unfinished trips, by their delay so far.
     most_delayed: Greatest<Unfinished>,
 }
@@ -52,7 +54,7 @@ struct Unfinished {
 }
 
 impl TripTally {
-    pub const COLUMNS: &[&str] = &["time", "lp", "trip", "depart", "delay_ms", "finished"];
+    pub const COLUMNS: &[&str] = &["time", "lp", "trip", "origin", "depart", "delay_ms", "finished"];
 
     pub fn new(roads: &Roads) -> Self {
         let periods = Periods::round(roads.span.clone(), MOST_PERIODS);
@@ -62,6 +64,7 @@ impl TripTally {
             sums: vec![PeriodSums::default(); periods.count],
             delay_classes: Default::default(),
             stranded: HashMap::new(),
+            origins: roads.is_imported().then(HashMap::new),
             most_delayed: Greatest::new(LISTED),
         }
     }
@@ -71,6 +74,12 @@ impl TripTally {
             (column::<Int64Type>(batch, "time")?, column::<UInt64Type>(batch, "depart")?);
         let numbers = |name| column::<UInt32Type>(batch, name);
         let (lps, trips, delays) = (numbers("lp")?, numbers("trip")?, numbers("delay_ms")?);
+        for (&origin, &delay_ms) in
+            self.origins.as_ref().map_or(Ok(&[][..]), |_| numbers("origin"))?.iter().zip(delays)
+        {
+            ensure!(origin < self.intersections, "it has an intersection that the scenario lacks");
+            self.add_to_origin(origin, [1, delay_ms.into()]);
+        }
         let finished = batch.column_by_name("finished").and_then(AsArray::as_boolean_opt);
         for (row, finished) in finished.context("no Boolean column `finished`")?.values().iter().enumerate() {
             let (time, departure, delay_ms) = (times[row] as Time, departures[row], delays[row]);
@@ -91,7 +100,15 @@ impl TripTally {
         Ok(())
     }
 
+    fn add_to_origin(&mut self, origin: LpId, [trips, delay_ms]: [u64; 2]) {
+        if let Some(origins) = &mut self.origins {
+            let sums = origins.entry(origin).or_default();
+            *sums = [sums[0] + trips, sums[1] + delay_ms];
+        }
+    }
+
     pub fn absorb(&mut self, other: Self) {
+        other.origins.into_iter().flatten().for_each(|(origin, sums)| self.add_to_origin(origin, sums));
         for (sums, more) in self.sums.iter_mut().zip(other.sums) {
             sums.departures += more.departures;
             sums.arrivals += more.arrivals;
@@ -113,7 +130,17 @@ impl TripTally {
         let most_delayed = self.most_delayed.iter().map(|&Unfinished { delay_ms, trip, departure, at }| {
             json!({ "trip": roads.trip_name(trip), "departure": departure, "delay_ms": delay_ms, "place": place(at) })
         });
+        let mut origins = Greatest::new(LISTED);
+        self.origins
+            .iter()
+            .flatten()
+            .for_each(|(&at, &[trips, delay_ms])| origins.offer((delay_ms, trips, at)));
+        let origins = origins.iter().filter(|(delay_ms, ..)| *delay_ms > 0);
+        let origins = origins.map(
+            |&(delay_ms, trips, at)| json!({ "place": place(at), "trips": trips, "delay_ms": delay_ms }),
+        );
         json!({
+            "origins": origins.collect::<Vec<_>>(),
             "periods": self.periods,
             "sums": self.sums,
             "delay_classes": { "ends_ms": DELAY_CLASSES_MS, "trips": self.delay_classes },

@@ -16,7 +16,7 @@ use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
 use crate::pair::Pair;
 use crate::project::Project;
 use crate::runner::ChainRunner;
-use crate::study::{State, StudyRecord, percent, unfinished_warning};
+use crate::study::{State, StudyRecord, expanded, percent, unfinished_warning};
 use crate::{outputs, page};
 
 /// The cases, which also name the results folders of their last loadings under the first seed.
@@ -155,8 +155,13 @@ impl Comparison {
         let of_demand = self.project.warnings(runner.chain.scenario());
         let warnings = [
             (self.study.expansion > 1.0).then(|| sample_warning(margins)),
-            case_warning(BASE, self.study.goal, seeds.iter().map(|seed| &seed.base)),
-            case_warning(PROJECT, self.study.goal, seeds.iter().map(|seed| &seed.project)),
+            case_warning(BASE, self.study.goal, self.study.expansion, seeds.iter().map(|seed| &seed.base)),
+            case_warning(
+                PROJECT,
+                self.study.goal,
+                self.study.expansion,
+                seeds.iter().map(|seed| &seed.project),
+            ),
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
         ];
         ComparisonRecord {
@@ -187,13 +192,14 @@ impl Comparison {
 fn case_warning<'a>(
     name: &str,
     goal: f64,
+    expansion: f64,
     cases: impl ExactSizeIterator<Item = &'a Case> + Clone,
 ) -> Option<String> {
     let averaged = || cases.clone().flat_map(|case| later_half(&case.iterations));
     let gap = mean(cases.clone().map(|case| case.gap));
-    let unfinished = averaged().map(|iteration| iteration.unfinished).max().unwrap_or(0);
+    let unfinished = averaged().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
     let warning = if let Some(locked_up) = averaged().find(|iteration| iteration.is_locked_up()) {
-        unfinished_warning(locked_up)?
+        unfinished_warning(locked_up, expansion)?
     } else if unfinished > 0 {
         format!(
             "{unfinished} trips had not arrived a day after the scenario's end. They are counted only until then, \
@@ -201,6 +207,10 @@ fn case_warning<'a>(
         )
     } else if averaged().any(Iteration::has_extra_storage) {
         "The network locked up, and had extra storage in iterations that were averaged. Give more --iterations.".into()
+    } else if averaged().any(|iteration| iteration.diverted() > 0) {
+        "In iterations that were averaged, drivers queued for an incident that they could go round, and held up everyone \
+         behind them. Give more --iterations."
+            .into()
     } else if gap > TOLERATED_GAP * goal {
         format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap))
     } else {
@@ -331,7 +341,7 @@ mod tests {
                 volumes: Vec::new(),
             });
             cases[seed].iterations[number] = iteration(500);
-            let warning = case_warning(BASE, 0.01, cases.iter());
+            let warning = case_warning(BASE, 0.01, 1.0, cases.iter());
             let is_averaged = number >= 3;
             assert_eq!(warning.is_some_and(|it| it.contains("gridlock")), is_averaged, "{seed} {number}");
         }

@@ -15,6 +15,7 @@ use crate::names::{links_named, roads_of};
 const HOUR_MS: f64 = 3_600_000.0;
 /// The usual standard is that 85% of counts have a GEH under this.
 const GOOD_GEH: f64 = 5.0;
+const WORDS_OF_TIME: [&str; 7] = ["time", "period", "hour", "minute", "interval", "start", "begin"];
 
 pub struct Counts {
     counts: Vec<Count>,
@@ -62,6 +63,10 @@ impl Counts {
 
     pub fn read(file: &str, text: &[u8], scenario: &Scenario) -> Result<Self> {
         let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(text);
+        let headings = standard_headings(text).with_context(|| format!("{file}:1"))?;
+        reader.set_headers(headings);
+        // The reader takes the file's own headings for a row now.
+        reader.records().next();
         let rows = reader.deserialize().collect::<Result<Vec<Row>, _>>();
         let rows = rows.with_context(|| {
             format!("{file}: expected the columns link_id and count, and perhaps from and to")
@@ -113,6 +118,39 @@ impl Counts {
             counts,
         })
     }
+}
+
+/// The file's headings, in lower case and with `from` and `to` under those names. A count whose period was passed over
+/// would be set against the whole run, so whatever else looks like a time is refused.
+fn standard_headings(text: &[u8]) -> Result<csv::StringRecord> {
+    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(text);
+    let given = reader.headers()?.clone();
+    let standard = |heading: &str| {
+        let heading = heading.to_lowercase().replace([' ', '-'], "_");
+        match heading.replace("time", "").replace("period", "").trim_matches('_') {
+            "from" | "start" | "begin" => "from".into(),
+            "to" | "end" | "until" => "to".into(),
+            _ => heading,
+        }
+    };
+    let headings = csv::StringRecord::from_iter(given.iter().map(standard));
+    if headings.iter().any(|heading| heading == "from") {
+        return Ok(headings);
+    }
+    let rows = Vec::from_iter(reader.records().flatten());
+    let has_clock = |cell: &str| {
+        cell.as_bytes().windows(3).any(|three| matches!(three, [b'0'..=b'9', b':', b'0'..=b'9']))
+    };
+    for (column, heading) in headings.iter().enumerate().filter(|(_, heading)| *heading != "link_id") {
+        let is_time = WORDS_OF_TIME.iter().any(|word| heading.contains(word))
+            || rows.iter().any(|row| has_clock(&row[column]));
+        ensure!(
+            !is_time,
+            "the column `{}` seems to say when the counts were made; expected that as the columns from and to",
+            &given[column]
+        );
+    }
+    Ok(headings)
 }
 
 /// It must be made of whole bins.

@@ -42,7 +42,7 @@ impl<'a> Pair<'a> {
             let [(_, project), (_, base)] = &self.cases;
             let damping = project.damping_beside(base, comparison.most_iterations() - number);
             for (name, branch) in &mut self.cases {
-                let iteration = describe(branch.iterate(runner, damping)?);
+                let iteration = describe(branch.iterate(runner, damping)?, self.expansion);
                 note(format_args!(
                     "seed {seed} of {}, iteration {number:3}, {name:7}  {iteration}",
                     comparison.seeds

@@ -15,6 +15,7 @@ use tidewarp_traffic::{Link, MAX_DEGREE};
 use crate::changed_links::{self, ChangedLink};
 use crate::guessed_units::{GuessedUnits, OF_CAPACITIES, OF_SPEEDS};
 use crate::names::{links_named, roads_of, sample_factors};
+use crate::study::left_out;
 
 const HOUR_MS: f64 = 3_600_000.0;
 const LANE_CAPACITY: f64 = 1800.0;
@@ -69,7 +70,7 @@ impl Project {
     pub(crate) fn warnings(&self, scenario: &Scenario) -> Vec<String> {
         let mut provenance = Provenance::of(scenario).unwrap_or_default();
         provenance.caveats.guesses.retain(|guess| !self.confirmed.contains(&guess.text));
-        provenance.warnings()
+        [provenance.warnings(), left_out(scenario)].concat()
     }
 }
 

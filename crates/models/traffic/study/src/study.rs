@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewarp::{Chain, Exit, Folder, Time, note};
+use tidewarp::{Chain, Exit, Folder, Scenario, Time, note};
 use tidewarp_assign::{Equilibrium, Iteration, Rule};
-use tidewarp_import::Provenance;
+use tidewarp_import::{Provenance, TripCounts};
 
 use crate::runner::ChainRunner;
 use crate::{outputs, page};
@@ -94,12 +94,13 @@ impl Study {
 
     fn iterate(&self, runner: &mut ChainRunner, history: &mut Vec<Iteration>) -> Result<()> {
         let scenario = runner.chain.scenario().clone();
+        let expansion = Provenance::of(&scenario)?.expansion();
         self.save(runner, history, State::Running, None)?;
         let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
         for left in (0..self.most_iterations).rev() {
             let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
             history.last().map(|previous| runner.discard_iteration(previous)).transpose()?;
-            note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration)));
+            note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration, expansion)));
             let has_converged = iteration.has_converged(self.goal);
             history.push(iteration);
             self.save(runner, history, State::Running, None)?;
@@ -122,7 +123,6 @@ impl Study {
     ) -> Result<StudyRecord> {
         let (last, provenance) = (history.last(), Provenance::of(runner.chain.scenario())?);
         let expansion = provenance.expansion();
-        let expanded = |count: u64| (expansion * count as f64).round() as u64;
         let record = StudyRecord {
             state,
             reason,
@@ -134,12 +134,17 @@ impl Study {
             rule: self.rule,
             digest: runner.digest(),
             expansion,
-            trips: last.map_or(0, |last| expanded(last.trips)),
-            unfinished: last.map_or(0, |last| expanded(last.unfinished)),
+            trips: last.map_or(0, |last| expanded(last.trips, expansion)),
+            unfinished: last.map_or(0, |last| expanded(last.unfinished, expansion)),
             vehicle_hours: expansion * last.map_or(0.0, Iteration::vehicle_hours),
-            warnings: last
-                .filter(|_| state == State::Finished)
-                .map_or(Vec::new(), |last| [provenance.warnings(), self.warnings(last, history)].concat()),
+            warnings: last.filter(|_| state == State::Finished).map_or(Vec::new(), |last| {
+                [
+                    provenance.warnings(),
+                    left_out(runner.chain.scenario()),
+                    self.warnings(last, history, expansion),
+                ]
+                .concat()
+            }),
             wall_s: runner.chain.seconds(),
             history: history.into(),
         };
@@ -148,7 +153,7 @@ impl Study {
         Ok(record)
     }
 
-    fn warnings(&self, last: &Iteration, history: &[Iteration]) -> Vec<String> {
+    fn warnings(&self, last: &Iteration, history: &[Iteration], expansion: f64) -> Vec<String> {
         let advice = match history.iter().filter(|iteration| iteration.is_locked_up()).count() {
             0 => "More --iterations may reach it.".into(),
             locked => format!("The network locked up in {locked} of them, so it is close to gridlock."),
@@ -160,13 +165,31 @@ impl Study {
              {advice}"
         );
         let unconverged = (last.gap >= self.goal && !last.is_locked_up()).then_some(unconverged);
-        unconverged.into_iter().chain(unfinished_warning(last)).collect()
+        let blocked = (last.diverted() > 0).then(|| {
+            format!(
+                "The study did not converge: {} trips still queue for an incident that they could go round, and hold up \
+                 everyone behind them. More --iterations may move them.",
+                expanded(last.diverted(), expansion)
+            )
+        });
+        unconverged.into_iter().chain(blocked).chain(unfinished_warning(last, expansion)).collect()
     }
 }
 
+/// Says which trips `start` and `end` leave out.
+pub fn left_out(scenario: &Scenario) -> Vec<String> {
+    TripCounts::of(scenario).unwrap_or_default().warnings()
+}
+
+/// The real vehicles that so many simulated ones stand for.
+pub fn expanded(count: u64, expansion: f64) -> u64 {
+    (expansion * count as f64).round() as u64
+}
+
 /// Says why a loading's times cannot be trusted, if many of its trips did not finish.
-pub fn unfinished_warning(loading: &Iteration) -> Option<String> {
-    let Iteration { unfinished, trips, forced_releases, .. } = loading;
+pub fn unfinished_warning(loading: &Iteration, expansion: f64) -> Option<String> {
+    let [unfinished, trips, forced_releases] =
+        [loading.unfinished, loading.trips, loading.forced_releases].map(|count| expanded(count, expansion));
     if loading.is_locked_up() {
         return Some(format!(
             "The network locks up (gridlock), so this is no equilibrium: {unfinished} of {trips} trips did not finish, and \
@@ -179,17 +202,23 @@ pub fn unfinished_warning(loading: &Iteration) -> Option<String> {
     })
 }
 
-pub fn describe(iteration: &Iteration) -> String {
-    let Iteration { switched, unfinished, storage_percent, .. } = *iteration;
+pub fn describe(iteration: &Iteration, expansion: f64) -> String {
+    let [switched, unfinished, diverted] = [iteration.switched, iteration.unfinished, iteration.diverted()]
+        .map(|count| expanded(count, expansion));
+    let storage_percent = iteration.storage_percent;
     let remarks = [
         (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
+        (diverted > 0).then(|| format!("  {diverted} queued for an incident")),
         iteration.is_locked_up().then(|| "  locked up".into()),
         iteration
             .has_extra_storage()
             .then(|| format!("  with {storage_percent}% of the storage, against gridlock")),
     ];
-    let (gap, hours, remarks) =
-        (percent(iteration.gap), iteration.vehicle_hours(), String::from_iter(remarks.into_iter().flatten()));
+    let (gap, hours, remarks) = (
+        percent(iteration.gap),
+        expansion * iteration.vehicle_hours(),
+        String::from_iter(remarks.into_iter().flatten()),
+    );
     format!("gap {gap:>7}  {hours:.0} vehicle-hours  {switched} trips switch{remarks}")
 }
 

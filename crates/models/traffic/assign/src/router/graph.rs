@@ -4,10 +4,9 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Time};
-use tidewarp_traffic::Network;
 
 use crate::plans::{Plan, Plans};
-use crate::roads::Roads;
+use crate::roads::{BaseNetwork, Roads};
 use crate::route::Encoded;
 
 /// A link's place in the graph: its exit, counted on from those of the intersections before.
@@ -34,7 +33,7 @@ pub struct Arc {
 }
 
 impl Graph {
-    pub fn new<N: Network>(roads: &Roads<N>) -> Self {
+    pub fn new<N: BaseNetwork>(roads: &Roads<N>) -> Self {
         let mut starts = vec![0; roads.base.intersections() as usize + 1];
         let (mut links, mut closures) = (Vec::new(), Vec::new());
         for (link, straight_on) in roads.all_entering() {
@@ -61,6 +60,11 @@ impl Graph {
 
     pub fn intersections(&self) -> u32 {
         self.starts.len() as u32 - 1
+    }
+
+    /// The intersection that an arc leaves.
+    pub(crate) fn tail(&self, id: ArcId) -> LpId {
+        self.starts.partition_point(|&start| start <= id) as LpId - 1
     }
 
     pub fn arcs(&self) -> usize {

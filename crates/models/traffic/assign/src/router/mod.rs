@@ -4,6 +4,7 @@
 //! depends on the times alone, and not on the landmarks or the order of the search.
 
 mod graph;
+mod journey;
 mod landmarks;
 mod travel_times;
 
@@ -11,6 +12,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 pub use graph::{ArcId, Graph, NEVER};
+pub(crate) use journey::Journey;
 pub use landmarks::Landmarks;
 use tidewarp_model::{LpId, Time};
 pub use travel_times::{BIN_MS, TravelTimes};
@@ -48,7 +50,7 @@ impl Label {
 impl Router {
     /// The time since the departure on leaving an arc, given that on reaching it.
     #[inline]
-    fn after(&self, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
+    pub(crate) fn after(&self, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
         // Every link takes some time, so only a trip at its origin has used none.
         let elapsed_ms = if elapsed_ms == 0 { self.times.origin_wait_ms(arc, depart) } else { elapsed_ms };
         let delayed_ms = self.times.delayed_ms(arc, depart + Time::from(elapsed_ms));
@@ -70,16 +72,13 @@ impl Router {
         depart: Time,
         limit_ms: u32,
     ) -> Option<u32> {
-        let goal = landmarks.of(destination);
-        self.explore(search, origin, Some(destination), depart, limit_ms, |at| {
-            landmarks.of(at).least_ms_to(goal)
-        });
-        search.elapsed_ms(destination)
+        let journey = Journey { origin, goal: destination, last: None };
+        self.fastest_for(search, landmarks, journey, limit_ms, |arc, ms| self.after(arc, depart, ms))
     }
 
     /// Finds the fastest routes to every intersection.
     pub fn fastest_to_all(&self, search: &mut Search, origin: LpId, depart: Time) {
-        self.explore(search, origin, None, depart, NEVER, |_| 0);
+        self.explore(search, origin, None, NEVER, |arc, ms| self.after(arc, depart, ms), |_| 0);
     }
 
     #[inline]
@@ -88,8 +87,8 @@ impl Router {
         search: &mut Search,
         origin: LpId,
         destination: Option<LpId>,
-        depart: Time,
         mut limit_ms: u32,
+        after: impl Fn(ArcId, u32) -> u32,
         least_remaining_ms: impl Fn(LpId) -> u32,
     ) {
         search.reset(origin, self.graph.intersections());
@@ -99,7 +98,7 @@ impl Router {
         }
         while let Some((at, elapsed_ms)) = search.settle_next(limit_ms) {
             for id in self.graph.leaving(at) {
-                let (arc, elapsed_ms) = (self.graph.arc(id), self.after(id, depart, elapsed_ms));
+                let (arc, elapsed_ms) = (self.graph.arc(id), after(id, elapsed_ms));
                 let known = search.labels[arc.to as usize];
                 if (elapsed_ms, id) >= (known.elapsed_ms, known.arc) {
                     continue;

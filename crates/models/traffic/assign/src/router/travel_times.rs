@@ -12,6 +12,8 @@ use super::graph::{ArcId, Graph, NEVER};
 
 /// The bins in which loadings report delays. At 15 minutes the gap stalls twice as high.
 pub const BIN_MS: Time = 300_000;
+/// Drivers do not count on being off a link with less than this to spare before it shuts.
+const CAUTION_MS: Time = 60_000;
 
 pub struct TravelTimes {
     /// By arc. Most links are never delayed, and have an empty one.
@@ -50,7 +52,11 @@ impl TravelTimes {
         loading.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
             let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
             let passage = Passage { entered, travel_ms: travel_ms as u32 };
-            passages.entry(graph.arc_id(from as LpId, exit as u16)).or_default().push(passage);
+            let arc = graph.arc_id(from as LpId, exit as u16);
+            // The loading may be from before a project made the link slower than its traffic was.
+            if passage.travel_ms > graph.arc(arc).empty_ms {
+                passages.entry(arc).or_default().push(passage);
+            }
         });
         for (arc, passages) in passages.into_iter().filter(|(arc, _)| graph.arc(*arc).empty_ms != NEVER) {
             let closures = graph.closures.get(&arc).map_or(&[][..], Vec::as_slice);
@@ -99,6 +105,10 @@ impl TravelTimes {
     /// Vehicles wait for a shut link on the links before it, so the loading shows no delay on the link itself.
     fn add_profile(&mut self, delayed: &[Passage], closures: &[Range<Time>], empty_ms: u32) -> Profile {
         let curve = with_empty_bins(delayed, empty_ms);
+        // Whoever is still on the link as it shuts is held too.
+        let early_ms = Time::from(empty_ms) + CAUTION_MS;
+        let closures =
+            Vec::from_iter(closures.iter().map(|shut| shut.start.saturating_sub(early_ms)..shut.end));
         let edges = closures.iter().flat_map(|closure| [closure.start.saturating_sub(1), closure.end]);
         let moments = curve.iter().map(|passage| passage.entered).chain(edges);
         let (first, last) =

@@ -1,11 +1,12 @@
 //! What drivers learn from a run: where and when they were held up. Route choice reads it.
 
 use bytemuck::cast;
-use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::{Table, Time};
 
-use super::event::Stamp;
+use super::event::{Stamp, Vehicle, Waiting};
 use super::intersection::Intersection;
+use crate::incident::{capacity_at, next_opening};
 use crate::{Network, Settings};
 
 /// Shorter delays get no row, which spares nearly all of a city's links and bins.
@@ -19,6 +20,22 @@ pub fn delay_tables() -> [Table; 2] {
         Table::new("link_delays", &[("from", U32), ("exit", U32), ("entered", U64), ("travel_ms", U32)]),
         Table::new("origin_waits", &[("exit", U32), ("wait_ms", U32)]),
     ]
+}
+
+/// A row for each vehicle that comes to stand at the head of a queue because an incident has shut its next link, or
+/// narrowed it so that it is full. It holds up everyone behind it, wherever they are going, so the delays alone do not
+/// show what the incident has to do with them.
+pub fn incident_waits_table() -> Table {
+    let columns = [
+        ("from", U32),
+        ("from_exit", U32),
+        ("exit", U32),
+        ("trip", U32),
+        ("origin", U32),
+        ("shut", Bool),
+        ("until", U64),
+    ];
+    Table::new("incident_waits", &columns)
 }
 
 impl<N: Network> Intersection<'_, '_, N> {
@@ -52,6 +69,29 @@ impl<N: Network> Intersection<'_, '_, N> {
             && wait_ms >= LEAST_DELAY_MS
         {
             self.lp.emit(first_table + 1, &[exit.into(), wait_ms.into()]);
+        }
+    }
+
+    /// For an approach's first vehicle, which cannot enter its exit at this time.
+    #[inline]
+    pub fn emit_incident_wait(&mut self, approach: u16, time: Time) {
+        let Some(table) = self.model.settings.incident_waits_table else { return };
+        let Some(&Waiting { vehicle, exit, .. }) = self.lp.front(approach.into()) else { return };
+        let incidents = self.incidents(self.exit(exit).incidents);
+        let (capacity, until) = capacity_at(incidents, time);
+        if capacity < 1.0 {
+            let (road, Vehicle { trip, origin, .. }) = (self.approach(approach), vehicle);
+            let (is_shut, until) = (capacity == 0.0, until.max(next_opening(incidents, time)));
+            let row = [
+                road.from.into(),
+                road.exit.into(),
+                exit.into(),
+                trip.into(),
+                origin.into(),
+                is_shut.into(),
+                until,
+            ];
+            self.lp.emit(table, &row);
         }
     }
 

@@ -222,6 +222,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         if opening != ready {
             // Waiting at a closed link is not being stuck.
             self.clear_refusal(approach);
+            self.emit_incident_wait(approach, ready);
             self.remind_at(opening, wake);
         } else if stuck && ready == now {
             self.head_mut(approach).forced = head.forced.wrapping_add(1);
@@ -229,6 +230,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         } else if stuck || self.has_room(exit) || ready - now > BOOKING_HORIZON_MS {
             self.remind_at(ready, wake);
         } else {
+            self.emit_incident_wait(approach, now);
             self.get_in_line(approach, exit);
         }
         false

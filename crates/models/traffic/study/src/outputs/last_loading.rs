@@ -1,5 +1,6 @@
 //! The last iteration's links, travel times and routes. They are enough to compute its gap again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ pub struct LastLoading {
     pub roads: Roads,
     pub router: Router,
     /// In the order of their numbers.
-    links: Vec<Link>,
+    pub links: Vec<Link>,
     /// By arc, a position among the links.
     positions: Vec<u32>,
 }
@@ -41,8 +42,8 @@ pub fn write_last_iteration(
     let folder = chain.folder();
     last_loading.write_links(folder)?;
     last_loading.write_times(folder)?;
-    last_loading.write_routes(folder, &plans)?;
-    let departures = write_gap_sample(folder, &replanning)?;
+    let departures = last_loading.write_routes(folder, &plans)?;
+    write_gap_sample(folder, &replanning)?;
     skim_period_ms.map_or(Ok(()), |period_ms| write_skims(folder, &last_loading, period_ms, &departures))
 }
 
@@ -71,7 +72,7 @@ impl LastLoading {
         &self.links[self.positions[arc as usize] as usize]
     }
 
-    fn arc(&self, link: &Link) -> u32 {
+    pub fn arc(&self, link: &Link) -> u32 {
         self.router.graph.arc_id(link.from, link.exit)
     }
 
@@ -85,7 +86,7 @@ impl LastLoading {
             column("from_node_id", links, |link| roads.intersection_name(link.from)),
             column("to_node_id", links, |link| roads.intersection_name(link.to)),
             column("length_m", links, |link| Some(link.length_m)),
-            column("empty_ms", links, Link::empty_ms),
+            column("empty_ms", links, |link| router.graph.arc(self.arc(link)).empty_ms),
             column("enters_centroid", links, |link| router.graph.arc(self.arc(link)).enters_centroid),
         ];
         write(folder, "links.parquet", columns)
@@ -116,8 +117,9 @@ impl LastLoading {
         write(folder, "origin_waits.parquet", columns)
     }
 
-    fn write_routes(&self, folder: &Writer, plans: &EarlierRun) -> Result<()> {
-        let count = self.roads.intersections;
+    /// Returns the minutes, counted from the start, in which trips depart.
+    fn write_routes(&self, folder: &Writer, plans: &EarlierRun) -> Result<BTreeSet<Time>> {
+        let (count, mut minutes) = (self.roads.intersections, BTreeSet::new());
         let block =
             |first: LpId| -> Range<LpId> { first..count.min(first.saturating_add(ORIGINS_AT_A_TIME)) };
         let (mut trips, mut routes, mut parts) = (Vec::new(), ListBuilder::new(UInt32Builder::new()), 0);
@@ -126,6 +128,7 @@ impl LastLoading {
             for (origin, plan) in
                 origins.clone().flat_map(|origin| plans.from(origin).iter().map(move |plan| (origin, plan)))
             {
+                minutes.insert(plan.time.saturating_sub(self.roads.span.start) / 60_000);
                 trips.push((origin, *plan));
                 routes.append_value(
                     self.router.graph.follow(origin, plan, &plans).map(|arc| Some(self.link(arc).id)),
@@ -144,12 +147,11 @@ impl LastLoading {
                 parts += 1;
             }
         }
-        Ok(())
+        Ok(minutes)
     }
 }
 
-/// Returns the sample's departure times.
-fn write_gap_sample(folder: &Writer, replanning: &EarlierRun) -> Result<Vec<Time>> {
+fn write_gap_sample(folder: &Writer, replanning: &EarlierRun) -> Result<()> {
     let mut rows = Vec::new();
     replanning
         .read(&gap_sample_table(), EarlierRun::ALL_ROWS, |row| rows.push([row[2], row[3], row[4], row[5]]));
@@ -159,6 +161,5 @@ fn write_gap_sample(folder: &Writer, replanning: &EarlierRun) -> Result<Vec<Time
         column("own_ms", &rows, |&[.., own_ms, _]| own_ms as u32),
         column("best_ms", &rows, |&[.., best_ms]| best_ms as u32),
     ];
-    write(folder, GAP_SAMPLE, columns)?;
-    Ok(rows.iter().map(|&[_, depart, ..]| depart).collect())
+    write(folder, GAP_SAMPLE, columns)
 }

@@ -6,6 +6,7 @@ mod link_volumes;
 mod omx;
 mod parquet_file;
 mod skims;
+mod zones;
 
 pub use iterations::write_iterations;
 pub use last_loading::{GAP_SAMPLE, write_last_iteration};

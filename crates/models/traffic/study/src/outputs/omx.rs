@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use rust_hdf5::{DatatypeMessage, H5File, H5Group};
+use rust_hdf5::{DatatypeMessage, H5Dataset, H5File, H5Group};
 use tidewarp::Folder;
 use tidewarp_results::Writer;
 
@@ -35,16 +35,24 @@ impl<'a> OmxFile<'a> {
         Ok(Self { folder, draft, data: file.create_group("data")?, file, zones: zones.len() as u64 })
     }
 
-    /// The values go row by row. Readers take only chunked datasets for matrices.
-    pub fn add(&self, name: &str, values: &[f32]) -> Result<()> {
+    /// Readers take only chunked datasets for matrices.
+    pub fn add(&self, name: &str) -> Result<Matrix> {
         let matrix =
             self.data.new_dataset::<f32>().shape([self.zones; 2]).chunk(&[1, self.zones]).shuffle_deflate(1);
-        Ok(matrix.create(name)?.write_raw(values)?)
+        Ok(Matrix(matrix.create(name)?))
     }
 
     pub fn publish(self, name: &str) -> Result<()> {
         drop(self.data);
         self.file.close()?;
         Ok(std::fs::rename(self.draft, self.folder.path().join(name))?)
+    }
+}
+
+pub struct Matrix(H5Dataset);
+
+impl Matrix {
+    pub fn write_row(&self, row: u64, values: impl Iterator<Item = f32>) -> Result<()> {
+        Ok(self.0.write_chunk_at(&[row, 0], &Vec::from_iter(values.flat_map(f32::to_le_bytes)))?)
     }
 }

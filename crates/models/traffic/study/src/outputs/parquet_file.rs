@@ -1,5 +1,6 @@
 //! Writing Parquet files from columns.
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -29,12 +30,12 @@ macro_rules! values {
     )*};
 }
 
-values!(bool => BooleanArray, u32 => UInt32Array, i64 => Int64Array, f64 => Float64Array, Option<f32> => Float32Array, String => StringArray);
+values!(bool => BooleanArray, u32 => UInt32Array, i64 => Int64Array, f64 => Float64Array, Option<f32> => Float32Array, String => StringArray, &str => StringArray);
 
-pub fn column<Row, V: Value>(
+pub fn column<'a, Row, V: Value>(
     name: &'static str,
-    rows: &[Row],
-    value: impl Fn(&Row) -> V,
+    rows: &'a [Row],
+    value: impl Fn(&'a Row) -> V,
 ) -> (&'static str, ArrayRef) {
     (name, V::array(rows.iter().map(value).collect()))
 }
@@ -49,16 +50,22 @@ pub fn write_batches(
     name: impl AsRef<Path>,
     batches: impl IntoIterator<Item = Columns>,
 ) -> Result<()> {
-    let batch = |columns: Columns| {
-        RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|(name, array)| (name, array, true)))
+    Ok(folder.write(name, &encode(Vec::new(), batches.into_iter().map(Ok))?)?)
+}
+
+/// The same, for a table that may be too large to hold even when it is compressed.
+pub fn encode<Out: Write + Send>(out: Out, batches: impl Iterator<Item = Result<Columns>>) -> Result<Out> {
+    let batch = |columns: Result<Columns>| {
+        let columns = columns?.into_iter().map(|(name, array)| (name, array, true));
+        anyhow::Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
     };
-    let mut batches = batches.into_iter().map(batch);
+    let mut batches = batches.map(batch);
     let first = batches.next().context("a table needs its columns")??;
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default())).build();
-    let mut writer = ArrowWriter::try_new(Vec::new(), first.schema(), Some(properties))?;
+    let mut writer = ArrowWriter::try_new(out, first.schema(), Some(properties))?;
     for batch in std::iter::once(Ok(first)).chain(batches) {
         writer.write(&batch?)?;
     }
-    Ok(folder.write(name, &writer.into_inner()?)?)
+    Ok(writer.into_inner()?)
 }

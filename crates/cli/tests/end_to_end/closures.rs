@@ -1,0 +1,69 @@
+//! Studies of roads that an incident, the import or a project shuts or slows.
+
+use crate::fork::{fork, hours};
+
+fn incident(extent: &str, from: &str, to: &str, capacity: f64) -> String {
+    format!("--set end=12:00 --set incident=[{{{extent},from='{from}',to='{to}',capacity={capacity}}}]")
+}
+
+#[test]
+fn drivers_learn_to_go_round_an_incident_whose_queue_blocks_the_way_round() {
+    for (main_m, from, capacity) in
+        [(3000, "07:00", 0.0), (3000, "07:20", 0.0), (100, "07:10:20", 0.0), (100, "07:00", 0.02)]
+    {
+        let rig = fork(main_m, 1500);
+        rig.import("");
+        let study = rig.assign(&incident("links=['main']", from, "08:00", capacity), "study");
+        let all_go_round = 1500.0 * f64::from(main_m + 4200) / 60_000.0;
+        assert!(
+            study["converged"] == true && hours(&study) < 1.1 * all_go_round,
+            "{main_m} {from}: {}",
+            hours(&study)
+        );
+    }
+}
+
+#[test]
+fn closing_a_road_for_good_does_not_beat_closing_it_for_a_while() {
+    let rig = fork(3000, 1500);
+    rig.import("");
+    let closure = incident("links=['main']", "07:20", "08:00", 0.0);
+    let study = rig.assign(&closure, "study");
+    assert!(rig.saving("[[close]]\nlinks = ['main']", 4) < 0.0);
+    rig.ok(&format!("assign roads/scenario.toml {closure} --workers 2 --out workers"));
+    assert_eq!(rig.json("workers/study.json")["digest"], study["digest"]);
+
+    let cut_short = rig.assign(&format!("{closure} --iterations 1 --gap 50%"), "first");
+    assert!(cut_short["converged"] == false && cut_short["warnings"].to_string().contains("could go round"));
+}
+
+#[test]
+fn a_study_keeps_off_a_link_that_the_import_barred() {
+    let rig = fork(3000, 600);
+    rig.import("--without-link main");
+    let study = rig.assign("", "study");
+    assert!(study["gap"] == 0.0 && hours(&study) >= 72.0, "{study}");
+    assert_eq!(rig.saving("[[change]]\nlinks = ['main']\nspeed_factor = 2", 2), 0.0);
+}
+
+#[test]
+fn a_link_that_a_project_adds_is_shut_by_the_circle_that_it_passes_through() {
+    let rig = fork(3000, 600);
+    rig.import("");
+    rig.assign(&incident("x=5500,y=0,radius=200", "07:00", "09:00", 0.0), "study");
+    rig.saving("[[add]]\nid = 'twin'\nfrom = 3\nto = 4\nlength_m = 1000\nspeed_kph = 60", 10);
+    let trips = rig.ok("follow project/project --table trips");
+    let first_arrival: u64 = trips.lines().nth(1).unwrap().split(',').next().unwrap().parse().unwrap();
+    assert!(first_arrival >= 9 * 3_600_000, "{first_arrival}");
+}
+
+#[test]
+fn a_project_may_make_a_congested_link_take_longer_than_the_time_of_day() {
+    let rig = fork(12_000, 600);
+    rig.import("--period 00:00-00:10 --rounds 1");
+    rig.assign(
+        "--iterations 1 --set incident=[{links=['main'],from='00:00',to='01:00',capacity=0.5}]",
+        "study",
+    );
+    assert!(rig.saving("[[change]]\nlinks = ['main']\nspeed_kph = 10", 2).is_finite());
+}

@@ -1,0 +1,10 @@
+# Counts lost their periods under other headings
+
+**How it showed.** Counts of a quarter of an hour, headed `From,To`, were set against the whole run.
+
+**Cause.** Only `from` and `to` were read, and any other column was passed over.
+
+**Fix.** Headings are read in any case, with `start`, `end` and their like. Without such columns, one whose name or cells look
+like times is refused.
+
+**Test.** `counts_keep_their_periods_under_any_usual_heading_or_are_refused`, in `crates/cli/tests/end_to_end/study_figures.rs`.

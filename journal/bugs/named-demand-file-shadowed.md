@@ -1,0 +1,11 @@
+# `--demand ./demand.csv` read another file
+
+**How it showed.** The network's own `demand.csv` was read, with 100 trips for 777.
+
+**Cause.** A path is tried from the network's folder first, and nothing looked whether it also led somewhere from the working
+directory.
+
+**Fix.** A path that begins with `./` is tried from the working directory first. Whenever a path leads to two different files, the
+choice is a guess.
+
+**Test.** `a_path_that_leads_to_two_files_is_a_guess`, in `crates/cli/tests/end_to_end/study_figures.rs`.

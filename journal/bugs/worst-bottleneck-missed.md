@@ -1,0 +1,14 @@
+# The report missed the queue for a trip's first link
+
+**How it showed.** A link that cost its trips 599 vehicle-hours was listed with 11, below one with 56.
+
+**Cause.** Trips wait for their first link off the road, so the wait is in `trips` and not in `link_stats`. Neither table says
+which link a trip began on, and their columns are pinned by the main job's digests.
+
+**Fix.** The list says that it leaves these waits out, and how many hours they are if every trip finished. For an imported network
+a second list, "Worst origins", ranks the places whose trips lost most. The hours are still not charged to the link itself, since
+the tables allow only an estimate of that.
+
+**Test.** `the_report_shows_where_trips_queue_at_their_origin`, in `crates/cli/tests/end_to_end/study_figures.rs`.
+
+**Cost.** The report reads one more column of `trips`.
