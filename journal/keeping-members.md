@@ -55,7 +55,7 @@ again when it asks for the members. That is why the wait is 60 s.
 
 ## What remains
 
-- While one of three hosts has no working member, a pause or a cut of another still leads to a new etcd. That is so after a restart, and
+- While one of three hosts has no working member, a pause or a cut of another [for over 20 s](bugs/short-pause-loses-the-record.md) still leads to a new etcd. That is so after a restart, and
   also at the very beginning if a host comes late. The two that can talk cannot tell whether the third is dead, and we promise to carry on if it is.
 - An etcd process that is frozen for over a minute, while its agent runs, counts as dead. A hung member is replaced after that minute, where
   it used to take about 4 s.

@@ -88,6 +88,11 @@ impl Credentials {
         self.node_server.clone()
     }
 
+    /// The same for members of etcd, which may speak nothing newer than TLS 1.2.
+    pub fn etcd_peer_server(&self) -> Result<Arc<ServerConfig>, Error> {
+        tls::etcd_peer_server(&self.authority.certificate, &self.node).map(Arc::new)
+    }
+
     /// For the API, whose clients show the token instead of a certificate.
     pub fn api_server(&self) -> Arc<ServerConfig> {
         self.api_server.clone()

@@ -10,9 +10,10 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::version::TLS13;
+use rustls::version::{TLS12, TLS13};
 use rustls::{
     ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
+    SupportedProtocolVersion,
 };
 
 use crate::Error;
@@ -37,17 +38,29 @@ pub(crate) fn api_client(authority: &str) -> Result<ClientConfig, Error> {
 }
 
 pub(crate) fn node_server(authority: &str, node: &Identity) -> Result<ServerConfig, Error> {
-    server(node, WebPkiClientVerifier::builder_with_provider(roots(authority)?, provider()).build()?)
+    server(node, only_nodes(authority)?, &[&TLS13])
+}
+
+pub(crate) fn etcd_peer_server(authority: &str, node: &Identity) -> Result<ServerConfig, Error> {
+    server(node, only_nodes(authority)?, &[&TLS13, &TLS12])
+}
+
+fn only_nodes(authority: &str) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+    Ok(WebPkiClientVerifier::builder_with_provider(roots(authority)?, provider()).build()?)
 }
 
 pub(crate) fn api_server(node: &Identity) -> Result<ServerConfig, Error> {
-    server(node, WebPkiClientVerifier::no_client_auth())
+    server(node, WebPkiClientVerifier::no_client_auth(), &[&TLS13])
 }
 
-fn server(node: &Identity, clients: Arc<dyn ClientCertVerifier>) -> Result<ServerConfig, Error> {
+fn server(
+    node: &Identity,
+    clients: Arc<dyn ClientCertVerifier>,
+    versions: &[&'static SupportedProtocolVersion],
+) -> Result<ServerConfig, Error> {
     let (chain, key) = decode(node)?;
     let mut config = ServerConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&TLS13])?
+        .with_protocol_versions(versions)?
         .with_client_cert_verifier(clients)
         .with_single_cert(chain, key)?;
     // Links are long-lived, so tickets would be a packet and some memory spent on nothing.

@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Swap;
+use crate::{Swap, spares};
 
 const MARKER: &str = "current.";
 const VALUE: &str = "value.";
@@ -39,22 +39,31 @@ impl Version {
 
 pub(crate) struct FileRegister {
     folder: PathBuf,
+    spares: PathBuf,
     known_synced: Mutex<Version>,
 }
 
 impl FileRegister {
     pub fn open(parent: &Path) -> io::Result<Self> {
+        let (folder, spares) = (parent.join("record"), parent.join("spares"));
+        if !folder.is_dir() {
+            Self::create(parent, &folder)?;
+        }
+        File::open(parent)?.sync_all()?;
+        spares::replenish(&spares).ok();
+        Ok(Self { folder, spares, known_synced: Mutex::default() })
+    }
+
+    fn create(parent: &Path, folder: &Path) -> io::Result<()> {
         // A rename onto a folder with something in it fails, so exactly one marker is ever made.
         let draft = parent.join(format!("draft.{:x}", fastrand::u64(..)));
         fs::create_dir_all(&draft)?;
         File::create(Version::default().path(&draft, MARKER))?;
-        let folder = parent.join("record");
-        match fs::rename(&draft, &folder) {
-            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => fs::remove_dir_all(&draft)?,
-            outcome => outcome?,
+        match fs::rename(&draft, folder) {
+            // File systems differ in which error they give for that.
+            Err(_) if folder.is_dir() => fs::remove_dir_all(&draft),
+            outcome => outcome,
         }
-        File::open(parent)?.sync_all()?;
-        Ok(Self { folder, known_synced: Mutex::default() })
     }
 
     pub fn folder(&self) -> &Path {
@@ -72,17 +81,34 @@ impl FileRegister {
                 return Ok(Swap::Conflict(value));
             }
             let next = Version { serial: old.serial + 1, nonce: fastrand::u64(..), checksum: xxh3_64(new) };
-            let mut file = File::create_new(next.path(&self.folder, VALUE))?;
-            file.write_all(new)?;
-            file.sync_all()?;
-            match fs::rename(old.path(&self.folder, MARKER), next.path(&self.folder, MARKER)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            let path = next.path(&self.folder, VALUE);
+            let written = self.write_value(&path, new).inspect_err(|_| self.discard(&path));
+            match written
+                .and_then(|()| fs::rename(old.path(&self.folder, MARKER), next.path(&self.folder, MARKER)))
+            {
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    self.discard(&path);
+                    continue;
+                }
                 outcome => outcome?,
             }
             self.sync(next)?;
+            spares::give_back(&self.spares, &old.path(&self.folder, VALUE));
             self.delete_superseded(next)?;
             return Ok(Swap::Done);
         }
+    }
+
+    fn write_value(&self, path: &Path, value: &[u8]) -> io::Result<()> {
+        let written =
+            File::create_new(path).and_then(|mut file| file.write_all(value).and_then(|()| file.sync_all()));
+        written.or_else(|error| spares::write(&self.spares, path, value).map_err(|_| error))
+    }
+
+    /// For a value of this writer's own that will never be the present one.
+    fn discard(&self, path: &Path) {
+        spares::give_back(&self.spares, path);
+        let _ = fs::remove_file(path);
     }
 
     /// A damaged or missing value reads as an empty record, which the cluster knows how to rebuild.
@@ -90,11 +116,18 @@ impl FileRegister {
         loop {
             let version = self.current()?;
             let value = match fs::read(version.path(&self.folder, VALUE)) {
-                Ok(bytes) => (xxh3_64(&bytes) == version.checksum).then(|| bytes.into()),
+                Ok(bytes) => [Some(&bytes[..]), spares::value_in(&bytes)]
+                    .into_iter()
+                    .flatten()
+                    .find(|value| xxh3_64(value) == version.checksum)
+                    .map(Bytes::copy_from_slice),
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                Err(_) if self.current()? != version => continue,
                 Err(_) => None,
             };
+            // A value that has been superseded may be gone, or be overwritten while it is read.
+            if value.is_none() && self.current()? != version {
+                continue;
+            }
             // The writer may not have synced yet, and a power cut must not undo what was read.
             self.sync(version)?;
             return Ok((version, value));

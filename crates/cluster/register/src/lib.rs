@@ -14,6 +14,7 @@
 mod etcd;
 mod file;
 mod register;
+mod spares;
 
 use std::io;
 use std::path::{Path, PathBuf};

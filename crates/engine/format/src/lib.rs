@@ -22,6 +22,8 @@ pub const RESULTS: Format = Format::new("results", 0..=1);
 pub const RECORD: Format = Format::new("record", 1..=2);
 /// Which hosts run a supervised etcd, as each host saves it.
 pub const VOTERS: Format = Format::new("voters", 0..=1);
+/// Follows [`VOTERS`] and [`SUPERVISOR_REPORT`], where earlier builds do not look.
+pub const VOTERS_POSTSCRIPT: Format = Format::new("voters-postscript", 1..=1);
 /// The replacement of a member that is under way, as a supervised etcd holds it.
 pub const REPLACEMENT: Format = Format::new("replacement", 1..=1);
 

@@ -1,6 +1,7 @@
 //! The register across real processes, and with the real etcd (see scripts/fetch-etcd.sh).
 
 mod folder;
+mod full_disk;
 mod history;
 mod host;
 mod network;

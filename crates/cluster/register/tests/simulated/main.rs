@@ -249,3 +249,115 @@ fn with_three_zones_etcd_outlives_any_one() {
         assert_eq!(world.reigns.len(), reigns);
     });
 }
+
+fn lose_a_zone(world: &mut World, living: &[HostId], zone: &str) {
+    let (lost, left): (Vec<_>, Vec<_>) = living.iter().partition(|&&host| world.zones[host] == zone);
+    let reigns = world.reigns.len();
+    lost.iter().for_each(|&host| world.crash(host));
+    mend(world, &left);
+    assert_eq!(world.reigns.len(), reigns);
+    mend(world, living);
+}
+
+fn zoned(seed: u64, zones: &str) -> World {
+    let mut world = World::new(seed, zones.len());
+    world.zones = zones.chars().map(String::from).collect();
+    world
+}
+
+/// The host that takes the declaration has only just started, and so knows nothing of the others.
+fn declare_afresh(world: &mut World, living: &[HostId]) {
+    let dead: Vec<_> = hosts(world).into_iter().filter(|host| !living.contains(host)).collect();
+    let declarer = *world.random.choice(living).unwrap();
+    dead.iter().chain([&declarer]).for_each(|&host| world.crash(host));
+    world.boot(declarer);
+    world.declare_dead(declarer, &dead);
+    storm(world, living, false);
+    mend(world, living);
+}
+
+#[test]
+fn after_a_declaration_etcd_is_spread_over_the_zones_that_remain_and_over_one_that_returns() {
+    for seed in 0..200 {
+        let (mut world, living) = (zoned(seed, "aaabbcc"), [0, 2, 3, 6]);
+        let everyone = hosts(&world);
+        mend(&mut world, &everyone);
+        declare_afresh(&mut world, &living);
+        lose_a_zone(&mut world, &living, "a");
+        declare_afresh(&mut world, &[0, 2, 3]);
+        mend(&mut world, &living);
+        lose_a_zone(&mut world, &living, "a");
+    }
+}
+
+#[test]
+fn zones_that_are_given_to_one_host_after_another_spread_etcd() {
+    for seed in 0..200 {
+        let mut world = World::new(seed, 9);
+        let everyone = hosts(&world);
+        mend(&mut world, &everyone);
+        world.zones = zoned(seed, "aaabbbccc").zones;
+        for &host in &everyone {
+            world.crash(host);
+            world.boot(host);
+            world.run(Duration::from_millis(50 * seed));
+        }
+        mend(&mut world, &everyone);
+        lose_a_zone(&mut world, &everyone, "a");
+    }
+}
+
+#[test]
+fn a_declaration_passes_over_hosts_that_have_no_etcd() {
+    for seed in 0..200 {
+        let mut world = World::new(seed, 10);
+        world.without_etcd = (5..10).collect();
+        let everyone = hosts(&world);
+        mend(&mut world, &everyone);
+        declare_afresh(&mut world, &everyone[3..]);
+    }
+}
+
+#[test]
+fn the_record_outlasts_a_short_pause_while_a_host_lacks_its_member() {
+    let mut world = World::new(0, 3);
+    mend(&mut world, &[0, 1, 2]);
+    world.machines[0].paused = true;
+    world.crash(1);
+    world.boot(1);
+    world.run(Duration::from_secs(18));
+    mend(&mut world, &[0, 1, 2]);
+    assert_eq!(world.reigns.len(), 1);
+}
+
+#[test]
+fn nobody_waits_for_a_host_that_refuses_connections() {
+    let mut world = World::new(0, 3);
+    world.are_dead_hosts_up = true;
+    mend(&mut world, &[0, 1, 2]);
+    (0..2).for_each(|host| world.crash(host));
+    world.boot(1);
+    world.run(Duration::from_secs(8));
+    assert_eq!(world.reigns.len(), 2);
+}
+
+#[test]
+fn exchanges_of_the_voters_are_safe_whatever_the_zones_and_the_declarations() {
+    for_each_seed(|world| {
+        let everyone = hosts(world);
+        world.zones = everyone.iter().map(|_| world.random.u8(..4).to_string()).collect();
+        storm(world, &everyone, true);
+        for _ in 0..2 {
+            let living = world.random.usize(1..=everyone.len());
+            let living = world.random.choose_multiple(everyone.iter().copied(), living);
+            mend(world, &everyone);
+            declare_afresh(world, &living);
+            // The dead must come back within reach of the rest.
+            everyone.iter().for_each(|&host| world.boot(host));
+            let moment = world.random.u64(500..5000);
+            world.run(Duration::from_millis(moment));
+            storm(world, &everyone, false);
+        }
+        mend(world, &everyone);
+    });
+}

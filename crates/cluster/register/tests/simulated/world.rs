@@ -52,8 +52,10 @@ pub struct World {
     pub hung: Option<Identity>,
     /// Whether some messages take seconds, far past any time-out.
     pub stragglers: bool,
+    pub are_dead_hosts_up: bool,
     /// By host, or empty.
     pub zones: Vec<String>,
+    pub without_etcd: BTreeSet<HostId>,
     pub etcds: Vec<Etcd>,
     /// The etcds that have had a quorum, in order.
     pub reigns: Vec<usize>,
@@ -71,7 +73,9 @@ impl World {
             stranded: None,
             hung: None,
             stragglers: false,
+            are_dead_hosts_up: seed / 10 % 2 == 1,
             zones: Vec::new(),
+            without_etcd: BTreeSet::new(),
             etcds: Vec::new(),
             reigns: Vec::new(),
             replacements: 0,
@@ -86,7 +90,7 @@ impl World {
         let voter_set = machine.disk.clone().unwrap_or_else(|| VoterSet::first(hosts));
         machine.supervisor.get_or_insert_with(|| {
             Supervisor::new(self.now, host, hosts, voter_set, self.random.u64(..))
-                .in_zone(self.zones.get(host).cloned())
+                .placed(self.zones.get(host).cloned(), !self.without_etcd.contains(&host))
         });
     }
 
@@ -265,6 +269,10 @@ impl World {
 
     fn perform(&mut self, host: HostId, action: Action) {
         match action {
+            // The machine of a supervisor that has crashed may be up, or may be silent.
+            Action::Ask(peer) if self.machines[peer].supervisor.is_none() && self.are_dead_hosts_up => {
+                self.tell(host, |supervisor, now| supervisor.handle_refusal(now, peer))
+            }
             Action::Ask(peer) => self.send_report(host, peer, true),
             Action::Consult { asker, via, change } => {
                 if let (Some(change), Some((member, _))) = (change, self.machines[via].member)
@@ -277,6 +285,9 @@ impl World {
                 } else {
                     self.post(host, Event::MemberList { asker, member_list: None });
                 }
+            }
+            Action::Start { .. } if self.without_etcd.contains(&host) => {
+                self.tell(host, Supervisor::handle_exit)
             }
             Action::Start { identity, members, founding } => {
                 assert_eq!((identity.host, self.machines[host].member), (host, None));

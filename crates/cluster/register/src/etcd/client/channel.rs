@@ -25,6 +25,8 @@ pub struct Endpoint {
     /// `host:port`, with an IPv6 address in brackets.
     pub address: String,
     pub tls: Option<Arc<ClientConfig>>,
+    /// The name to ask for in the handshake, if it is not the host's.
+    pub name: Option<ServerName<'static>>,
 }
 
 impl Endpoint {
@@ -39,7 +41,8 @@ impl Endpoint {
             return Channel::open(socket, format!("http://{}", self.address)).await;
         };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
-        let name = ServerName::try_from(host.to_owned()).map_err(Error::unreachable)?;
+        let name =
+            self.name.clone().map_or_else(|| host.to_owned().try_into(), Ok).map_err(Error::unreachable)?;
         let connector = TlsConnector::from(tls.clone());
         let stream = connector
             .with_alpn(vec![b"h2".into()])

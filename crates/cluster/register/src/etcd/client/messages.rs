@@ -19,6 +19,7 @@ macro_rules! methods {
 
 methods! {
     Range => "KV/Range" -> RangeResponse;
+    Put => "KV/Put" -> ();
     Transaction => "KV/Txn" -> TransactionResponse;
     Compact => "KV/Compact" -> ();
     ListMembers => "Cluster/MemberList" -> ListMembersResponse;
@@ -83,11 +84,11 @@ struct Operation {
 }
 
 #[derive(Message)]
-struct Put {
+pub struct Put {
     #[prost(bytes = "bytes", tag = 1)]
-    key: Bytes,
+    pub key: Bytes,
     #[prost(bytes = "bytes", tag = 2)]
-    value: Bytes,
+    pub value: Bytes,
 }
 
 #[derive(Message)]

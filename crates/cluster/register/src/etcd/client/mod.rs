@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use channel::{Channel, Endpoint};
-use messages::{Compact, Entry, Transaction};
+use messages::{Compact, Entry, Put, Transaction};
 pub use settings::EtcdTls;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -29,12 +29,17 @@ const HEAD_START: Duration = Duration::from_millis(150);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 /// Compaction leaves between this many revisions and twice as many.
 const REVISIONS_KEPT: i64 = 256;
+/// What a write to a supervised etcd is to weigh, on average.
+const MEAN_WRITE_BYTES: usize = 8 << 10;
+const FILLER_KEY: Bytes = Bytes::from_static(b"/tidewarp/filler");
 
 /// What becomes of old values. etcd compacts all keys or none, so this decides for its other users too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum History {
     Keep,
     Compact,
+    /// For an etcd with no other users: it is compacted, and its log is kept small too.
+    Flush,
 }
 
 pub(crate) struct EtcdRegister {
@@ -77,7 +82,10 @@ impl EtcdRegister {
             }
             let write = channel.call(Transaction::put_if_unchanged(self.key.clone(), modified, new.clone()));
             if by(deadline, write).await??.succeeded {
-                if self.history == History::Compact {
+                if self.history == History::Flush {
+                    thin_out_log(&channel, new.len());
+                }
+                if self.history != History::Keep {
                     self.compact_if_due(channel, modified);
                 }
                 return Ok(Swap::Done);
@@ -131,6 +139,18 @@ impl EtcdRegister {
                 by(deadline, channel.call(Compact { revision: revision - REVISIONS_KEPT })).await
             });
         }
+    }
+}
+
+/// Each member keeps the last 5,000 writes in memory, whatever their size, and no setting changes that. So a large write
+/// is followed by enough empty ones to push older large ones out.
+fn thin_out_log(channel: &Channel, bytes_written: usize) {
+    let deadline = Instant::now() + Duration::from_secs(10);
+    for _ in 0..bytes_written / MEAN_WRITE_BYTES {
+        let channel = channel.clone();
+        tokio::spawn(async move {
+            by(deadline, channel.call(Put { key: FILLER_KEY, value: Bytes::new() })).await
+        });
     }
 }
 

@@ -34,7 +34,7 @@ impl EtcdTls {
             _ => return Err(malformed()),
         };
         let host = uri.host().ok_or_else(malformed)?;
-        Ok(Endpoint { address: format!("{host}:{}", uri.port_u16().unwrap_or(USUAL_PORT)), tls })
+        Ok(Endpoint { address: format!("{host}:{}", uri.port_u16().unwrap_or(USUAL_PORT)), tls, name: None })
     }
 
     fn load(&self) -> Result<Arc<ClientConfig>> {

@@ -1,22 +1,26 @@
 //! Gives the supervisor its clock, port, disk and child process.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::ServerConfig;
 use tidewarp_format::{Unreadable, VOTERS};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
+use super::gate::{self, Caller};
 use super::hosts::fingerprint;
 use super::membership::{change_and_list, ping, reach_quorum};
-use super::port::{Caller, Port};
+use super::port::Port;
+use super::postscript::Postscript;
 use super::process::MemberProcess;
+use super::sockets::MemberSockets;
 use super::{SupervisionSettings, View};
 use crate::etcd::client::{Channel, Endpoint};
 use crate::etcd::supervisor::{Action, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet};
@@ -25,12 +29,10 @@ const VOTER_SET_FILE: &str = "council";
 /// For one exchange with another supervisor or with a member.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// Beyond this the oldest is dropped, so idle ones cannot keep real callers out.
-const MOST_STRANGERS: usize = 128;
 
 enum Outcome {
     Asked(HostId, Option<Report>),
-    Admitted(Option<Box<Caller>>),
+    Refused(HostId),
     Answered(Option<Report>),
     Consulted(Identity, Option<MemberList>),
     /// If the member answered: the connection, and whether it reached a quorum.
@@ -42,10 +44,11 @@ pub(super) struct EventLoop {
     supervisor: Supervisor,
     origin: Instant,
     port: Arc<Port>,
+    peer_server: Arc<ServerConfig>,
+    sockets: Arc<MemberSockets>,
     member: Option<(Identity, MemberProcess)>,
     tasks: JoinSet<Outcome>,
     asking: BTreeSet<HostId>,
-    strangers: VecDeque<AbortHandle>,
     pub view: watch::Sender<View>,
     pub endpoints: watch::Sender<Vec<Endpoint>>,
 }
@@ -58,15 +61,16 @@ impl EventLoop {
         let me = settings.me.unwrap_or(hosts);
         let event_loop = Self {
             supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..))
-                .in_zone(settings.zone.clone()),
+                .placed(settings.zone.clone(), settings.etcd.is_absolute()),
             origin: Instant::now(),
-            port: Arc::new(Port::new(&settings.credentials, fingerprint, private_folder)),
+            port: Arc::new(Port::new(&settings.credentials, fingerprint)),
+            peer_server: settings.member_credentials()?.etcd_peer_server()?,
+            sockets: Arc::new(MemberSockets { private_folder }),
             settings,
             member: None,
             tasks: JoinSet::new(),
             asking: BTreeSet::new(),
-            strangers: VecDeque::new(),
-            view: watch::Sender::new(View { voter_set, member_pid: None }),
+            view: watch::Sender::new(View { voter_set, without_etcd: Vec::new(), member_pid: None }),
             endpoints: watch::Sender::default(),
         };
         event_loop.publish_endpoints();
@@ -76,15 +80,17 @@ impl EventLoop {
     /// Runs until the sender of declarations is dropped.
     pub async fn run(
         mut self,
-        listener: Option<TcpListener>,
+        listeners: Option<[TcpListener; 2]>,
         mut declarations: mpsc::UnboundedReceiver<Vec<HostId>>,
     ) {
+        let (callers, mut supervisors) = mpsc::unbounded_channel();
+        listeners.into_iter().for_each(|listeners| self.open_gates(listeners, callers.clone()));
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 _ = ticks.tick() => self.handle_tick(),
-                socket = accept(listener.as_ref()) => self.admit(socket),
+                Some(caller) = supervisors.recv() => self.answer(caller),
                 Some(finished) = self.tasks.join_next() => finished.into_iter().for_each(|outcome| self.handle(outcome)),
                 dead = declarations.recv() => match dead {
                     Some(dead) => self.supervisor.handle_declaration(self.origin.elapsed(), &dead),
@@ -95,8 +101,27 @@ impl EventLoop {
                 self.perform(action);
             }
             let member_pid = self.member.as_ref().map(|(_, process)| process.id());
-            self.view.send_replace(View { voter_set: self.supervisor.voter_set().clone(), member_pid });
+            let (voter_set, without_etcd) =
+                (self.supervisor.voter_set().clone(), self.supervisor.voters_without_etcd());
+            self.view.send_replace(View { voter_set, without_etcd, member_pid });
         }
+    }
+
+    fn open_gates(&self, [own, peers]: [TcpListener; 2], supervisors: mpsc::UnboundedSender<Caller>) {
+        let (port, sockets) = (self.port.clone(), self.sockets.clone());
+        tokio::spawn(gate::keep(own, self.port.server.clone(), move |caller| {
+            if !Port::wants_etcd(&caller) {
+                supervisors.send(caller).ok();
+            } else if !port.wants_another_etcd(&caller) {
+                let sockets = sockets.clone();
+                tokio::spawn(async move { sockets.join_client(caller).await });
+            }
+        }));
+        let sockets = self.sockets.clone();
+        tokio::spawn(gate::keep(peers, self.peer_server.clone(), move |caller| {
+            let sockets = sockets.clone();
+            tokio::spawn(async move { sockets.join_peer(caller).await });
+        }));
     }
 
     fn handle_tick(&mut self) {
@@ -110,15 +135,15 @@ impl EventLoop {
 
     fn handle(&mut self, outcome: Outcome) {
         let now = self.origin.elapsed();
-        if let Outcome::Asked(host, _) = &outcome {
+        if let Outcome::Asked(host, _) | Outcome::Refused(host) = &outcome {
             self.asking.remove(host);
         }
         match outcome {
             Outcome::Asked(_, Some(report)) | Outcome::Answered(Some(report)) => {
                 self.supervisor.handle_report(now, report)
             }
-            Outcome::Admitted(Some(caller)) => self.answer(*caller),
-            Outcome::Asked(_, None) | Outcome::Admitted(None) | Outcome::Answered(None) => {}
+            Outcome::Refused(host) => self.supervisor.handle_refusal(now, host),
+            Outcome::Asked(_, None) | Outcome::Answered(None) => {}
             Outcome::Consulted(asker, member_list) => {
                 self.supervisor.handle_member_list(now, asker, member_list)
             }
@@ -175,30 +200,20 @@ impl EventLoop {
         if self.asking.insert(host) {
             let (port, ours) = (self.port.clone(), self.supervisor.report(self.origin.elapsed()));
             let address = self.settings.hosts[host].supervisor_address();
-            self.tasks.spawn(async move { Outcome::Asked(host, in_time(port.ask(&address, ours)).await) });
+            self.tasks.spawn(async move {
+                match timeout(PATIENCE, port.ask(&address, ours)).await {
+                    Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                        Outcome::Refused(host)
+                    }
+                    answer => Outcome::Asked(host, answer.ok().and_then(Result::ok)),
+                }
+            });
         }
-    }
-
-    fn admit(&mut self, socket: TcpStream) {
-        self.strangers.retain(|stranger| !stranger.is_finished());
-        if self.strangers.len() >= MOST_STRANGERS
-            && let Some(oldest) = self.strangers.pop_front()
-        {
-            oldest.abort();
-        }
-        let port = self.port.clone();
-        let admission = async move { Outcome::Admitted(in_time(port.admit(socket)).await.map(Box::new)) };
-        self.strangers.push_back(self.tasks.spawn(admission));
     }
 
     fn answer(&mut self, caller: Caller) {
-        let port = self.port.clone();
-        if Port::wants_etcd(&caller) {
-            tokio::spawn(async move { port.join_to_member(caller).await });
-        } else {
-            let ours = self.supervisor.report(self.origin.elapsed());
-            self.tasks.spawn(async move { Outcome::Answered(in_time(port.swap(caller, ours)).await) });
-        }
+        let (port, ours) = (self.port.clone(), self.supervisor.report(self.origin.elapsed()));
+        self.tasks.spawn(async move { Outcome::Answered(in_time(port.swap(caller, ours)).await) });
     }
 
     fn probe(&mut self, identity: Identity, open: Option<Channel>) {
@@ -221,17 +236,10 @@ impl EventLoop {
 
     fn endpoint(&self, host: HostId) -> Endpoint {
         let tls = Some(self.settings.credentials.node_client());
-        Endpoint { address: self.settings.hosts[host].supervisor_address(), tls }
-    }
-}
-
-async fn accept(listener: Option<&TcpListener>) -> TcpStream {
-    let Some(listener) = listener else { return std::future::pending().await };
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => return socket,
-            // Out of file descriptors, most likely; trying again at once would spin.
-            Err(_) => sleep(TICK).await,
+        Endpoint {
+            address: self.settings.hosts[host].supervisor_address(),
+            tls,
+            name: Some(self.port.etcd_name()),
         }
     }
 }
@@ -249,14 +257,17 @@ fn recall(folder: &Path, fingerprint: u64) -> Result<Option<VoterSet>, Unreadabl
     let path = folder.join(VOTER_SET_FILE);
     let Ok(bytes) = fs::read(&path) else { return Ok(None) };
     VOTERS.body(&bytes).map_err(|unreadable| unreadable.named(format_args!("file {}", path.display())))?;
-    let saved: Option<(u64, VoterSet)> = VOTERS.unpack(&bytes).ok();
-    Ok(saved.and_then(|(saved_for, voter_set)| (saved_for == fingerprint).then_some(voter_set)))
+    let saved = Postscript::unpack_after::<(u64, VoterSet)>(VOTERS, &bytes);
+    let Ok(((saved_for, mut voter_set), postscript)) = saved else { return Ok(None) };
+    voter_set.dead = postscript.dead;
+    Ok((saved_for == fingerprint).then_some(voter_set))
 }
 
 fn remember(folder: &Path, fingerprint: u64, voter_set: &VoterSet) -> io::Result<()> {
     let draft = folder.join(VOTER_SET_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
-    file.write_all(&VOTERS.pack(&(fingerprint, voter_set)))?;
+    let postscript = Postscript { dead: voter_set.dead.clone(), ..Postscript::default() };
+    file.write_all(&postscript.pack_after(VOTERS, &(fingerprint, voter_set)))?;
     file.sync_all()?;
     fs::rename(draft, folder.join(VOTER_SET_FILE))?;
     File::open(folder)?.sync_all()

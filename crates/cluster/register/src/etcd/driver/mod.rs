@@ -1,10 +1,14 @@
 //! An etcd that the agents run themselves: the I/O around [`crate::etcd::supervisor`].
 
 mod event_loop;
+mod gate;
 mod hosts;
 mod membership;
 mod port;
+mod postscript;
 mod process;
+mod room;
+mod sockets;
 
 use std::fs::File;
 use std::net::{IpAddr, TcpListener};
@@ -16,6 +20,7 @@ use std::time::{Duration, Instant};
 use event_loop::EventLoop;
 pub use hosts::Host;
 pub use process::find_etcd;
+use sockets::MemberSockets;
 use tidewarp_credentials::Credentials;
 use tokio::sync::{mpsc, watch};
 
@@ -23,10 +28,8 @@ use crate::etcd::client::{EtcdRegister, History};
 use crate::etcd::supervisor::{HostId, VoterSet};
 use crate::{Error, Register, Result};
 
-/// Only its owner may enter. It holds the member's keys and its socket for clients.
+/// Only its owner may enter. It holds the member's keys and its sockets.
 const PRIVATE_FOLDER: &str = "private";
-/// etcd wants even a socket's name to look like `host:port`.
-const CLIENT_SOCKET: &str = "clients:0";
 /// For the last life's sockets to close, and for a declaration to bear fruit.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -40,7 +43,7 @@ pub struct SupervisionSettings {
     /// For the supervisor alone: it deletes what it finds there.
     pub folder: PathBuf,
     pub credentials: Credentials,
-    /// The binary. Only hosts that come to run a member need to have it.
+    /// The binary, as [`find_etcd`] gives it. A host that has only a bare name to try is made a voter only as a last resort.
     pub etcd: PathBuf,
 }
 
@@ -49,18 +52,38 @@ impl SupervisionSettings {
         Some(Host { name: self.listen.to_string(), port: self.hosts[self.me?].port })
     }
 
-    /// Writes a certificate that names every host, since etcd checks the name that it dials.
+    /// The system kills a member only after its agent has ended, and until then it could still vote.
+    fn await_end_of_last_member(&self) -> Result<()> {
+        let Ok(private_folder) = File::open(self.folder.join(PRIVATE_FOLDER)) else { return Ok(()) };
+        let (sockets, deadline) = (MemberSockets { private_folder }, Instant::now() + PATIENCE);
+        while sockets.has_listener() {
+            if Instant::now() > deadline {
+                return Err(Error::Settings(format!(
+                    "a member of etcd still runs in {}",
+                    self.folder.display()
+                )));
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    /// With a certificate that names this host, since etcd checks the name that it dials.
+    fn member_credentials(&self) -> Result<Credentials> {
+        Ok(self.credentials.for_hosts(&Vec::from_iter(self.me.map(|me| &self.hosts[me].name)))?)
+    }
+
     fn prepare_private_folder(&self) -> Result<File> {
         let folder = self.folder.join(PRIVATE_FOLDER);
         process::remove_folder(&folder).map_err(Error::at(&folder))?;
-        let names: Vec<&str> = self.hosts.iter().map(|host| host.name.as_str()).collect();
-        self.credentials.for_hosts(&names)?.save(&folder)?;
+        self.member_credentials()?.save(&folder)?;
         File::open(&folder).map_err(Error::at(&folder))
     }
 }
 
 struct View {
     voter_set: VoterSet,
+    without_etcd: Vec<HostId>,
     member_pid: Option<u32>,
 }
 
@@ -79,7 +102,8 @@ impl Supervision {
         if me.unwrap_or(0) >= hosts.len() || hosts.iter().any(|host| host.port > u16::MAX - Host::PORTS) {
             return Err(Error::Settings("etcd needs a list of hosts, each with room for its ports".into()));
         }
-        let listener = settings.listening_host().map(|host| take_ports(&host)).transpose()?;
+        let listeners = settings.listening_host().map(|host| take_ports(&host)).transpose()?;
+        settings.await_end_of_last_member()?;
         let private_folder = settings.prepare_private_folder()?;
 
         let settings = Arc::new(settings);
@@ -87,17 +111,21 @@ impl Supervision {
         let register = Register::in_etcd(EtcdRegister::new(
             event_loop.endpoints.subscribe(),
             "supervised",
-            History::Compact,
+            History::Flush,
         ));
         let view = event_loop.view.subscribe();
         let (declarations, inbox) = mpsc::unbounded_channel();
 
         // A thread of its own, because the member dies with the thread that started it.
         let supervise = move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            // etcd's traffic passes through the other thread, so a slow disk under this one does not hold it up.
+            let mut runtime = tokio::runtime::Builder::new_multi_thread();
+            let runtime = runtime.thread_name("etcd-gates").worker_threads(1).enable_all().build();
             runtime.expect("the system grants an event loop").block_on(async {
-                let listener = listener.map(tokio::net::TcpListener::from_std).transpose();
-                event_loop.run(listener.expect("the event loop takes a listener"), inbox).await;
+                let register = |listener| {
+                    tokio::net::TcpListener::from_std(listener).expect("the event loop takes a listener")
+                };
+                event_loop.run(listeners.map(|both| both.map(register)), inbox).await;
             });
         };
         thread::Builder::new().name("etcd-supervisor".into()).spawn(supervise).map_err(Error::unreachable)?;
@@ -117,6 +145,12 @@ impl Supervision {
         let voter_set = self.view.borrow().voter_set.clone();
         if !voter_set.awaited().is_empty() {
             return Error::Silent(self.names(voter_set.awaited())).to_string();
+        }
+        let without_etcd = self.names(&self.view.borrow().without_etcd).join(", ");
+        if !without_etcd.is_empty() {
+            return format!(
+                "no etcd is installed on {without_etcd}; install it there, and restart those agents"
+            );
         }
         if voter_set.is_first() && self.settings.zone.is_some() {
             return "with zones, etcd first forms once every listed host is up or declared dead".into();
@@ -152,9 +186,8 @@ impl Supervision {
     }
 }
 
-/// Holding the first port shows that no other agent is this host, and finding the second free shows
-/// that the member of its last life is dead.
-fn take_ports(host: &Host) -> Result<TcpListener> {
+/// Holding them shows that no other agent is this host, and that no caller can reach a member of its last life.
+fn take_ports(host: &Host) -> Result<[TcpListener; 2]> {
     let deadline = Instant::now() + PATIENCE;
     let bind = |address: String| loop {
         match TcpListener::bind(&address)
@@ -169,7 +202,5 @@ fn take_ports(host: &Host) -> Result<TcpListener> {
             }
         }
     };
-    let listener = bind(host.supervisor_address())?;
-    bind(host.peer_address())?;
-    Ok(listener)
+    Ok([bind(host.supervisor_address())?, bind(host.peer_address())?])
 }

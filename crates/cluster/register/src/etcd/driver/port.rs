@@ -2,34 +2,31 @@
 //!
 //! - Supervisors swap reports, with a connection for each swap. Those whose members serve hardly
 //!   speak, so there is no link worth keeping up.
-//! - etcd's clients are joined to the member. etcd could listen for them itself, but it waits for
-//!   ever on any number of strangers who never finish a handshake.
+//! - etcd's clients are joined to the member, unless the name that they dial is another cluster's.
 
-use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::sync::{Arc, Once};
 
+use rustls::ServerConfig;
+use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tidewarp_credentials::{Credentials, node_name};
 use tidewarp_format::SUPERVISOR_REPORT;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes};
-use tokio::net::{TcpStream, UnixStream};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
-use super::CLIENT_SOCKET;
+use super::gate::Caller;
+use super::postscript::Postscript;
 use crate::etcd::supervisor::Report;
 
-const RELAY_BYTES: usize = 16 << 10;
-
-/// One who has shown a certificate.
-pub(super) type Caller = tokio_rustls::server::TlsStream<TcpStream>;
+/// Ends the name by which a client says whose etcd it wants.
+const NAME_SUFFIX: &str = ".etcd.tidewarp.invalid";
 
 pub(super) struct Port {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    pub server: Arc<ServerConfig>,
     pub fingerprint: u64,
-    private_folder: File,
     warned: Once,
 }
 
@@ -41,14 +38,13 @@ struct Envelope {
 }
 
 impl Port {
-    pub fn new(credentials: &Credentials, fingerprint: u64, private_folder: File) -> Self {
+    pub fn new(credentials: &Credentials, fingerprint: u64) -> Self {
         let mut server = Arc::unwrap_or_clone(credentials.node_server());
         server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Self {
             connector: credentials.node_client().into(),
-            acceptor: Arc::new(server).into(),
+            server: server.into(),
             fingerprint,
-            private_folder,
             warned: Once::new(),
         }
     }
@@ -59,20 +55,18 @@ impl Port {
         self.swap(self.connector.connect(node_name(), socket).await?, ours).await
     }
 
-    pub async fn admit(&self, socket: TcpStream) -> io::Result<Caller> {
-        socket.set_nodelay(true)?;
-        self.acceptor.accept(socket).await
-    }
-
     pub fn wants_etcd(caller: &Caller) -> bool {
         caller.get_ref().1.alpn_protocol().is_some()
     }
 
-    pub async fn join_to_member(&self, mut caller: Caller) -> io::Result<()> {
-        // A socket's path may have only 107 bytes, and the folder's own could be longer.
-        let path = format!("/proc/self/fd/{}/{CLIENT_SOCKET}", self.private_folder.as_raw_fd());
-        let mut member = UnixStream::connect(path).await?;
-        copy_bidirectional_with_sizes(&mut caller, &mut member, RELAY_BYTES, RELAY_BYTES).await.map(drop)
+    pub fn etcd_name(&self) -> ServerName<'static> {
+        format!("{:x}{NAME_SUFFIX}", self.fingerprint).try_into().expect("it is a valid name")
+    }
+
+    /// Earlier builds and ordinary tools name no cluster.
+    pub fn wants_another_etcd(&self, caller: &Caller) -> bool {
+        let dialled = caller.get_ref().1.server_name();
+        dialled.is_some_and(|name| name.ends_with(NAME_SUFFIX) && name != self.etcd_name().to_str())
     }
 
     pub async fn swap(
@@ -80,14 +74,17 @@ impl Port {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         report: Report,
     ) -> io::Result<Report> {
-        let body = SUPERVISOR_REPORT.pack(&Envelope { fingerprint: self.fingerprint, report });
+        let postscript = Postscript { dead: report.voter_set.dead.clone(), lacks_etcd: report.lacks_etcd };
+        let body =
+            postscript.pack_after(SUPERVISOR_REPORT, &Envelope { fingerprint: self.fingerprint, report });
         let length = u16::try_from(body.len()).map_err(io::Error::other)?;
         stream.write_all(&[&length.to_be_bytes()[..], &body].concat()).await?;
         stream.flush().await?;
 
         let mut body = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut body).await?;
-        let theirs: Envelope = SUPERVISOR_REPORT.unpack(&body).map_err(|unreadable| {
+        let unpacked = Postscript::unpack_after::<Envelope>(SUPERVISOR_REPORT, &body);
+        let (mut theirs, postscript) = unpacked.map_err(|unreadable| {
             self.warned.call_once(|| {
                 tracing::warn!("another host's {unreadable}; for etcd, such a host counts as down")
             });
@@ -96,6 +93,7 @@ impl Port {
         if theirs.fingerprint != self.fingerprint {
             return Err(io::Error::other("its list of hosts begins differently"));
         }
+        (theirs.report.voter_set.dead, theirs.report.lacks_etcd) = (postscript.dead, postscript.lacks_etcd);
         Ok(theirs.report)
     }
 }

@@ -9,7 +9,9 @@ use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 use tidewarp_process::die_with_this_thread;
 
 use super::hosts::{member_name, peer_urls};
-use super::{CLIENT_SOCKET, PRIVATE_FOLDER, SupervisionSettings};
+use super::room::Room;
+use super::sockets::{CLIENT_SOCKET, PEER_SOCKET};
+use super::{PRIVATE_FOLDER, SupervisionSettings};
 use crate::etcd::supervisor::Identity;
 use crate::{Error, Result};
 
@@ -33,7 +35,7 @@ pub fn find_etcd() -> Result<PathBuf> {
 }
 
 /// The reasons for these are in journal/coordination.md.
-const TUNING: [&str; 12] = [
+const TUNING: [&str; 11] = [
     "--heartbeat-interval=50",
     "--election-timeout=400",
     "--pre-vote",
@@ -41,8 +43,6 @@ const TUNING: [&str; 12] = [
     "--unsafe-no-fsync",
     // The check refuses to add a member while another is down, and for 5 s after.
     "--strict-reconfig-check=false",
-    // It compares a peer's source address with its certificate, which fails behind NAT or without DNS.
-    "--experimental-peer-skip-client-san-verification",
     "--snapshot-count=500",
     "--max-wals=2",
     "--enable-grpc-gateway=false",
@@ -57,7 +57,9 @@ const LONGEST_LOG: u64 = 1 << 20;
 /// Killed when dropped, and by the kernel when the thread that started it ends.
 pub(super) struct MemberProcess {
     child: Child,
-    log: File,
+    /// A full disk may not even take an empty file.
+    log: Option<File>,
+    _room: Room,
 }
 
 impl MemberProcess {
@@ -67,35 +69,36 @@ impl MemberProcess {
         members: &[Identity],
         founding: bool,
     ) -> io::Result<Self> {
-        let data = std::path::absolute(settings.folder.join("data"))?;
-        remove_folder(&data)?;
+        let room = Room::find(&settings.folder)?;
         let private = settings.folder.join(PRIVATE_FOLDER);
-        let _ = fs::remove_file(private.join(CLIENT_SOCKET));
+        for socket in [CLIENT_SOCKET, PEER_SOCKET] {
+            let _ = fs::remove_file(private.join(socket));
+        }
         let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
         let mut cluster = Vec::new();
         for &member in members {
             cluster.extend(urls(member)?.map(|url| format!("{}={url}", member_name(member))));
         }
-        let listen = settings.listening_host().expect("only listed hosts are voters");
 
         let mut command = Command::new(&settings.etcd);
         command.current_dir(private).env_clear().env("GOMAXPROCS", "2").args(TUNING);
-        command.args(["--name", &member_name(me)]).arg("--data-dir").arg(data);
+        command.args(["--name", &member_name(me)]).arg("--data-dir").arg(room.path());
         // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
         command.args(["--initial-cluster", &cluster.join(",")]);
         command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
         command.args(["--initial-advertise-peer-urls", &urls(me)?.join(",")]);
-        command.arg(format!("--listen-peer-urls=https://{}", listen.peer_address()));
-        command.args(["--peer-client-cert-auth", "--peer-trusted-ca-file", AUTHORITY_FILE]);
+        command.arg(format!("--listen-peer-urls=unix://{PEER_SOCKET}"));
+        command.args(["--peer-trusted-ca-file", AUTHORITY_FILE]);
         command.args(["--peer-cert-file", CERTIFICATE_FILE, "--peer-key-file", KEY_FILE]);
         command
             .args(["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=unix://{CLIENT_SOCKET}")));
         let log = settings.folder.join("etcd.log");
         let _ = fs::rename(&log, settings.folder.join("etcd.previous.log"));
-        let log = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.try_clone()?);
+        let log = File::options().create(true).append(true).open(log).ok();
+        let stderr = log.as_ref().map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
         die_with_this_thread(&mut command);
-        Ok(Self { child: command.spawn()?, log })
+        Ok(Self { child: command.spawn()?, log, _room: room })
     }
 
     pub fn id(&self) -> u32 {
@@ -104,8 +107,10 @@ impl MemberProcess {
 
     /// A member without a quorum logs every request that it fails, for as long as that lasts.
     pub fn trim_log(&self) {
-        if self.log.metadata().is_ok_and(|file| file.len() > LONGEST_LOG) {
-            let _ = self.log.set_len(0);
+        if let Some(log) = &self.log
+            && log.metadata().is_ok_and(|file| file.len() > LONGEST_LOG)
+        {
+            let _ = log.set_len(0);
         }
     }
 

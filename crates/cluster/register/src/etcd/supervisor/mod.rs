@@ -21,19 +21,19 @@
 //! a voter's word that it has no member in this etcd, or a member that does not answer its own host. Once
 //! every voter's member has served, no cut and no pause of a machine brings about either.
 
+mod candidates;
 mod replacement;
 mod report;
 mod voters;
-mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use candidates::{Candidate, Candidates};
 use replacement::Step;
 pub use replacement::{Change, Claim, Member, MemberList};
 pub use report::{HostId, Identity, Report, Standing};
 pub use voters::VoterSet;
-use zones::Zones;
 
 /// How often to call [`Supervisor::handle_tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -53,6 +53,9 @@ const STAGGER: Duration = Duration::from_millis(200);
 const TURN: Duration = Duration::from_secs(4);
 /// How long the other hosts' reports must show that a member's etcd has too few members left, before it is given up.
 const DESERTED: Duration = Duration::from_secs(2);
+/// The same, if hosts that are silent may have enough members. They may only be paused or cut off, and the record is
+/// worth the wait.
+const PERHAPS_DESERTED: Duration = Duration::from_secs(20);
 /// How long a member may take to start, or to answer its own host. One that joins can wait 40 s on a frozen peer.
 const UNRESPONSIVE: Duration = Duration::from_secs(60);
 /// How long a host tries to join through one member.
@@ -107,10 +110,12 @@ pub struct Supervisor {
     me: HostId,
     hosts: usize,
     voter_set: VoterSet,
-    zones: Zones,
+    candidates: Candidates,
     phase: Phase,
     /// The latest from each other voter, while it is fresh.
     heard: BTreeMap<HostId, (Duration, Standing)>,
+    /// When each host last refused a connection, while that is fresh. Its supervisor is dead, and so its member is.
+    refusals: BTreeMap<HostId, Duration>,
     /// Members in a row that ended without ever serving.
     false_starts: u32,
     next_gossip: Duration,
@@ -124,15 +129,18 @@ impl Supervisor {
     /// list passes `hosts` as `me`. `seed` must never repeat.
     pub fn new(now: Duration, me: HostId, hosts: usize, voter_set: VoterSet, seed: u64) -> Self {
         let is_voter = voter_set.voters().contains(&me);
-        let others = (0..hosts).filter(|&host| is_voter && host != me);
+        // The voters learn in this way of a host that has come back with a zone, or with etcd.
+        let is_told = |host: &HostId| is_voter || me < hosts && voter_set.voters().contains(host);
+        let others: BTreeSet<HostId> = (0..hosts).filter(|&host| host != me).filter(is_told).collect();
         Self {
             me,
             hosts,
-            actions: others.clone().map(Action::Ask).collect(),
+            actions: others.iter().copied().map(Action::Ask).collect(),
             voter_set,
-            phase: Phase::Introducing { unheard: others.collect(), until: now + INTRODUCTION },
-            zones: Zones::default(),
+            phase: Phase::Introducing { unheard: others, until: now + INTRODUCTION },
+            candidates: Candidates::default(),
             heard: BTreeMap::new(),
+            refusals: BTreeMap::new(),
             false_starts: 0,
             next_gossip: now,
             gossip_turn: me,
@@ -140,10 +148,10 @@ impl Supervisor {
         }
     }
 
-    /// Once every host has named a zone, the voters are spread over them.
-    pub fn in_zone(mut self, zone: Option<String>) -> Self {
+    /// Once every host has named a zone, the voters are spread over them. Hosts that lack etcd are passed over.
+    pub fn placed(mut self, zone: Option<String>, has_etcd: bool) -> Self {
         if self.me < self.hosts {
-            self.zones.note(Duration::ZERO, self.me, zone);
+            self.candidates.note(Duration::ZERO, self.me, Candidate { zone, lacks_etcd: !has_etcd });
         }
         self
     }
@@ -154,6 +162,10 @@ impl Supervisor {
 
     pub fn voter_set(&self) -> &VoterSet {
         &self.voter_set
+    }
+
+    pub fn voters_without_etcd(&self) -> Vec<HostId> {
+        self.voter_set.voters().iter().copied().filter(|&host| self.candidates.lacks_etcd(host)).collect()
     }
 
     pub fn report(&self, now: Duration) -> Report {
@@ -169,7 +181,8 @@ impl Supervisor {
         };
         Report {
             from: self.me,
-            zone: self.zones.of(self.me).cloned(),
+            zone: self.candidates.zone_of(self.me).cloned(),
+            lacks_etcd: self.candidates.lacks_etcd(self.me),
             voter_set: self.voter_set.clone(),
             standing,
         }
@@ -177,16 +190,17 @@ impl Supervisor {
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.heard.retain(|_, (at, _)| now < *at + FRESH);
-        if self.awaits_zones() && self.hosts == 1 {
-            self.adopt(now, self.zones.proposal(&self.voter_set));
+        self.refusals.retain(|_, at| now < *at + FRESH);
+        if self.hosts == 1 {
+            self.exchange_voters_if_due(now);
         }
         if self.voter_set.voters().contains(&self.me) && !self.is_serving(now) {
             self.advance(now);
             self.ask(self.voter_set.voters() | self.voter_set.awaited());
         }
         if now >= self.next_gossip {
-            if self.awaits_zones() && self.voter_set.voters().contains(&self.me) {
-                self.ask((0..self.hosts).collect());
+            if self.voter_set.voters().contains(&self.me) {
+                self.canvass();
             }
             self.next_gossip = now + GOSSIP;
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
@@ -201,18 +215,22 @@ impl Supervisor {
         }
         if report.voter_set.rank() > self.voter_set.rank() {
             self.adopt(now, report.voter_set.clone());
-        } else if !self.voter_set.awaited().is_empty() {
+        } else {
+            let was_undecided = !self.voter_set.awaited().is_empty();
             self.voter_set.merge(&report.voter_set);
-            if self.voter_set.awaited().is_empty() {
+            if was_undecided && self.voter_set.awaited().is_empty() {
                 self.actions.push_back(Action::Remember(self.voter_set.clone()));
             }
         }
         if report.from < self.hosts && report.from != self.me {
-            self.zones.note(now, report.from, report.zone);
+            self.candidates.note(
+                now,
+                report.from,
+                Candidate { zone: report.zone, lacks_etcd: report.lacks_etcd },
+            );
         }
-        if self.awaits_zones() && self.zones.unheard(now, self.me, self.hosts).is_empty() {
-            self.adopt(now, self.zones.proposal(&self.voter_set));
-            return self.ask((0..self.hosts).collect());
+        if self.exchange_voters_if_due(now) {
+            return;
         }
         if let (Phase::Offering { identity, .. }, Standing::Member { founders, .. }) =
             (&self.phase, &report.standing)
@@ -229,12 +247,17 @@ impl Supervisor {
         }
     }
 
+    /// Nothing listens on the port of a host that was asked.
+    pub fn handle_refusal(&mut self, now: Duration, host: HostId) {
+        self.refusals.insert(host, now);
+    }
+
     /// The operator's word that these hosts are dead. Every other host must then agree.
     pub fn handle_declaration(&mut self, now: Duration, dead: &[HostId]) {
         let living: BTreeSet<HostId> = (0..self.hosts).filter(|host| !dead.contains(host)).collect();
         if !living.is_empty() {
-            self.adopt(now, self.voter_set.successor(living.clone()));
-            self.ask(living);
+            let first = voters::first_few(&Vec::from_iter(living.iter().copied()));
+            self.propose(now, self.candidates.best(&first, &living), living);
         }
     }
 
@@ -285,6 +308,54 @@ impl Supervisor {
             // A host that cannot run etcd at all must not keep the others busy replacing it.
             self.phase = Phase::Resting { until: now + TICK * ((1 << self.false_starts.min(6)) - 1) };
         }
+    }
+
+    /// Those that were not declared dead, or have been heard from since.
+    fn living(&self) -> BTreeSet<HostId> {
+        (0..self.hosts)
+            .filter(|&host| !self.voter_set.dead.contains(&host) || self.candidates.knows(host))
+            .collect()
+    }
+
+    /// The voters to exchange the present ones for, if there is reason to.
+    fn better_voters(&self, living: &BTreeSet<HostId>) -> Option<BTreeSet<HostId>> {
+        let best = self.candidates.best(self.voter_set.voters(), living);
+        (self.awaits_zones() || best != *self.voter_set.voters()).then_some(best)
+    }
+
+    /// Rival proposals may count different hosts as living. They all await the voters of a set that has been agreed, so if
+    /// only those may propose, at most one rival is ever agreed in its turn.
+    fn may_exchange_voters(&self) -> bool {
+        let is_introduced = !matches!(self.phase, Phase::Introducing { .. });
+        let is_agreed = !self.voter_set.is_first() && self.voter_set.awaited().is_empty();
+        self.awaits_zones() || is_introduced && is_agreed && self.voter_set.voters().contains(&self.me)
+    }
+
+    /// Asks those hosts whose answers an exchange needs.
+    fn canvass(&mut self) {
+        if self.may_exchange_voters() {
+            let mut wanted = self.living();
+            if self.better_voters(&wanted).is_none() {
+                wanted.retain(|&host| !self.candidates.knows(host));
+            }
+            self.ask(wanted);
+        }
+    }
+
+    /// An exchange waits for every living host to agree, so it is proposed only when all have just been heard.
+    fn exchange_voters_if_due(&mut self, now: Duration) -> bool {
+        if !self.may_exchange_voters() {
+            return false;
+        }
+        let living = self.living();
+        let all_are_heard = living.iter().all(|&host| host == self.me || self.candidates.is_fresh(now, host));
+        let voters = all_are_heard.then(|| self.better_voters(&living)).flatten();
+        voters.map(|voters| self.propose(now, voters, living)).is_some()
+    }
+
+    fn propose(&mut self, now: Duration, voters: BTreeSet<HostId>, living: BTreeSet<HostId>) {
+        self.adopt(now, self.voter_set.successor(voters, living.clone(), self.hosts));
+        self.ask(living);
     }
 
     fn advance(&mut self, now: Duration) {
@@ -354,12 +425,18 @@ impl Supervisor {
         let fellows = self.heard.values().filter(|(_, standing)| {
             matches!(standing, Standing::Member { founders, .. } if *founders == member.founders)
         });
-        let is_deserted = hears_majority && 1 + fellows.count() < majority;
+        let members = 1 + fellows.count();
+        let is_deserted = hears_majority && members < majority;
+        let is_silent = |&host: &&HostId| {
+            *host != self.me && !self.heard.contains_key(host) && !self.refusals.contains_key(host)
+        };
+        let silent = self.voter_set.voters().iter().filter(is_silent).count();
+        let patience = if members + silent < majority { DESERTED } else { PERHAPS_DESERTED };
         member.deserted_for = if is_deserted { member.deserted_for + TICK } else { Duration::ZERO };
         member.unresponsive_for =
             if hears_majority { member.unresponsive_for + TICK } else { Duration::ZERO };
 
-        if member.deserted_for > DESERTED || member.unresponsive_for > UNRESPONSIVE {
+        if member.deserted_for > patience || member.unresponsive_for > UNRESPONSIVE {
             self.actions.push_back(Action::Stop);
             self.handle_exit(now);
         }
@@ -371,6 +448,7 @@ impl Supervisor {
         }
         self.phase = Phase::Resting { until: now };
         self.heard.clear();
+        voter_set.dead.iter().filter(|&&host| host != self.me).for_each(|&host| self.candidates.forget(host));
         self.voter_set = voter_set;
         self.voter_set.acknowledge(self.me);
         self.actions.push_back(Action::Remember(self.voter_set.clone()));
@@ -386,7 +464,7 @@ impl Supervisor {
     }
 
     fn awaits_zones(&self) -> bool {
-        self.voter_set.is_first() && self.zones.of(self.me).is_some()
+        self.voter_set.is_first() && self.candidates.zone_of(self.me).is_some()
     }
 
     fn is_serving(&self, now: Duration) -> bool {

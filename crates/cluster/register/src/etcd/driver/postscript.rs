@@ -1,0 +1,47 @@
+//! What follows a report or a saved voter set. A new version of a report would split the supervisors in the middle of
+//! an upgrade, and so lose the record. Earlier builds stop reading before this, and write none.
+
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewarp_format::{Format, Unreadable, VOTERS_POSTSCRIPT};
+
+use crate::etcd::supervisor::HostId;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Postscript {
+    pub dead: BTreeSet<HostId>,
+    pub lacks_etcd: bool,
+}
+
+impl Postscript {
+    pub fn pack_after(&self, format: Format, value: &impl Serialize) -> Vec<u8> {
+        format.pack(&(value, VOTERS_POSTSCRIPT.encode(self)))
+    }
+
+    pub fn unpack_after<T: DeserializeOwned>(format: Format, bytes: &[u8]) -> Result<(T, Self), Unreadable> {
+        match format.unpack::<(T, Vec<u8>)>(bytes) {
+            Ok((value, postscript)) => Ok((value, VOTERS_POSTSCRIPT.decode(&postscript).unwrap_or_default())),
+            Err(_) => Ok((format.unpack(bytes)?, Self::default())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_format::VOTERS;
+
+    use super::*;
+
+    #[test]
+    fn builds_with_and_without_it_read_each_other() {
+        let with = Postscript { dead: [3].into(), lacks_etcd: true }.pack_after(VOTERS, &7u64);
+        assert_eq!(VOTERS.unpack(&with), Ok(7u64));
+        let dead_in =
+            |bytes| Postscript::unpack_after::<u64>(VOTERS, bytes).map(|(value, it)| (value, it.dead));
+        assert_eq!(dead_in(&with), Ok((7, [3].into())));
+        let without = VOTERS.pack(&7u64);
+        assert_eq!(dead_in(&without), Ok((7, [].into())));
+    }
+}
