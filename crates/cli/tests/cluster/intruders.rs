@@ -175,6 +175,20 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
     });
 }
 
+#[test]
+fn strangers_never_reach_etcd_and_cannot_stay_on_its_port_by_dripping() {
+    let cluster = Cluster::start(1);
+    let files = format!("/proc/{}/fd", cluster.agent(0)["etcd_pid"]);
+    let peers = (cluster.api.addresses[0].replace(":7400", ":7402"), &b"\x16\x03\x01\x3f\xff"[..]);
+    let mut crowd: Vec<_> = (0..400).map(|_| connect(&peers)).collect();
+    eventually("the crowd to be turned out", || {
+        assert!(fs::read_dir(&files).unwrap().count() < 200, "strangers use up etcd's files");
+        std::thread::sleep(Duration::from_millis(200));
+        crowd.retain(|mut stranger| stranger.write_all(&[1]).is_ok());
+        crowd.is_empty().then_some(())
+    });
+}
+
 /// Valid requests. Those that would change anything name another run than the one under way.
 fn sample_requests() -> Vec<Vec<u8>> {
     let reads = [

@@ -12,11 +12,14 @@ mod intruders;
 mod job;
 mod late_answers;
 mod lineage;
+mod long_lists;
 mod object_store;
 mod queue;
 mod rig;
+mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
 mod scenarios;
 mod studies;
+mod two_clusters;
 mod upgrades;

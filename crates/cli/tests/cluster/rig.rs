@@ -78,6 +78,8 @@ pub struct Cluster {
     pub zones: &'static str,
     /// Further options for every agent.
     flags: &'static [&'static str],
+    /// Hosts that are listed after these, and never start.
+    pub absent_hosts: Vec<String>,
     pub folder: TempDir,
 }
 
@@ -154,8 +156,18 @@ impl Cluster {
             store: None,
             zones: "",
             flags: &[],
+            absent_hosts: Vec::new(),
             folder,
         }
+    }
+
+    /// Another cluster with the same credentials, and no agent started.
+    pub fn beside(&self, hosts: usize) -> Self {
+        let mut other = Self::new(hosts);
+        fs::remove_dir_all(other.path("credentials")).unwrap();
+        Credentials::load(&self.path("credentials")).unwrap().save(&other.path("credentials")).unwrap();
+        other.api = Api { addresses: other.api.addresses.clone(), ..self.api.clone() };
+        other
     }
 
     pub fn log(&self, machine: usize) -> String {
@@ -210,7 +222,7 @@ impl Cluster {
         let log = File::options().create(true).append(true).open(self.path(&format!("{machine}.log")));
         let agent = self
             .command_of(program, "agent")
-            .args(["--hosts", &self.api.addresses[..self.hosts].join(",")])
+            .args(["--hosts", &[&self.api.addresses[..self.hosts], &self.absent_hosts].concat().join(",")])
             .args(["--address", &self.api.addresses[machine], "--cores", "1"])
             .args(["--parent", &std::process::id().to_string()])
             .args(self.operators_etcd.iter().flat_map(|(_, url)| ["--etcd", url]))

@@ -47,8 +47,13 @@ impl Rig {
 
     /// Takes the arguments as one line, split at spaces.
     pub fn start(&self, line: &str) -> Running {
+        self.start_as(Command::new(env!("CARGO_BIN_EXE_tidewarp")), line)
+    }
+
+    /// The same, with a command that has been given more than a line can hold.
+    pub fn start_as(&self, mut command: Command, line: &str) -> Running {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
-        let child = Command::new(env!("CARGO_BIN_EXE_tidewarp"))
+        let child = command
             .args(line.split_whitespace())
             .current_dir(self.0.path())
             .env_remove("TIDEWARP_CREDENTIALS")

@@ -96,3 +96,6 @@ pub struct AgentStatus {
 pub struct ErrorBody {
     pub error: String,
 }
+
+/// Names the cluster that gives an answer, or the one for which a request is meant.
+pub const CLUSTER_HEADER: &str = "tidewarp-cluster";

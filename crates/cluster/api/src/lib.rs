@@ -4,8 +4,8 @@ mod answers;
 mod requests;
 
 pub use answers::{
-    AgentStatus, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, PartsKept, RunDetails, RunStatus,
-    TableStatus,
+    AgentStatus, CLUSTER_HEADER, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, PartsKept,
+    RunDetails, RunStatus, TableStatus,
 };
 pub use requests::{Cancellation, Resumption, Submission};
 pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};

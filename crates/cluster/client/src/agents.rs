@@ -1,16 +1,17 @@
 //! Gets a question answered by whichever agent can, without waiting long for any one of them.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::fs::{File, TryLockError};
 use std::mem::replace;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use reqwest::header::HeaderMap;
+use reqwest::header::{HeaderMap, HeaderValue};
 use reqwest::{Method, Response, StatusCode, Url};
-use tidewarp_api::ErrorBody;
+use tidewarp_api::{CLUSTER_HEADER, ErrorBody};
 use tidewarp_checkpoint::{Address, PieceRef};
 use tidewarp_credentials::{ClientCredentials, Token};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,11 +53,17 @@ struct Shared {
     /// Told what is wrong when a question that has the full patience is long in being answered.
     tell_of_delay: fn(&str),
     roster: Mutex<Roster>,
+    /// The launcher of a local run keeps this locked for as long as it keeps the agents' ports.
+    launch_lock: OnceLock<File>,
 }
 
 #[derive(Default)]
 struct Roster {
     known: Vec<Address>,
+    /// How many of the first were named by the user. The rest were learnt, and may since have joined another cluster.
+    named: usize,
+    /// As a named agent last gave it.
+    cluster: Option<HeaderValue>,
     failed_at: HashMap<Address, Instant>,
 }
 
@@ -104,14 +111,22 @@ impl Agents {
                 http
             }
         };
-        let roster = Mutex::new(Roster { known, ..Roster::default() });
+        let roster = Mutex::new(Roster { known, named: urls.len(), ..Roster::default() });
         Ok(Self(Arc::new(Shared {
             http: http.build().map_err(Error::local)?,
             trust,
             patience,
             tell_of_delay,
             roster,
+            launch_lock: OnceLock::new(),
         })))
+    }
+
+    /// Sends nothing more once nobody has this file locked, since the ports may then be anyone's.
+    #[must_use]
+    pub fn only_while_locked(self, launch_lock: File) -> Self {
+        self.0.launch_lock.set(launch_lock).ok();
+        self
     }
 
     pub fn patience(&self) -> Duration {
@@ -214,6 +229,9 @@ impl Agents {
         if !pause.is_zero() {
             sleep(pause).await;
         }
+        if self.0.launch_lock.get().is_some_and(|file| !is_locked(file)) {
+            return Err("the command that started it has ended".into());
+        }
         let token = match &self.0.trust {
             Trust::Loopback(token) => token,
             Trust::Cluster(credentials) => credentials.token(),
@@ -223,10 +241,19 @@ impl Agents {
         if let Some((content_type, body)) = &question.body {
             request = request.header(reqwest::header::CONTENT_TYPE, *content_type).body(body.clone());
         }
-        timeout(question.needs + ANSWER_LIMIT, request.send())
-            .await
-            .map_err(|_| "no answer")?
-            .map_err(root_cause)
+        let (is_named, cluster) = {
+            let Roster { known, named, cluster, .. } = &*self.roster();
+            (known[..*named].iter().any(|it| **it == *agent), cluster.clone())
+        };
+        if let Some(cluster) = cluster.filter(|_| !is_named) {
+            request = request.header(CLUSTER_HEADER, cluster);
+        }
+        let response = timeout(question.needs + ANSWER_LIMIT, request.send()).await;
+        let response = response.map_err(|_| "no answer")?.map_err(root_cause)?;
+        if is_named && response.status().is_success() {
+            self.roster().cluster = response.headers().get(CLUSTER_HEADER).cloned();
+        }
+        Ok(response)
     }
 
     fn roster(&self) -> MutexGuard<'_, Roster> {
@@ -238,6 +265,10 @@ impl Trust {
     fn scheme(&self) -> &'static str {
         if matches!(self, Self::Loopback(_)) { "http" } else { "https" }
     }
+}
+
+fn is_locked(file: &File) -> bool {
+    matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
 }
 
 /// Gives the last word on a question, or else why it should be asked again.

@@ -25,7 +25,7 @@ use tracing::level_filters::LevelFilter;
 
 use crate::agent::{
     AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site,
-    Workers,
+    Workers, moved_disk,
 };
 use crate::http::{Context, Server};
 use crate::listener;
@@ -49,12 +49,16 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let identity = options.identity()?;
     let mut credentials = Credentials::load(&options.credentials)?;
     if options.local.is_none() {
-        credentials = credentials
-            .for_hosts(&[&identity.hosts[..], std::slice::from_ref(&identity.address)].concat())?;
+        // Its own name only, so that no handshake grows with the list of hosts.
+        credentials = credentials.for_hosts(&[&identity.address])?;
     }
     let _lock = claim(&options.data).with_context(|| format!("cannot take {}", options.data.display()))?;
-    let listener = retry_while(io::ErrorKind::AddrInUse, || net::listen(identity.listen))
-        .with_context(|| format!("cannot listen on {}", identity.listen))?;
+    let listener = if options.listener_on_stdin {
+        net::inherit_listener(identity.listen)
+    } else {
+        retry_while(io::ErrorKind::AddrInUse, || net::listen(identity.listen))
+    };
+    let listener = listener.with_context(|| format!("cannot listen on {}", identity.listen))?;
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
     let disk: SharedStorage = match &options.store {
@@ -62,6 +66,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         None => Arc::new(RealDisk::inside(&options.data)),
     };
     PieceStore(&*disk).remove_leftovers().context("cannot list what this agent has saved")?;
+    // A local run's disks never leave it, and its ports differ at each launch.
+    let former_cluster = match options.local {
+        Some(_) => None,
+        None => moved_disk::take_over(&*disk, identity.cluster)
+            .context("cannot take over another cluster's disk")?,
+    };
     let config = AgentConfig {
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
@@ -74,8 +84,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         memory_bytes: Some(tidewarp_process::machine_bytes()).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX),
         budget_bytes: options.memory.as_u64(),
     };
-    let greeting =
-        Greeting { address: config.address.clone(), incarnation: config.incarnation, build: config.build };
+    let greeting = Greeting {
+        address: config.address.clone(),
+        incarnation: config.incarnation,
+        build: config.build,
+        cluster: Some(identity.cluster),
+    };
     let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
         let reader = unreadable.reader();
@@ -83,7 +97,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
             "{unreadable}; the files of run {run} are left untouched, and {reader} can salvage its results"
         );
     }
-    let agent = Agent::new(config, PieceStore(&*disk).summary(&identity.address)?, Duration::ZERO);
+    let mut summary = PieceStore(&*disk).summary(&identity.address)?;
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()
@@ -146,7 +160,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         ));
         // With a handler, a write past a limit on file size fails like one to a full disk, and does not kill.
         drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
-        let mut terminated = signal(SignalKind::terminate())?;
+        let (mut terminated, server) = (signal(SignalKind::terminate())?, server.clone());
         tokio::spawn(async move {
             terminated.recv().await;
             server.let_streams_end().await;
@@ -155,6 +169,11 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         });
         io::Result::Ok(())
     })?;
+    if let Some(former) = former_cluster.filter(|_| !summary.shares.is_empty()) {
+        PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(former)))?;
+        summary = PieceStore(&*disk).summary(&config.address)?;
+    }
+    let agent = Agent::new(config, summary, Duration::ZERO);
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
         let builders = Arc::new(Builders::new(options.local.is_some()));

@@ -17,7 +17,9 @@ mod transport;
 mod worker;
 
 pub use agent::AgentOptions;
+pub use agent::ClusterId;
 pub use agent::USUAL_BUDGET;
+pub use agent::moved_disk::cluster_of;
 pub use agent_main::run_agent;
 pub use builder::run_builder;
 pub use os::bucket::Bucket;

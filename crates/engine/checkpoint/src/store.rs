@@ -82,6 +82,11 @@ impl PieceStore<'_> {
         Ok(self.0.list()?.iter().filter_map(|name| Tombstone::parse(name)).chain(saved).collect())
     }
 
+    /// From a copy of their file under another name.
+    pub fn tombstones_in(self, name: &str) -> Result<Tombstones, StoreError> {
+        Ok(TOMBSTONES.unpack::<Vec<_>>(&self.read_checked(name)?)?.into_iter().collect())
+    }
+
     /// Reads every manifest, and leaves out those that cannot be read or are of deleted runs.
     pub fn summary(self, machine: &Address) -> io::Result<DiskSummary> {
         let (Contents { epoch, mut manifests, unreadable, .. }, tombstones) =
@@ -206,7 +211,7 @@ impl PieceStore<'_> {
     }
 
     /// A run with a manifest of an unknown version is left to the build that wrote it.
-    fn remove_runs(self, tombstones: &Tombstones) -> io::Result<()> {
+    pub fn remove_runs(self, tombstones: &Tombstones) -> io::Result<()> {
         let unreadable = self.contents()?.unreadable;
         let is_deleted = |run| tombstones.contains(run) && !unreadable.contains_key(&run);
         // A draft belongs to a write that is under way, whose failure would be taken for the disk's.

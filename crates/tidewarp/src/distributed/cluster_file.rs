@@ -1,7 +1,5 @@
 //! `cluster.json`: the processes of a local run, and how to reach them.
 
-use std::path::PathBuf;
-
 use serde::{Deserialize, Serialize};
 use tidewarp_results::Folder;
 
@@ -15,7 +13,8 @@ pub struct ClusterFile {
 pub struct Machine {
     /// Its agent's address, by which stops and incidents name it.
     pub name: String,
-    pub data: PathBuf,
+    /// JSON cannot hold a name that is not UTF-8, so such bytes are replaced.
+    pub data: String,
     /// While an agent is being restarted, this is still the one that died.
     pub agent_pid: u32,
     pub worker_pids: Vec<u32>,

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use cluster::Cluster;
-pub use cluster_file::ClusterFile;
+use cluster_file::ClusterFile;
 pub use follower::{Order, Start, Tables};
+pub use local::LocalCluster;
 pub use summary::summarise;
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{Summary, Writer};

@@ -5,7 +5,7 @@ use tidewarp_client::{Agents, Run, RunList};
 use tidewarp_results::Folder;
 
 use super::Access;
-use crate::distributed::ClusterFile;
+use crate::distributed::LocalCluster;
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
 use crate::request::{Engine, Request};
@@ -63,9 +63,7 @@ impl AgentsOptions {
                 let urls = [&self.access.cluster[..], urls].concat();
                 self.access.cluster_agents(&urls, &self.access.credentials(Some(credentials))?).map(Some)
             }
-            Engine::Local { .. } if folder.is_in_use()? => ClusterFile::read(folder)?
-                .map(|file| self.access.local_agents(&file.run_urls(), &file.token))
-                .transpose(),
+            Engine::Local { .. } if folder.is_in_use()? => LocalCluster::agents_in(folder, &self.access),
             _ => Ok(None),
         }
     }

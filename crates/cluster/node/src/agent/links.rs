@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use super::ClusterId;
 use super::handle::Handle;
 use crate::transport::framing::{self, LARGEST_FRAME, LARGEST_GREETING};
 use crate::transport::net;
@@ -54,12 +55,15 @@ impl Lane {
     }
 }
 
-/// The dialler greets, and sends messages only once it is greeted back by an agent of the same build.
+/// The dialler greets, and sends messages only once it is greeted back by an agent of the same cluster and build.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub address: Address,
     pub incarnation: u64,
     pub build: u64,
+    /// Earlier builds name none.
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
 }
 
 impl Greeting {
@@ -91,6 +95,7 @@ pub(crate) struct Links {
     readers: tokio::sync::Mutex<HashMap<(Address, Lane), JoinHandle<()>>>,
     warned_of_version: Once,
     warned_of_build: Once,
+    warned_of_cluster: Once,
 }
 
 impl Links {
@@ -112,6 +117,7 @@ impl Links {
             readers: tokio::sync::Mutex::default(),
             warned_of_version: Once::new(),
             warned_of_build: Once::new(),
+            warned_of_cluster: Once::new(),
         })
     }
 
@@ -171,6 +177,9 @@ impl Links {
                     return links.me.send(&mut stream).await;
                 }
             };
+            if links.is_of_other_cluster(&greeting) {
+                return links.me.send(&mut stream).await;
+            }
             if greeting.build != links.me.build {
                 links.report_other_build(&greeting.address, greeting.build).await;
                 return links.me.send(&mut stream).await;
@@ -191,6 +200,17 @@ impl Links {
         };
         task.spawn_on(welcome, self.runtime(lane));
         task.join_next().await.transpose()?.unwrap_or(Ok(()))
+    }
+
+    /// The state machine is told nothing of such an agent, not even of its build.
+    fn is_of_other_cluster(&self, greeting: &Greeting) -> bool {
+        let is_other = greeting.cluster.is_some() && greeting.cluster != self.me.cluster;
+        if is_other {
+            self.warned_of_cluster.call_once(|| {
+                tracing::warn!(peer = %greeting.address, "an agent is of another cluster: its first five hosts or its etcd differ")
+            });
+        }
+        is_other
     }
 
     async fn report_other_build(&self, peer: &Address, build: u64) {
@@ -254,6 +274,9 @@ impl Outbound {
             let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
             self.links.me.send(&mut stream).await?;
             let greeting = match Greeting::receive(&mut stream).await? {
+                Ok(greeting) if self.links.is_of_other_cluster(&greeting) => {
+                    return Err(io::Error::other("the peer is of another cluster"));
+                }
                 Ok(greeting) if greeting.build == self.links.me.build => greeting,
                 other => {
                     let build = other.map_or(UNKNOWN_BUILD, |greeting| greeting.build);

@@ -1,10 +1,12 @@
 //! What the agent's state machine acts through: its links to other agents, its workers and the register.
 
 mod builders;
+mod cluster_id;
 mod coordination;
 mod driver;
 mod handle;
 mod links;
+pub(crate) mod moved_disk;
 mod options;
 mod recent_parts;
 mod workers;
@@ -12,6 +14,7 @@ mod workers;
 pub(crate) use workers::trial::stand_trial;
 
 pub(crate) use builders::Builders;
+pub use cluster_id::ClusterId;
 pub(crate) use coordination::Coordination;
 pub(crate) use driver::{Driver, Io};
 pub(crate) use handle::Handle;

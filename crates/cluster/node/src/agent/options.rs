@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use tidewarp_checkpoint::Address;
 use tidewarp_protocol::{MACHINE_SILENCE, MEMBER_SILENCE};
 
+use super::ClusterId;
 use crate::transport::net;
 
 /// An agent's own memory, unless it is given more.
@@ -71,6 +72,9 @@ pub struct AgentOptions {
     /// For a cluster within one machine: a locked file in this folder stands in for etcd, and the API is plain HTTP
     #[arg(long, value_name = "DIR")]
     pub local: Option<PathBuf>,
+    /// Standard input is a socket that already listens on the agent's port, so that nobody else can take that
+    #[arg(long, requires = "local")]
+    pub listener_on_stdin: bool,
     /// Die when this process, the agent's parent, does
     #[arg(long, value_name = "PID")]
     pub parent: Option<u32>,
@@ -87,6 +91,7 @@ pub enum LogFormat {
 pub(crate) struct Identity {
     pub address: Address,
     pub hosts: Vec<Address>,
+    pub cluster: ClusterId,
     pub listen: SocketAddr,
 }
 
@@ -125,7 +130,8 @@ impl AgentOptions {
             && resolved.iter().filter(|(_, host)| host.ip().is_loopback()).count() == hosts.len();
         let ip = self.listen.unwrap_or(if on_loopback { own.ip() } else { any_address(own) });
         ensure!(self.local.is_none() || on_loopback && ip.is_loopback(), "--local works on loopback only");
-        Ok(Identity { address, hosts, listen: SocketAddr::new(ip, own.port()) })
+        let cluster = ClusterId::of(&hosts, (!self.etcd.is_empty()).then_some(&self.etcd_name));
+        Ok(Identity { address, hosts, cluster, listen: SocketAddr::new(ip, own.port()) })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod answering;
 mod budget;
+mod clusters;
 mod commands;
 mod failure;
 mod ipc;
@@ -97,10 +98,12 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/trace", get(watching::trace))
         .route("/runs/{run}/timeline", get(watching::timeline))
         .route("/pieces/{name}", get(pieces::serve))
+        .route("/tombstones/{cluster}", get(clusters::tombstones_set_aside))
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
         .layer(middleware::from_fn_with_state(api.clone(), answering::count))
+        .layer(middleware::from_fn_with_state(api.clone(), clusters::demand_own))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
     // These tell nothing of any run, and so need no token.
     let open = Router::new().route("/health", get(watching::health)).route("/live", get(watching::live_page));

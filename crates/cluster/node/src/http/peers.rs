@@ -168,6 +168,7 @@ impl Api {
         let mut request = pool
             .request(original.method.clone(), self.url(agent, path))
             .bearer_auth(self.context.credentials.token().reveal())
+            .header(tidewarp_api::CLUSTER_HEADER, self.context.identity.cluster.to_string())
             .header(PASSED_ON, "true");
         if let Some(content_type) = original.headers.get(header::CONTENT_TYPE) {
             request = request.header(header::CONTENT_TYPE, content_type);

@@ -31,7 +31,7 @@ fn describe(entry: &Entry) -> RunStatus {
 
 pub(super) async fn list(State(api): Shared) -> Result<Response, Failure> {
     let RunList { entries, unheard } = retry_while_unsure(|| api.entries()).await?;
-    let warning = (!unheard.is_empty()).then(|| [(INCOMPLETE_HEADER, unheard.join(","))]);
+    let warning = (!unheard.is_empty()).then(|| [(INCOMPLETE_HEADER, list_in_header(&unheard))]);
     Ok((warning, Json(entries.iter().map(describe).collect::<Vec<_>>())).into_response())
 }
 
@@ -145,4 +145,18 @@ pub(super) async fn manifest_on_disk(
 fn parse_checkpoint_id(text: &str) -> Result<CheckpointId, Failure> {
     CheckpointId::parse(text)
         .ok_or_else(|| Failure::bad_input("a checkpoint's id is written EPOCH-SEQUENCE-LINEAGE"))
+}
+
+/// Clients and proxies refuse a header of more than a few kilobytes.
+fn list_in_header(hosts: &[tidewarp_checkpoint::Address]) -> String {
+    const MOST_BYTES: usize = 4096;
+    let mut bytes = 0;
+    let fitting = hosts.iter().take_while(|host| {
+        bytes += host.len() + 1;
+        bytes <= MOST_BYTES
+    });
+    match hosts.split_at(fitting.count()) {
+        (all, []) => all.join(","),
+        (named, more) => format!("{} and {} more", named.join(","), more.len()),
+    }
 }

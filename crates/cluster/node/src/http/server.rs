@@ -8,6 +8,7 @@ use axum::Router;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use tidewarp_checkpoint::Tombstones;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -16,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
+use crate::agent::ClusterId;
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -78,6 +80,10 @@ impl Server {
             }
         };
         tokio::time::timeout(LONGEST_DRAIN, wait).await.ok();
+    }
+
+    pub(crate) async fn deletions_missed_in(&self, former: ClusterId) -> Tombstones {
+        self.api.deletions_missed_in(former).await
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

@@ -21,6 +21,16 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
+/// The listener that this process was given as its standard input.
+pub(crate) fn inherit_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+    if listener.local_addr()? != address {
+        return Err(io::Error::other("standard input listens elsewhere"));
+    }
+    SockRef::from(&listener).listen(BACKLOG)?;
+    listener.set_nonblocking(true).map(|()| listener)
+}
+
 /// Sends each write at once, and breaks the connection when one goes unacknowledged for `patience`. That finds a
 /// dead peer at no cost in packets.
 pub(crate) fn tune(socket: &impl AsFd, patience: Duration) -> io::Result<()> {

@@ -4,10 +4,11 @@ mod agent_link;
 mod shared_frame;
 mod turns;
 
+use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -41,7 +42,8 @@ const SPIN: Duration = Duration::from_micros(50);
 pub(crate) struct Setup {
     pub agent_pid: u32,
     pub agent_url: String,
-    pub credentials_folder: PathBuf,
+    /// A path would have to be UTF-8 to be sent.
+    pub credentials_folder: OsString,
     pub layout: Layout,
     /// Where other machines reach this one's workers.
     pub relay_port: u16,
@@ -69,7 +71,7 @@ fn serve_epochs(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<
     // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
     tidewarp_process::die_with_parent(epoch.setup.agent_pid)?;
     take_role();
-    let catalog = catalog(&epoch.setup.agent_url, &epoch.setup.credentials_folder);
+    let catalog = catalog(&epoch.setup.agent_url, epoch.setup.credentials_folder.as_ref());
     loop {
         Process::start(epoch, &catalog)?.serve()?;
         control.write_all(&[0])?;

@@ -4,6 +4,8 @@
 //! If the command is killed outright, the system kills the agent, and so its workers.
 
 use std::io;
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
@@ -23,13 +25,17 @@ pub struct AgentProcess {
 
 struct Agent {
     pid: Pid,
+    port: TcpListener,
     /// Until it is reaped, its id cannot pass to another process, so it is safe to signal.
     is_reaped: bool,
     is_ending: bool,
 }
 
 impl AgentProcess {
-    pub fn start(mut command: Command) -> io::Result<Self> {
+    /// Each life of the agent gets `port` as its standard input.
+    pub fn start(mut command: Command, port: TcpListener) -> io::Result<Self> {
+        port.set_nonblocking(true)?;
+        command.stdin(OwnedFd::from(port.try_clone()?));
         // The workers of a dead agent become this process's children, so that it can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
         tidewarp_process::die_with_this_thread(command.process_group(0));
@@ -37,7 +43,7 @@ impl AgentProcess {
         // An agent dies with the thread that started it, so that thread must be the one that stays.
         let thread = thread::spawn(move || {
             let agent = spawn(&mut command)
-                .map(|pid| Arc::new(Mutex::new(Agent { pid, is_reaped: false, is_ending: false })));
+                .map(|pid| Arc::new(Mutex::new(Agent { pid, port, is_reaped: false, is_ending: false })));
             let kept = agent.as_ref().ok().cloned();
             started.send(agent).ok();
             kept.inspect(|agent| keep(agent, &mut command));
@@ -55,11 +61,16 @@ impl AgentProcess {
         self.signal(Signal::CONT);
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    pub fn turn_callers_away(&self) {
+        turn_callers_away(&self.agent);
+    }
+
     /// Returns once the agent and its workers are gone.
-    pub fn end_by(self, deadline: Instant) {
-        while !self.thread.is_finished() && Instant::now() < deadline {
-            thread::sleep(Duration::from_millis(1));
-        }
+    pub fn end(self) {
         self.signal(Signal::KILL);
         self.thread.join().ok();
     }
@@ -84,7 +95,11 @@ fn keep(agent: &Mutex<Agent>, command: &mut Command) {
             if lock(agent).is_ending {
                 return;
             }
-            thread::sleep(RESTART_PAUSE);
+            let restart_at = Instant::now() + RESTART_PAUSE;
+            while Instant::now() < restart_at {
+                turn_callers_away(agent);
+                thread::sleep(Duration::from_millis(1));
+            }
             let mut agent = lock(agent);
             if !agent.is_ending
                 && let Ok(pid) = spawn(command)
@@ -93,6 +108,13 @@ fn keep(agent: &Mutex<Agent>, command: &mut Command) {
             }
         }
     }
+}
+
+/// While no agent has the port, those who call should learn that at once, as they would from a port that is closed.
+fn turn_callers_away(agent: &Mutex<Agent>) {
+    /// A flood of them must not keep the agent from being started.
+    const AT_A_TIME: usize = 64;
+    lock(agent).port.incoming().take(AT_A_TIME).map_while(Result::ok).for_each(drop);
 }
 
 fn spawn(command: &mut Command) -> io::Result<Pid> {

@@ -4,18 +4,19 @@ mod agent_process;
 
 use std::convert::Infallible;
 use std::fs::{self, DirBuilder, File};
-use std::net::Ipv4Addr;
+use std::io;
+use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tidewarp_checkpoint::RunId;
-use tidewarp_credentials::Credentials;
+use tidewarp_client::Agents;
+use tidewarp_credentials::{Credentials, TOKEN_FILE};
 use tidewarp_results::{Folder, Writer};
-use tokio::net::TcpSocket;
 use tokio::time::{sleep, timeout};
 
 use self::agent_process::AgentProcess;
@@ -35,7 +36,11 @@ pub struct LocalCluster {
     folder: Arc<Writer>,
     file: ClusterFile,
     agent_processes: Vec<AgentProcess>,
-    _ports: Vec<TcpSocket>,
+    /// Tells other commands that the ports are still this one's, so it is dropped before them.
+    _launch_lock: File,
+    /// They listen from first to last, and each life of an agent is handed its own. A port that was free for a moment
+    /// could be taken by any user of the machine, who would then be sent the token.
+    ports: Vec<TcpListener>,
 }
 
 impl LocalCluster {
@@ -45,7 +50,9 @@ impl LocalCluster {
             job.settings.copies
         ));
         let root = std::path::absolute(folder.path())?;
-        let ports = (0..machines).map(|_| reserve_port()).collect::<Result<Vec<_>, _>>()?;
+        let ports = (0..machines)
+            .map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))
+            .collect::<Result<Vec<_>, _>>()?;
         let hosts = ports
             .iter()
             .map(|port| Ok(port.local_addr()?.to_string()))
@@ -53,6 +60,7 @@ impl LocalCluster {
 
         // Each command has new credentials, so a token that got out is soon worth nothing.
         let (credentials_folder, register) = (root.join(CREDENTIALS), root.join("local/register"));
+        folder.remove(ClusterFile::NAME).ok();
         fs::remove_dir_all(&credentials_folder).ok();
         DirBuilder::new().recursive(true).mode(0o700).create(root.join("local"))?;
         fs::create_dir_all(Self::logs(folder))?;
@@ -61,8 +69,13 @@ impl LocalCluster {
             .reveal()
             .into();
 
+        let _launch_lock =
+            File::options().read(true).write(true).open(credentials_folder.join(TOKEN_FILE))?;
+        _launch_lock.lock()?;
+
         let file = ClusterFile { token, machines: Vec::new() };
-        let mut cluster = Self { folder: folder.clone(), file, agent_processes: Vec::new(), _ports: ports };
+        let mut cluster =
+            Self { folder: folder.clone(), file, agent_processes: Vec::new(), _launch_lock, ports };
         let budget = agents_budget(&root);
         for (index, name) in hosts.iter().enumerate() {
             let data = root.join(format!("machines/{index}"));
@@ -71,7 +84,7 @@ impl LocalCluster {
                 .append(true)
                 .open(Self::logs(folder).join(format!("{index}.log")))?;
             let mut agent = Command::new(std::env::current_exe()?);
-            agent.args(["agent", "--hosts", &hosts.join(","), "--address", name]);
+            agent.args(["agent", "--hosts", &hosts.join(","), "--address", name, "--listener-on-stdin"]);
             agent
                 .arg("--data")
                 .arg(&data)
@@ -81,12 +94,12 @@ impl LocalCluster {
                 .arg(&register);
             agent.args(["--memory", &budget.to_string()]);
             agent.args(["--parent", &std::process::id().to_string()]);
-            agent.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            let agent_process = AgentProcess::start(agent)?;
+            agent.stdout(log.try_clone()?).stderr(log);
+            let agent_process = AgentProcess::start(agent, cluster.ports[index].try_clone()?)?;
             let (agent_pid, run_url) = (agent_process.pid(), run_url(name, job.run));
             cluster.file.machines.push(Machine {
                 name: name.clone(),
-                data,
+                data: data.to_string_lossy().into(),
                 agent_pid,
                 worker_pids: Vec::new(),
                 run_url,
@@ -94,6 +107,17 @@ impl LocalCluster {
             cluster.agent_processes.push(agent_process);
         }
         Ok(cluster)
+    }
+
+    /// The agents of the command that is at work in a folder, for another command. If that one was killed, its
+    /// `cluster.json` stays, and names ports that may now be anyone's.
+    pub fn agents_in(folder: &Folder, access: &Access) -> anyhow::Result<Option<Agents>> {
+        let Some(file) = ClusterFile::read(folder)? else { return Ok(None) };
+        let Ok(lock) = File::open(folder.path().join(CREDENTIALS).join(TOKEN_FILE)) else { return Ok(None) };
+        if io::read_to_string(&lock)?.trim() != file.token || lock.try_lock_shared().is_ok() {
+            return Ok(None);
+        }
+        Ok(Some(access.local_agents(&file.run_urls(), &file.token)?.only_while_locked(lock)))
     }
 
     pub fn logs(folder: &Folder) -> PathBuf {
@@ -142,7 +166,12 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.agent_processes.iter().for_each(AgentProcess::ask_to_end);
         let deadline = Instant::now() + DRAIN_LIMIT;
-        self.agent_processes.drain(..).for_each(|agent_process| agent_process.end_by(deadline));
+        while !self.agent_processes.iter().all(AgentProcess::has_ended) && Instant::now() < deadline {
+            // Those that remain ask the others whether they still have readers.
+            self.agent_processes.iter().filter(|it| it.has_ended()).for_each(AgentProcess::turn_callers_away);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.agent_processes.drain(..).for_each(AgentProcess::end);
         // Its process ids may soon be somebody else's.
         self.folder.remove(ClusterFile::NAME).ok();
         fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();
@@ -164,13 +193,4 @@ fn agents_budget(folder: &Path) -> u64 {
 
 fn run_url(agent: &str, run: RunId) -> String {
     format!("http://{agent}/runs/{run}")
-}
-
-/// A socket that is bound but never listens keeps its port from everyone but the agent, which may bind it as
-/// often as it is restarted.
-fn reserve_port() -> std::io::Result<TcpSocket> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_reuseaddr(true)?;
-    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-    Ok(socket)
 }

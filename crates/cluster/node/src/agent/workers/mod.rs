@@ -167,7 +167,7 @@ impl Workers {
         let setup = Setup {
             agent_pid: std::process::id(),
             agent_url: self.site.agent_url.clone(),
-            credentials_folder: self.site.credentials_folder.clone(),
+            credentials_folder: self.site.credentials_folder.clone().into(),
             layout: segment.layout,
             relay_port,
         };

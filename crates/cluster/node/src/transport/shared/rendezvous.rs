@@ -25,7 +25,8 @@ impl Rendezvous {
         fs::write(draft.join(PATH), path_of(&own))?;
         // A rename onto a folder with something in it fails, so exactly one succeeds.
         let file = match fs::rename(&draft, &note) {
-            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
+            // File systems differ in which error they give for that.
+            Err(_) if note.is_dir() => {
                 fs::remove_dir_all(&draft)?;
                 File::options().read(true).write(true).open(fs::read_to_string(note.join(PATH))?)?.into()
             }

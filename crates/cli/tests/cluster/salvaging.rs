@@ -1,0 +1,50 @@
+//! Which of several runs `salvage` takes from a cluster's disks.
+
+use std::fs;
+
+use reqwest::Method;
+
+use crate::job::{Job, command, settings};
+use crate::rig::{Cluster, eventually};
+
+fn finished(cluster: &Cluster, overrides: &[&str]) -> String {
+    let mut job = Job::submit(cluster, overrides, &settings());
+    job.finish(cluster).run().to_string()
+}
+
+fn assert_salvages(mut cluster: Cluster, run: &str) {
+    cluster.running().into_iter().for_each(|machine| cluster.kill(machine));
+    let disks = (0..3).map(|machine| cluster.data(machine));
+    let salvage =
+        cluster.command("salvage").args(disks).arg("--out").arg(cluster.path("out")).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&salvage.stdout).contains(&format!("checkpoint of run {run}")),
+        "{salvage:?}"
+    );
+}
+
+#[test]
+fn it_is_not_an_older_run_that_was_repaired_since() {
+    let cluster = Cluster::start(3);
+    let (older, later) = (finished(&cluster, &[]), finished(&cluster, &["seed=6"]));
+    let files = || fs::read_dir(cluster.data(0).join("saved")).unwrap().map(|file| file.unwrap().path());
+    let manifests_of = |run: &str| {
+        let prefix = format!("/{run}-");
+        files().filter(move |file| {
+            file.extension() == Some("manifest".as_ref()) && file.to_string_lossy().contains(&prefix)
+        })
+    };
+    let before: Vec<_> = manifests_of(&older).collect();
+    before.iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
+    eventually("a repair", || manifests_of(&older).find(|manifest| !before.contains(manifest)));
+    assert_salvages(cluster, &later);
+}
+
+#[test]
+fn it_is_not_a_run_whose_deletion_one_disk_missed() {
+    let mut cluster = Cluster::start(3);
+    let (kept, deleted) = (finished(&cluster, &[]), finished(&cluster, &["seed=6"]));
+    cluster.kill(2);
+    command(&cluster, Method::DELETE, &format!("/runs/{deleted}"), Vec::new());
+    assert_salvages(cluster, &kept);
+}

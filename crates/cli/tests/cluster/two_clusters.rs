@@ -1,0 +1,105 @@
+//! Clusters that have the same credentials, and machines and disks that go from one to the other.
+
+use std::fs;
+use std::time::Duration;
+
+use reqwest::{Method, StatusCode};
+use tidewarp_api::CLUSTER_HEADER;
+
+use crate::job::{Job, command, settings, submission};
+use crate::rig::{Cluster, eventually};
+
+const RUN: &str = "/runs/00000000000000aa";
+
+fn finish(cluster: &Cluster, run: &str) {
+    command(cluster, Method::PUT, run, submission(&[], &settings()));
+    eventually("the run's end", || cluster.api.json(0, run).filter(|status| status["state"] == "finished"));
+}
+
+fn status_of(cluster: &Cluster, run: &str) -> StatusCode {
+    let ask = || Some(cluster.api.request(Method::GET, 0, run).send().ok()?.status());
+    eventually("an answer", || ask().filter(|&status| status != StatusCode::SERVICE_UNAVAILABLE))
+}
+
+fn has_file(cluster: &Cluster, machine: usize, start: &str) -> bool {
+    let mut files = fs::read_dir(cluster.data(machine).join("saved")).into_iter().flatten();
+    files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with(start))
+}
+
+fn delete(cluster: &Cluster, run: &str) {
+    command(cluster, Method::DELETE, run, Vec::new());
+    let has_all = || cluster.running().into_iter().all(|machine| has_file(cluster, machine, "tombstones"));
+    eventually("the tombstone to spread", || has_all().then_some(()));
+}
+
+fn move_disk((from, machine): (&Cluster, usize), (to, place): (&Cluster, usize)) {
+    fs::create_dir_all(to.data(place)).unwrap();
+    fs::remove_dir_all(to.data(place).join("saved")).ok();
+    fs::rename(from.data(machine).join("saved"), to.data(place).join("saved")).unwrap();
+}
+
+#[test]
+fn a_machine_that_has_gone_to_another_cluster_counts_as_down() {
+    let mut first = Cluster::new(3);
+    let mut second = first.beside(2);
+    // It runs the second's only member of etcd.
+    second.api.addresses[0] = first.api.addresses[2].clone();
+    let second = second.booted();
+    finish(&second, RUN);
+
+    first.boot(0);
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(first.agent(0)["coordinator"].is_null(), "it read the other cluster's record");
+    first.boot(1);
+    assert_eq!(Job::submit(&first, &[], &settings()).finish(&first).statistics.machines, 2);
+    assert_eq!(eventually("the list", || first.api.json(0, "/runs")).as_array().unwrap().len(), 1);
+    assert_eq!(eventually("the list", || second.api.json(0, "/runs")).as_array().unwrap().len(), 1);
+
+    let ask = |machine| first.api.request(Method::GET, machine, "/agent");
+    let own = eventually("an answer", || ask(0).send().ok()).headers()[CLUSTER_HEADER].clone();
+    let answer = eventually("an answer", || ask(2).header(CLUSTER_HEADER, &own).send().ok());
+    assert!(answer.text().unwrap().contains("another cluster"));
+}
+
+#[test]
+fn a_disk_from_another_cluster_deletes_nothing_and_finds_its_tombstones_again_at_home() {
+    let mut first = Cluster::start(2);
+    let mut second = first.beside(2).booted();
+    [&first, &second].iter().for_each(|cluster| finish(cluster, RUN));
+    delete(&second, RUN);
+    (0..2).for_each(|machine| second.kill(machine));
+
+    move_disk((&second, 1), (&first, 2));
+    first.boot(2);
+    first.wait_until_healthy(2);
+    eventually("a run on all three", || {
+        (Job::submit(&first, &[], &settings()).finish(&first).statistics.machines == 3).then_some(())
+    });
+    assert_eq!(status_of(&first, RUN), StatusCode::OK);
+
+    first.kill(2);
+    move_disk((&first, 2), (&second, 0));
+    // Of its two disks, only the one that has been away is left.
+    let second = second.booted();
+    let submit = || second.api.request(Method::PUT, 0, RUN).body(submission(&[], &settings())).send().ok();
+    let answer =
+        eventually("an answer", || submit().filter(|it| it.status() != StatusCode::SERVICE_UNAVAILABLE));
+    assert_eq!(answer.status(), StatusCode::CONFLICT);
+}
+
+#[test]
+fn under_other_hosts_the_disks_keep_their_runs_and_one_that_missed_a_deletion_does_not_undo_it() {
+    const KEPT: &str = "/runs/00000000000000bb";
+    let mut before = Cluster::start(3);
+    [RUN, KEPT].iter().for_each(|run| finish(&before, run));
+    before.kill(2);
+    assert!(has_file(&before, 2, &RUN["/runs/".len()..]));
+    delete(&before, RUN);
+    (0..2).for_each(|machine| before.kill(machine));
+
+    let after = before.beside(3);
+    (0..3).for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    let after = after.booted();
+    assert_eq!(status_of(&after, KEPT), StatusCode::OK);
+    assert!(status_of(&after, RUN).is_client_error());
+}

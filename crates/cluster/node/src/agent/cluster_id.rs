@@ -1,0 +1,31 @@
+//! What tells one cluster from another that has the same credentials.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::Address;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The part of the list that must not change while any agent runs.
+const FIRST_HOSTS: usize = 5;
+
+/// It comes from the command line alone, so an agent knows it before it speaks to anyone, whatever its disk holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(u64);
+
+impl ClusterId {
+    pub(crate) fn of(hosts: &[Address], name_in_operators_etcd: Option<&str>) -> Self {
+        let first = hosts[..hosts.len().min(FIRST_HOSTS)].join(",");
+        Self(xxh3_64(format!("{first} {}", name_in_operators_etcd.unwrap_or_default()).as_bytes()))
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self)
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
