@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, Storage, positioned,
+    CheckpointId, Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, Storage, Tombstones,
+    positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::{Bucket, RealDisk};
+use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
@@ -135,11 +136,22 @@ fn storage_at(path: &Path) -> anyhow::Result<Vec<Box<dyn Storage>>> {
     Ok(vec![Box::new(RealDisk::inside(path))])
 }
 
-/// A deletion may have been cut short.
-fn undeleted_contents(store: PieceStore) -> anyhow::Result<Contents> {
-    let (mut contents, tombstones) = (store.contents()?, store.tombstones()?);
-    contents.manifests.retain(|&(run, _)| !tombstones.contains(run));
-    Ok(contents)
+/// What one disk knows to be deleted, and in which cluster.
+struct Deletions {
+    cluster: Option<ClusterId>,
+    tombstones: Tombstones,
+}
+
+impl Deletions {
+    /// A disk may have missed a deletion, so they hold for the others too, unless those are another cluster's.
+    fn cover(&self, run: RunId, cluster: Option<ClusterId>) -> bool {
+        self.tombstones.contains(run) && self.cluster.zip(cluster).is_none_or(|(own, other)| own == other)
+    }
+}
+
+fn survey(disk: &dyn Storage) -> anyhow::Result<(Contents, Deletions)> {
+    let store = PieceStore(disk);
+    Ok((store.contents()?, Deletions { cluster: cluster_of(disk)?, tombstones: store.tombstones()? }))
 }
 
 struct Disks(Vec<(Box<dyn Storage>, Contents)>);
@@ -147,14 +159,19 @@ struct Disks(Vec<(Box<dyn Storage>, Contents)>);
 impl Disks {
     /// Passes over folders that cannot be read, since the rest may be enough.
     fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
-        let mut disks = Vec::new();
+        let (mut disks, mut deletions) = (Vec::new(), Vec::new());
         for path in paths {
             let pass_over =
                 |error: &anyhow::Error| note(format_args!("Passing over {}: {error:#}", path.display()));
             for disk in storage_at(path).inspect_err(pass_over).unwrap_or_default() {
-                let contents = undeleted_contents(PieceStore(&*disk)).inspect_err(pass_over);
-                disks.extend(contents.ok().map(|contents| (disk, contents)));
+                if let Ok((contents, deleted)) = survey(&*disk).inspect_err(pass_over) {
+                    disks.push((disk, contents));
+                    deletions.push(deleted);
+                }
             }
+        }
+        for ((_, contents), own) in disks.iter_mut().zip(&deletions) {
+            contents.manifests.retain(|&(run, _)| !deletions.iter().any(|it| it.cover(run, own.cluster)));
         }
         if disks.is_empty() {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
@@ -167,7 +184,7 @@ impl Disks {
     fn manifests(&self, run: Option<RunId>) -> anyhow::Result<Vec<Manifest>> {
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
         let listed: BTreeSet<_> = listed.collect();
-        let run = run.or(listed.last().map(|&(_, run)| run));
+        let run = run.or_else(|| self.latest_run(&listed));
         self.refuse_other_formats(run)?;
         let others: BTreeSet<_> = listed
             .iter()
@@ -178,7 +195,7 @@ impl Disks {
             note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
         }
         let read = |&(id, run): &(_, RunId)| {
-            let manifest = self.0.iter().find_map(|(disk, _)| PieceStore(&**disk).manifest(run, id).ok());
+            let manifest = self.manifest(run, id);
             if manifest.is_none() {
                 note(format_args!(
                     "Every copy of the manifest {}-{} is damaged, so it is passed over.",
@@ -196,6 +213,25 @@ impl Disks {
         };
         manifests.retain(|manifest| manifest.scenario.id.hash == scenario);
         Ok(manifests)
+    }
+
+    fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Manifest> {
+        let mut holders = self.0.iter().filter(|(_, contents)| contents.manifests.contains(&(run, id)));
+        holders.find_map(|(disk, _)| PieceStore(&**disk).manifest(run, id).ok())
+    }
+
+    /// The one that was submitted last. The epoch in a manifest's name does not tell, since a repair takes a new one. It
+    /// stands in only for a run with no intact manifest, so that an older run cannot pass for that one.
+    fn latest_run(&self, listed: &BTreeSet<(CheckpointId, RunId)>) -> Option<RunId> {
+        let (mut submitted, mut first_listed) = (BTreeMap::new(), BTreeMap::new());
+        for &(id, run) in listed {
+            first_listed.entry(run).or_insert(id.epoch);
+            if !submitted.contains_key(&run) {
+                submitted.extend(self.manifest(run, id).map(|manifest| (run, manifest.submitted_in)));
+            }
+        }
+        first_listed.extend(submitted);
+        first_listed.into_iter().max_by_key(|&(_, epoch)| epoch).map(|(run, _)| run)
     }
 
     fn parquet(&self, table: &Table, part: &Part) -> anyhow::Result<Option<tidewarp_rows::Part>> {

@@ -1,0 +1,9 @@
+# `salvage` took the run that was repaired last
+
+**How it showed.** Without `--run` it gave last week's run, and called it finished.
+
+**The cause.** It took the manifest with the highest epoch, and a repair takes a new epoch.
+
+**The fix.** It takes the run that was submitted last, which is the order in which agents list them.
+
+**The test.** `it_is_not_an_older_run_that_was_repaired_since`, in `crates/cli/tests/cluster/salvaging.rs`. It now reads one manifest of each run.
