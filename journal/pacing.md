@@ -83,6 +83,8 @@ runs only events at GVT. If it is far over, or GVT is waiting for it, it undoes 
 the shorter reach. With a 32 MiB budget and uneven PHOLD, a worker reached 1,522 MiB in 3 s with `--pacing off`, 30 MiB with
 the budget alone, and 16 MiB by default.
 
+The events that speculation sends are now [charged too](bugs/sent-events-escape-the-memory-budget.md), and [rows bring a retreat](bugs/wide-rows-stall-gvt.md) as history does.
+
 ## After the new borders and the relay
 
 With [no short link on a border](borders.md), chains of corrections became rare, and the narrow window that had contained them only made

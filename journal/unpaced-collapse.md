@@ -27,7 +27,7 @@ The coordinator now counts from the last arrival of any frame of the oldest colo
 but other traffic could then hide a lost frame for ever. As it is, a lost frame is noticed as soon as before, once the frames that were sent before it have come.
 The same run then went for the 70 s that we gave it with no recovery.
 
-## What remains
+## What remained
 
 With no pacing, a worker's horizon goes up by a step at every sweep and never comes down, so that after a rollback it redoes everything up to there. If it once gets far enough ahead, it does not recover.
 We saw that in one trial of the mended build, which had corrections turned off, as they are where workers share cores. Letting the horizon fall back to the earliest event cures such collapses: even with the bug
@@ -35,3 +35,5 @@ above, eight workers then undid 48% of their work and not 98%. On 30 workers it 
 We left it out, since it would make the benchmark milder, and the usual pacing already lowers the horizon when it must.
 
 A visit to a tile cannot be interrupted. In the run of 20M events, with a timeout of 3 s or less, workers were also replaced for not answering, which we put down to one long visit.
+
+Both have since been mended: [the horizon falls back](bugs/unpaced-run-collapses.md), and [a visit breaks off](bugs/long-visit-kills-healthy-workers.md).

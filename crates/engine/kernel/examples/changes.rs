@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use lz4_flex::block::{compress as lz4, compress_with_dict};
 use tidewarp_kernel::compression::{Compressor, decompress};
-use tidewarp_kernel::{Simulation, Sweep};
+use tidewarp_kernel::{Allowance, Simulation, Sweep};
 use tidewarp_model::{Model, Scenario};
 use tidewarp_traffic::SyntheticTraffic;
 
@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut last_cut = vec![Vec::new(); spec.tiles() as usize];
     let mut costs = [(0, Duration::ZERO); WAYS.len()];
     for horizon in (spec.start + STEP..spec.end).step_by(STEP as usize) {
-        kernel.sweep(Sweep { horizon, step: STEP }, Duration::MAX, &mut || Duration::ZERO);
+        kernel.sweep(Sweep { horizon, step: STEP }, Allowance::UNLIMITED, &mut || Duration::ZERO);
         if (horizon - spec.start).is_multiple_of(interval) {
             for (tile, bytes) in kernel.cut(horizon).tiles {
                 let state = decompress(&bytes)?;

@@ -6,7 +6,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewarp_kernel::{Simulation, Sweep};
+use tidewarp_kernel::{Allowance, Simulation, Sweep};
 use tidewarp_model::{Model, Scenario};
 use tidewarp_phold::Phold;
 use tidewarp_traffic::SyntheticTraffic;
@@ -30,7 +30,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     (0..spec.tiles()).for_each(|tile| kernel.create(tile));
     let (built, mut cutting) = (began.elapsed(), Duration::ZERO);
     for (steps, from) in (1..).zip((spec.start..spec.end).step_by(step as usize)) {
-        kernel.sweep(Sweep { horizon: (from + step).min(spec.end), step }, Duration::MAX, &mut || {
+        kernel.sweep(Sweep { horizon: (from + step).min(spec.end), step }, Allowance::UNLIMITED, &mut || {
             began.elapsed()
         });
         let gvt = from.saturating_sub(LAG_STEPS * step);

@@ -4,6 +4,9 @@ use bytemuck::Pod;
 
 use crate::compression::{Compressor, decompress};
 
+/// The buffers that a larger tile needed are given back.
+const KEPT_BYTES: usize = 1 << 20;
+
 #[derive(Debug, thiserror::Error)]
 #[error("a tile or a batch of events is garbled")]
 pub struct Garbled;
@@ -38,6 +41,9 @@ impl Writer {
     /// Compresses what was written, and leaves the writer empty for reuse.
     pub fn finish(&mut self) -> Vec<u8> {
         let bytes = self.compressor.compress(&self.plain);
+        if self.plain.len() > KEPT_BYTES {
+            *self = Self::default();
+        }
         self.plain.clear();
         bytes
     }

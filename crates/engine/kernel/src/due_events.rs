@@ -79,6 +79,23 @@ impl<E: Pod + Ord> DueEvents<E> {
         Some(slot)
     }
 
+    /// Empties the list, in no particular order.
+    pub fn drain(&mut self, mut take: impl FnMut(Slot)) {
+        self.crowd.drain().for_each(|Reverse((_, slot))| take(slot));
+        while let Some(bucket) = self.first_bucket() {
+            if self.slots[bucket] == CROWDED {
+                self.clear_first(bucket / 64);
+            } else {
+                self.pop().into_iter().for_each(&mut take);
+            }
+        }
+    }
+
+    /// The list must be empty.
+    pub fn shrink(&mut self) {
+        (self.followers, self.crowd) = Default::default();
+    }
+
     pub fn peek(&self) -> Option<Slot> {
         match self.slots[self.first_bucket()?] {
             CROWDED => self.crowd.peek().map(|&Reverse((_, slot))| slot),

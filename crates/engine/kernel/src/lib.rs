@@ -13,23 +13,23 @@ mod envelope;
 mod history;
 mod lps;
 mod outboxes;
+mod outstanding;
 mod pending;
+mod stint;
 mod tile;
 mod time_warp;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use batch::Batch;
 pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
+pub use stint::{Allowance, Clock};
 use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
 /// Finds the model for a scenario, among those built into the program.
 pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;
-
-pub type Clock<'a> = &'a mut dyn FnMut() -> Duration;
 
 /// A model with its types hidden.
 pub trait Simulation: Send + Sync {
@@ -82,24 +82,30 @@ pub trait Kernel: Send {
     /// The earliest send time among events that came before their tile.
     fn earliest_held(&self) -> Time;
 
-    /// Carries on running events before the horizon, and says whether it has finished. It breaks off when
-    /// `clock` passes `deadline`.
-    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) -> bool;
+    /// The time of the latest event that is in the history, or a later one.
+    fn latest(&self) -> Time;
+
+    /// Carries on running events before the horizon, and says whether it has finished.
+    fn sweep(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock) -> bool;
     /// Breaks into a sweep to visit the tiles that have stragglers from before its step, the oldest first.
-    fn correct(&mut self, sweep: Sweep, deadline: Duration, clock: Clock);
-    /// Undoes all work at or after this time, to free its history. GVT must not be able to pass that time.
-    fn retreat(&mut self, time: Time);
+    fn correct(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock);
+    /// Undoes work at or after this time, and says whether it got through all of it before the deadline. It frees memory
+    /// whenever it has taken the allowance's bytes. GVT must not be able to pass that time.
+    fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
     /// passed by [`Kernel::commit`]; `end + 1` closes the run.
     fn cut(&mut self, time: Time) -> Cut;
     /// Lets history before `gvt` go.
     fn commit(&mut self, gvt: Time);
-    /// Returns spare memory.
+    /// Returns spare memory, and that of work that has been undone.
     fn collect(&mut self);
 
     fn footprint(&self) -> Footprint;
-    /// What each tile has done since the last call.
-    fn take_loads(&mut self) -> Vec<TileLoad>;
+    /// The bytes of the rows that a cut at GVT would take. It reads them all.
+    fn committed_rows(&self) -> usize;
+    /// What each tile has done since the last call. If the tiles now hold more than `doubtful_bytes`, their sizes are
+    /// those at GVT, which take longer to find.
+    fn take_loads(&mut self, doubtful_bytes: usize) -> Vec<TileLoad>;
     fn take_activity(&mut self) -> Activity;
 }
 
@@ -133,6 +139,10 @@ pub struct Footprint {
     pub history: usize,
     /// The part of the total that goes at the next cut.
     pub rows: usize,
+    /// What work past GVT has added to the pending events.
+    pub events: usize,
+    /// The most that such work has added to those of any one other worker. It is no part of the total.
+    pub sent: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -135,6 +135,12 @@ impl<M: Model> Lps<M> {
         bytes
     }
 
+    /// How many items the queues hold, and how many they have room for.
+    pub fn items(&self) -> (usize, usize) {
+        let queues = || self.queues.iter().flatten().filter(|_| size_of::<M::Item>() > 0);
+        (queues().map(VecDeque::len).sum(), queues().map(VecDeque::capacity).sum())
+    }
+
     pub fn encode(&self, writer: &mut Writer) {
         self.records.iter().for_each(|record| writer.value(&record.state));
         writer.slice(&self.cells[self.first_cell()..]);

@@ -7,6 +7,7 @@ use tidewarp_model::{TileId, Time};
 use crate::batch::{Batch, pack};
 use crate::compression::Compressor;
 use crate::envelope::{Envelope, annihilate};
+use crate::outstanding::Outstanding;
 
 /// A fuller outbox makes several batches, so that the receiver's buffer stays small.
 const BATCH_BYTES: usize = 1 << 20;
@@ -23,6 +24,7 @@ pub struct Outboxes<E> {
     held: Vec<Envelope<E>>,
     waiting: usize,
     compressor: Compressor,
+    pub outstanding: Outstanding,
 }
 
 impl<E: Pod + Ord> Outboxes<E> {
@@ -37,6 +39,7 @@ impl<E: Pod + Ord> Outboxes<E> {
             held,
             waiting: 0,
             compressor,
+            outstanding: Outstanding::default(),
         }
     }
 
@@ -67,6 +70,7 @@ impl<E: Pod + Ord> Outboxes<E> {
         outbox.push(event);
         self.earliest_unsent = self.earliest_unsent.min(event.sent);
         self.waiting += 1;
+        self.outstanding.count(owner, event.is_anti());
         true
     }
 
@@ -78,6 +82,8 @@ impl<E: Pod + Ord> Outboxes<E> {
             let outbox = &mut self.outboxes[to as usize];
             // An event that was undone and sent again unchanged cancels its own anti-message here.
             annihilate(outbox);
+            let positive = outbox.iter().filter(|event| !event.is_anti());
+            self.outstanding.note_batch(to, positive.map(|event| event.sent).max().unwrap_or(0));
             for events in outbox.chunks_mut(BATCH_BYTES.div_ceil(event_bytes)) {
                 let earliest_sent = events.iter().map(|event| event.sent).fold(Time::MAX, Time::min);
                 let events = pack(bytemuck::cast_slice_mut(events), event_bytes, &mut self.compressor);
@@ -87,6 +93,7 @@ impl<E: Pod + Ord> Outboxes<E> {
                 outbox.shrink_to(2 * outbox.len());
             }
             outbox.clear();
+            outbox.shrink_to(BATCH_BYTES / event_bytes);
         }
         batches
     }

@@ -9,8 +9,10 @@ use tidewarp_model::{TileLoad, WorkerId};
 use crate::batch::unpack;
 use crate::envelope::Envelope;
 use crate::outboxes::Outboxes;
+use crate::pending::Pending;
+use crate::stint::Stint;
 use crate::tile::{Scratch, Tile};
-use crate::{Activity, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
+use crate::{Activity, Allowance, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const ABSENT: u32 = u32::MAX;
 /// How many times what it needs the history may keep allocated: in the ordinary way, and when short.
@@ -33,6 +35,8 @@ pub struct TimeWarp<M: Model> {
 }
 
 impl<M: Model> TimeWarp<M> {
+    const EVENT_BYTES: usize = Pending::<M::Event>::EVENT_BYTES;
+
     pub fn new(model: Arc<M>, worker: WorkerId, owners: Vec<WorkerId>) -> Self {
         Self {
             tiles: Vec::new(),
@@ -112,12 +116,50 @@ impl<M: Model> TimeWarp<M> {
     }
 
     /// Runs one tile, and says when that ended.
-    fn visit(&mut self, slot: usize, sweep: Sweep, began: Duration, clock: Clock) -> Duration {
-        let visited = self.tiles[slot].visit(sweep, &mut self.scratch);
+    fn visit(&mut self, slot: usize, sweep: Sweep, began: Duration, stint: &mut Stint) -> Duration {
+        let visited = self.tiles[slot].visit(sweep, began, &mut self.scratch, stint);
         self.settle(slot);
-        let ended = clock();
+        let ended = stint.clock.now();
         self.tiles[slot].leave(visited, ended - began, &mut self.scratch.history);
         ended
+    }
+
+    /// Visits the tiles that `choose` gives, and says whether it got to the end of them.
+    fn visit_all(
+        &mut self,
+        sweep: Sweep,
+        allowance: Allowance,
+        clock: &mut dyn Clock,
+        mut choose: impl FnMut(&mut Self) -> Option<usize>,
+    ) -> bool {
+        let (mut now, mut stint) = (clock.now(), Stint::new(allowance, Self::EVENT_BYTES, clock));
+        let most_sent = self.outboxes.outstanding.most().saturating_add(stint.most_sent);
+        while let Some(slot) = choose(self) {
+            now = self.visit(slot, sweep, now, &mut stint);
+            if now >= allowance.deadline
+                || stint.bytes_left == 0
+                || self.outboxes.outstanding.most() > most_sent
+            {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Undoes work at or after a time, and says whether it got to the end of it. The newest goes first, so each
+    /// anti-message finds its event pending, and the two can be dropped.
+    fn undo_from(&mut self, time: Time, stint: &mut Stint) -> bool {
+        for index in (0..self.scratch.history.visits()).rev() {
+            if let Some((tile, visit)) = self.scratch.history.visit_reaching(index, time) {
+                let slot = self.slots[tile as usize] as usize;
+                self.tiles[slot].retreat(visit, time, &mut self.scratch, stint);
+                self.settle(slot);
+                if stint.is_over() {
+                    return false;
+                }
+            }
+        }
+        true
     }
 
     /// Sends on what a tile has just produced, and notes what has become of it.
@@ -139,6 +181,7 @@ impl<M: Model> TimeWarp<M> {
         let (old, all) = (std::mem::replace(&mut self.footprints[slot], new), &mut self.footprint);
         all.total = all.total + new.total - old.total;
         all.rows = all.rows + new.rows - old.rows;
+        all.events = all.events + new.events - old.events;
     }
 
     /// Drops the oldest visit from the history, if it is a fossil.
@@ -158,14 +201,6 @@ impl<M: Model> TimeWarp<M> {
             {
                 self.tiles[self.slots[tile as usize] as usize].move_oldest_visit(&mut self.scratch.history);
             }
-        }
-    }
-
-    fn shrink(&mut self, slack: usize) {
-        self.scratch.history.shrink(slack);
-        for slot in 0..self.tiles.len() {
-            self.tiles[slot].shrink();
-            self.measure(slot);
         }
     }
 }
@@ -234,43 +269,40 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.outboxes.earliest_held()
     }
 
-    fn sweep(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) -> bool {
-        let mut now = clock();
-        loop {
+    fn latest(&self) -> Time {
+        self.scratch.history.latest()
+    }
+
+    fn sweep(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock) -> bool {
+        self.visit_all(sweep, allowance, clock, |kernel| {
             // A tile can be sent work after its visit, so the sweep goes round until nothing is due.
-            let mut slots = (self.cursor.min(self.tiles.len())..self.tiles.len()).chain(0..self.tiles.len());
-            let Some(slot) = slots.find(|&slot| self.next_times[slot] < sweep.horizon) else {
-                self.cursor = 0;
-                return true;
-            };
-            self.cursor = slot + 1;
-            self.prefetch(slot, sweep);
-            now = self.visit(slot, sweep, now, clock);
-            if now >= deadline {
-                return false;
-            }
-        }
+            let tiles = kernel.tiles.len();
+            let mut slots = (kernel.cursor.min(tiles)..tiles).chain(0..tiles);
+            let slot = slots.find(|&slot| kernel.next_times[slot] < sweep.horizon);
+            kernel.cursor = slot.map_or(0, |slot| slot + 1);
+            slot.inspect(|&slot| kernel.prefetch(slot, sweep))
+        })
     }
 
-    fn correct(&mut self, sweep: Sweep, deadline: Duration, clock: Clock) {
-        let mut now = clock();
-        while let Some((slot, &time)) = self.next_times.iter().enumerate().min_by_key(|(_, time)| **time)
-            && time < sweep.steps_back(1)
-        {
-            now = self.visit(slot, sweep, now, clock);
-            if now >= deadline {
-                break;
-            }
-        }
+    fn correct(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock) {
+        self.visit_all(sweep, allowance, clock, |kernel| {
+            let (slot, &time) = kernel.next_times.iter().enumerate().min_by_key(|(_, time)| **time)?;
+            (time < sweep.steps_back(1)).then_some(slot)
+        });
     }
 
-    fn retreat(&mut self, time: Time) {
-        for slot in 0..self.tiles.len() {
-            self.tiles[slot].retreat(time.max(self.gvt).max(1), &mut self.scratch);
-            self.settle(slot);
+    fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool {
+        let time = time.max(self.gvt).max(1);
+        loop {
+            let is_done = self.undo_from(time, &mut Stint::new(allowance, Self::EVENT_BYTES, clock));
+            if is_done {
+                self.compact_history();
+            }
+            self.collect();
+            if is_done || clock.glance() >= allowance.deadline {
+                return is_done;
+            }
         }
-        self.compact_history();
-        self.shrink(TIGHT_SLACK);
     }
 
     fn cut(&mut self, time: Time) -> Cut {
@@ -288,20 +320,52 @@ impl<M: Model> Kernel for TimeWarp<M> {
     fn commit(&mut self, gvt: Time) {
         self.gvt = gvt;
         while self.collect_fossil() {}
+        self.outboxes.outstanding.settle(gvt, Time::MAX);
     }
 
     fn collect(&mut self) {
-        self.shrink(TIGHT_SLACK);
+        if self.scratch.history.is_sparse(self.gvt) {
+            self.compact_history();
+        }
+        self.scratch.history.shrink(TIGHT_SLACK);
+        self.scratch.shrink();
+        self.outboxes.outstanding.settle(self.gvt, self.latest());
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].squeeze();
+            self.settle(slot);
+        }
     }
 
     fn footprint(&self) -> Footprint {
         let history = self.scratch.history.bytes();
-        Footprint { total: self.footprint.total + history + self.outboxes.bytes(), history, ..self.footprint }
+        let total = self.footprint.total + history + self.outboxes.bytes();
+        let rows = self.footprint.rows;
+        // The growth may have gone to other workers.
+        let events = (self.scratch.history.growth() * Self::EVENT_BYTES)
+            .min(self.footprint.events + self.outboxes.bytes());
+        Footprint { total, history, rows, events, sent: self.outboxes.outstanding.most() * Self::EVENT_BYTES }
     }
 
-    fn take_loads(&mut self) -> Vec<TileLoad> {
-        self.shrink(EASY_SLACK);
-        self.tiles.iter_mut().map(Tile::take_load).collect()
+    fn committed_rows(&self) -> usize {
+        self.tiles.iter().map(|tile| tile.row_bytes_before(self.gvt, &self.scratch.spec.tables)).sum()
+    }
+
+    fn take_loads(&mut self, doubtful_bytes: usize) -> Vec<TileLoad> {
+        self.scratch.history.shrink(EASY_SLACK);
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].shrink();
+            self.measure(slot);
+        }
+        let is_doubtful = self.tiles.iter().map(Tile::state_bytes).sum::<usize>() > doubtful_bytes;
+        let load = |tile: &mut Tile<M>| {
+            let bytes = if is_doubtful {
+                tile.state_bytes_at(self.gvt, &self.scratch.history)
+            } else {
+                tile.state_bytes()
+            };
+            tile.take_load(bytes)
+        };
+        self.tiles.iter_mut().map(load).collect()
     }
 
     fn take_activity(&mut self) -> Activity {

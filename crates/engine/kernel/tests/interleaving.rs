@@ -1,10 +1,10 @@
 //! Several kernels under a hostile scheduler must agree with the sequential engine: any order of sweeps and
-//! deliveries, tiles moved with their history, retreats, and restarts from cuts.
+//! deliveries, work broken off anywhere, tiles moved with their history, retreats, and restarts from cuts.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_kernel::{Activity, Batch, CutSums, Kernel, Released, Simulation, Sweep};
+use tidewarp_kernel::{Activity, Allowance, Batch, CutSums, Kernel, Released, Simulation, Sweep};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Model, ModelSpec, Scenario, Time};
 use tidewarp_phold::Phold;
@@ -57,11 +57,18 @@ impl Rig {
     fn act(&mut self) {
         let (worker, step, gvt) = (self.draw(WORKERS as usize), self.spec.typical_delay, self.gvt());
         let ahead = gvt.saturating_add(1 + self.draw(4 * step as usize) as Time).min(self.spec.end);
+        // The clock stands at zero, so a retreat with that deadline stops after one event.
+        let allowance = match self.draw(8) {
+            0 => Allowance { deadline: Duration::ZERO, ..Allowance::UNLIMITED },
+            1 => Allowance { bytes: self.draw(20_000), ..Allowance::UNLIMITED },
+            2 => Allowance { sent_bytes: self.draw(2000), ..Allowance::UNLIMITED },
+            _ => Allowance::UNLIMITED,
+        };
         match self.draw(100) {
             0..30 => {
                 _ = self.kernels[worker].sweep(
                     Sweep { horizon: ahead, step },
-                    Duration::MAX,
+                    allowance,
                     &mut Duration::default,
                 )
             }
@@ -83,10 +90,11 @@ impl Rig {
                     self.moving.extend(self.kernels[tile.to as usize].release());
                 }
             }
-            93 => self.kernels[worker].retreat(ahead),
+            93 => _ = self.kernels[worker].retreat(ahead, allowance, &mut Duration::default),
             94 if self.moving.is_empty() && gvt > self.spec.start && gvt < self.spec.end => {
                 self.cut(gvt);
             }
+            95 => self.kernels[worker].collect(),
             _ => self.kernels[worker].commit(gvt.min(self.spec.end)),
         }
     }

@@ -74,6 +74,7 @@ impl<M: Model> Context<'_, M> {
         }
         self.effects.rows[table].extend_from_slice(&[self.now, self.id.into()]);
         self.effects.rows[table].extend_from_slice(values);
+        self.effects.row_bytes += (2 + values.len()) * size_of::<u64>();
     }
 
     /// Adds to a total of the spec. Only [`Model::close`] may.
@@ -182,6 +183,8 @@ pub struct Effects<M: Model> {
     pub sent_sum: u64,
     /// For each table, whole rows one after another.
     pub rows: Vec<Vec<u64>>,
+    /// How much has been added to them since the engine reset this.
+    pub row_bytes: usize,
     pub totals: Vec<u64>,
     pub fault: Option<String>,
     lps: u32,
@@ -197,6 +200,7 @@ impl<M: Model> Effects<M> {
             earliest_sent: Time::MAX,
             sent_sum: 0,
             rows: vec![Vec::new(); spec.tables.len()],
+            row_bytes: 0,
             totals: vec![0; spec.totals.len()],
             fault: None,
             lps: spec.lps,

@@ -59,6 +59,12 @@ impl<M: Model> Journal<M> {
         self.queues.clear();
     }
 
+    /// The memory that its changes fill.
+    #[inline(always)]
+    pub fn used_bytes(&self) -> usize {
+        size_of_val(&*self.cells) + size_of_val(&*self.queues)
+    }
+
     /// The memory that it has allocated.
     pub fn bytes(&self) -> usize {
         self.cells.capacity() * size_of::<(u32, M::Cell)>()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_kernel::{Simulation, Sweep};
+use tidewarp_kernel::{Allowance, Simulation, Sweep};
 use tidewarp_model::{Model, Scenario};
 use tidewarp_phold::Phold;
 use tidewarp_traffic::SyntheticTraffic;
@@ -41,7 +41,7 @@ pub fn run(input: &[u8]) -> bool {
     let mut kernel = simulation.kernel(0, (0..spec.tiles()).map(|tile| tile.min(1)).collect());
     kernel.create(0);
     let horizon = kernel.next_time().saturating_add(spec.typical_delay).min(spec.end);
-    kernel.sweep(Sweep { horizon, step: spec.typical_delay }, Duration::MAX, &mut Duration::default);
+    kernel.sweep(Sweep { horizon, step: spec.typical_delay }, Allowance::UNLIMITED, &mut Duration::default);
     assert_eq!(kernel.cut(horizon).sums.fault, None);
     true
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewarp_format::STATE;
 use tidewarp_kernel::compression::{Compressor, decompress};
-use tidewarp_kernel::{Kernel, Simulation, Sweep};
+use tidewarp_kernel::{Allowance, Kernel, Simulation, Sweep};
 use tidewarp_model::{Model, Scenario, TileId};
 use tidewarp_protocol::{Frame, encode};
 use tidewarp_traffic::SyntheticTraffic;
@@ -40,7 +40,7 @@ fn samples() -> Samples {
     let own = || (0..spec.tiles()).step_by(2).take(3);
     own().for_each(|tile| kernel.create(tile));
     let sweep = Sweep { horizon: spec.start + 120_000, step: spec.typical_delay };
-    kernel.sweep(sweep, Duration::MAX, &mut Duration::default);
+    kernel.sweep(sweep, Allowance::UNLIMITED, &mut Duration::default);
     let events = kernel.take_batches().remove(0).events;
     let saved = kernel.cut(spec.start + 60_000).tiles;
     own().for_each(|tile| kernel.assign(tile, 1));

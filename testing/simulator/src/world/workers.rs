@@ -100,6 +100,10 @@ impl Host for Clock {
         self.now
     }
 
+    fn glance(&mut self) -> Duration {
+        self.now
+    }
+
     fn stamp(&mut self) -> Stamp {
         Stamp { wall: self.now, cpu: self.busy_in_all }
     }

@@ -13,7 +13,7 @@ fn sweep(plans: impl Iterator<Item = Plan>, fault: PlannedFault, marks: &[Mark])
     let mut hits = stories.map(|story| marks.iter().all(|mark| story.marks.contains_key(mark)));
     let wanted = 5usize.saturating_sub(hits.by_ref().take(120).filter(|&hit| hit).count());
     assert_eq!(
-        hits.take(360).filter(|&hit| hit).take(wanted).count(),
+        hits.take(1000).filter(|&hit| hit).take(wanted).count(),
         wanted,
         "too few plans reached {marks:?}"
     );

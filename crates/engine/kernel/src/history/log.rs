@@ -10,6 +10,8 @@ use crate::envelope::Envelope;
 const MOST_CHUNK_ENTRIES: usize = 256;
 /// The open chunk counts as history even when it is empty, so it must be small beside the least room in any budget.
 const MOST_CHUNK_BYTES: usize = 128 << 10;
+/// A chunk whose journal has outgrown this is closed early, and is not used again.
+const MOST_JOURNAL_BYTES: usize = 256 << 10;
 /// How far ahead of the writes the log is brought into the cache.
 const LOOK_AHEAD_BYTES: usize = 512;
 
@@ -89,6 +91,15 @@ impl<M: Model> Log<M> {
         }
     }
 
+    /// Fills the open chunk with undone entries if it has grown large, since only a full one can be dropped.
+    #[inline]
+    pub fn close_if_swollen(&mut self) {
+        while self.open.is_swollen() {
+            self.next_entry().0.event = Envelope::zeroed().anti();
+            self.advance(0);
+        }
+    }
+
     /// An entry that has not been dropped, and the changes that it made.
     pub fn get(&self, position: Position) -> (&Entry<M>, Changes<'_, M>) {
         let chunk = self.full.get(self.chunk_index(position)).unwrap_or(&self.open);
@@ -111,7 +122,9 @@ impl<M: Model> Log<M> {
     /// Drops the chunks that lie wholly before a position.
     pub fn drop_before(&mut self, position: Position) {
         let dropped = self.chunk_index(position);
-        self.spare.extend(self.full.drain(..dropped));
+        for chunk in self.full.drain(..dropped) {
+            if chunk.is_swollen() { self.bytes -= chunk.bytes() } else { self.spare.push(chunk) }
+        }
     }
 
     /// Returns memory beyond `slack` times what is in use.
@@ -150,7 +163,13 @@ impl<M: Model> Log<M> {
 }
 
 impl<M: Model> Chunk<M> {
+    /// Queues are seldom measured, so the items that may have been pushed onto them are counted here.
     fn bytes(&self) -> usize {
-        size_of_val(&*self.entries) + self.journal.bytes()
+        let items = self.journal.queues.capacity() * size_of::<M::Item>();
+        size_of_val(&*self.entries) + self.journal.bytes() + items
+    }
+
+    fn is_swollen(&self) -> bool {
+        self.journal.bytes() > MOST_JOURNAL_BYTES
     }
 }

@@ -7,9 +7,10 @@ mod log;
 mod transfer;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-pub use log::Entry;
-use log::{Log, Position};
+use log::Log;
+pub use log::{Entry, Position};
 use tidewarp_model::{Changes, Journal, Model, TileId, Time, prefetch};
 
 use crate::envelope::Envelope;
@@ -36,6 +37,9 @@ pub struct Visit {
     /// Its events that have not been undone.
     pub survivors: u32,
     pub ns_per_event: f32,
+    executed: u32,
+    /// How many more events its survivors sent than they used up.
+    growth: i64,
     latest: Time,
     end: Position,
 }
@@ -53,12 +57,15 @@ pub struct History<M: Model> {
     first: Position,
     /// How many entries of the visit under way have been undone.
     undone: u32,
+    /// The growth of the visit under way, and of all the others.
+    new_growth: i64,
+    growth: i64,
 }
 
 impl<M: Model> History<M> {
     pub fn new() -> Self {
         let log = Log::new();
-        Self { first: log.end(), log, visits: VecDeque::new(), undone: 0 }
+        Self { first: log.end(), log, visits: VecDeque::new(), undone: 0, new_growth: 0, growth: 0 }
     }
 
     /// It goes up by one for each event recorded.
@@ -87,29 +94,78 @@ impl<M: Model> History<M> {
         self.log.advance(sent_sum);
     }
 
-    /// Takes an LP's newest event off its chain, if `is_wrong` says so.
-    pub fn pop_newest_if(
-        &mut self,
-        chain: &mut Chain,
-        is_wrong: impl Fn(&Envelope<M::Event>) -> bool,
-    ) -> Option<(Entry<M>, Changes<'_, M>)> {
+    /// Adds to the growth of the visit that has this position.
+    #[inline]
+    pub fn count_growth(&mut self, position: Position, events: i64) {
+        if events == 0 {
+            return;
+        }
+        match self.visit_with(position) {
+            Some(visit) => {
+                visit.growth += events;
+                self.growth += events;
+            }
+            None => self.new_growth += events,
+        }
+    }
+
+    /// How many events the work in the history has added to those that are pending, on any worker.
+    pub fn growth(&self) -> usize {
+        self.growth.max(0) as usize
+    }
+
+    /// An LP's newest event. This also finds from when on the LP is safe from stragglers.
+    pub fn newest(&self, chain: &mut Chain) -> Option<Envelope<M::Event>> {
+        let event = (chain.newest >= self.first).then(|| self.log.get(chain.newest).0.event);
+        chain.safe_from = event.map_or(0, |event| event.time + 1);
+        event
+    }
+
+    /// Takes an LP's newest event off its chain.
+    pub fn pop_newest(&mut self, chain: &mut Chain) -> Option<(Position, Entry<M>, Changes<'_, M>)> {
         let position = Some(chain.newest).filter(|&position| position >= self.first)?;
         let entry = self.log.get_mut(position);
         let done = *entry;
-        if !is_wrong(&{ done.event }) {
-            chain.safe_from = done.event.time + 1;
-            return None;
-        }
         entry.event = done.event.anti();
-        *chain = Chain { newest: done.previous, safe_from: 0 };
+        // `safe_from` stays, which errs on the safe side.
+        chain.newest = done.previous;
         self.addresses(*chain).for_each(prefetch);
         self.log.get(position).1.cells.first().inspect(|&cell| prefetch(cell));
-        let visit = self.visits.partition_point(|visit| visit.end <= position);
-        match self.visits.get_mut(visit) {
+        match self.visit_with(position) {
             Some(visit) => visit.survivors -= 1,
             None => self.undone += 1,
         }
-        Some((done, self.log.get(position).1))
+        Some((position, done, self.log.get(position).1))
+    }
+
+    /// `None` stands for the visit under way.
+    #[inline]
+    fn visit_with(&mut self, position: Position) -> Option<&mut Visit> {
+        self.visits.back().filter(|last| position < last.end)?;
+        self.visits.get_mut(self.visits.partition_point(|visit| visit.end <= position))
+    }
+
+    /// The tile and the entries of a visit, if it may have work at or after a time.
+    pub fn visit_reaching(&self, index: usize, time: Time) -> Option<(TileId, Range<Position>)> {
+        let visit = self.visits.get(index).filter(|visit| !visit.is_fossil(time))?;
+        let begin = index.checked_sub(1).map_or(self.first, |before| self.visits[before].end);
+        Some((visit.tile, begin..visit.end))
+    }
+
+    /// The event at a position, unless it has been undone.
+    pub fn survivor(&self, position: Position) -> Option<Envelope<M::Event>> {
+        Some(self.log.get(position).0.event).filter(|event| !event.is_anti())
+    }
+
+    pub fn latest(&self) -> Time {
+        self.visits.iter().filter(|visit| visit.survivors > 0).map(|visit| visit.latest).max().unwrap_or(0)
+    }
+
+    /// Whether a quarter of the entries have been undone, or are fossils that wait behind a visit that is not.
+    pub fn is_sparse(&self, gvt: Time) -> bool {
+        let needed = self.visits.iter().filter(|visit| !visit.is_fossil(gvt));
+        let needed: u64 = needed.map(|visit| u64::from(visit.survivors)).sum();
+        4 * needed < 3 * self.visits.iter().map(|visit| u64::from(visit.executed)).sum::<u64>()
     }
 
     /// The cache lines of an LP's newest entry, which has usually gone cold by the time that it is read.
@@ -152,8 +208,12 @@ impl<M: Model> History<M> {
     pub fn end_visit(&mut self, tile: TileId, latest: Time, ns_per_event: f32) {
         let (begin, end) = (self.visits.back().map_or(self.first, |visit| visit.end), self.log.end());
         if end > begin {
-            let survivors = (end - begin) as u32 - std::mem::take(&mut self.undone);
-            self.visits.push_back(Visit { tile, survivors, ns_per_event, latest, end });
+            let (executed, growth) = ((end - begin) as u32, std::mem::take(&mut self.new_growth));
+            let survivors = executed - std::mem::take(&mut self.undone);
+            self.log.close_if_swollen();
+            let end = self.log.end();
+            self.visits.push_back(Visit { tile, survivors, ns_per_event, executed, growth, latest, end });
+            self.growth += growth;
         }
     }
 
@@ -161,6 +221,7 @@ impl<M: Model> History<M> {
     pub fn pop_fossil(&mut self, gvt: Time) -> Option<Visit> {
         let visit = self.visits.pop_front_if(|visit| visit.is_fossil(gvt))?;
         self.first = visit.end;
+        self.growth -= visit.growth;
         self.log.drop_before(self.first);
         Some(visit)
     }

@@ -16,7 +16,7 @@ impl<M: Model> History<M> {
             encode_changes(changes, writer);
         }
         for index in 0..lps.ids.len() {
-            while self.pop_newest_if(lps.chain(index), |_| true).is_some() {}
+            while self.pop_newest(lps.chain(index)).is_some() {}
         }
     }
 
@@ -61,8 +61,11 @@ impl<M: Model> History<M> {
                 journal.extend(changes);
                 self.append(lps.chain(lps.index(done.event.lp)), &done, journal.all());
                 latest = latest.max(done.event.time);
+                // Otherwise a long visit would be held twice.
+                self.log.drop_before(position);
             }
         }
+        self.new_growth = visit.growth;
         self.end_visit(visit.tile, latest, visit.ns_per_event);
         self.pop_fossil(Time::MAX);
     }

@@ -8,11 +8,23 @@ use super::{Scratch, Tile};
 use crate::Sweep;
 use crate::cut::Fault;
 use crate::envelope::Envelope;
-use crate::history::History;
-use crate::pending::{Key, Slot, Stored};
+use crate::history::{Entry, History};
+use crate::pending::{Key, Pending, Slot, Stored};
+use crate::stint::Stint;
 
-/// A visit ends after this many events beyond those that were due, so that memory is checked in time.
+/// A visit ends after this many events beyond those that were due, since its history can only be dropped whole.
 const MOST_EXTRA_EVENTS: usize = 4096;
+/// Events that have been sent are passed on, and counted, once there are this many.
+const MOST_SENT_IN_A_RUN: usize = 256;
+/// A visit ends after this long, so that the worker can answer its polls.
+const LONGEST_VISIT: Duration = Duration::from_millis(2);
+/// The next visit must put the due events in order again. So if they are many, a visit may do more, and take longer for each.
+const MANY_EVENTS: usize = 1024;
+const TIME_FOR_A_DUE_EVENT: Duration = Duration::from_nanos(400);
+const LONGEST_CROWDED_VISIT: Duration = Duration::from_millis(200);
+/// After a visit whose events took this long each, the clock is watched closely for some more.
+const SLOW_EVENT_NS: f64 = 10_000.0;
+const WARY_VISITS: u8 = 8;
 /// A visit that takes this much longer than usual was interrupted by another process, and is not charged for it.
 const INTERRUPTION_FACTOR: f64 = 3.0;
 const INTERRUPTION_NS: f64 = 20_000.0;
@@ -25,28 +37,46 @@ pub struct Visited {
 }
 
 impl<M: Model> Tile<M> {
-    /// Runs the events before the horizon.
-    pub fn visit(&mut self, sweep: Sweep, scratch: &mut Scratch<M>) -> Visited {
+    /// Runs the events before the horizon, or as many as the stint allows.
+    pub fn visit(
+        &mut self,
+        sweep: Sweep,
+        began: Duration,
+        scratch: &mut Scratch<M>,
+        stint: &mut Stint,
+    ) -> Visited {
         let before = scratch.activity;
         self.pending.make_due(sweep);
         self.pending.empty_inbox();
         scratch.due_events.start(self.pending.earliest(), sweep.horizon);
         self.prefetched = 0;
-        let enough = before.executed + (self.pending.due().len() + MOST_EXTRA_EVENTS) as u64;
+        let due = self.pending.due().len();
+        let (enough, most_sent) =
+            (before.executed + (due + MOST_EXTRA_EVENTS) as u64, stint.most_sent.max(due / 8));
+        self.admit_due(scratch);
+        let deadline = match due {
+            ..MANY_EVENTS => began + LONGEST_VISIT,
+            _ => {
+                stint.clock.glance()
+                    + (TIME_FOR_A_DUE_EVENT * due as u32).clamp(LONGEST_VISIT, LONGEST_CROWDED_VISIT)
+            }
+        };
+        stint.watch(deadline, self.slow_visits > 0);
         let mut latest = 0;
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        while scratch.activity.executed < enough {
-            self.admit_due(scratch);
-            let Some(slot) = scratch.due_events.pop() else { break };
-            if self.is_plain(slot) || self.handle_straggler(slot, scratch) {
-                latest = latest.max(self.run_from(slot, scratch));
+        while let Some(slot) = scratch.due_events.pop() {
+            if self.is_plain(slot) || self.handle_straggler(slot, scratch, stint) {
+                latest = latest.max(self.run_from(slot, scratch, stint));
                 self.dispatch_sent(scratch);
             }
+            if stint.is_over() || scratch.activity.executed >= enough || scratch.outgoing.len() > most_sent {
+                let pending = &mut self.pending;
+                scratch.due_events.drain(|slot| pending.file(Key { time: pending.get(slot).time, slot }));
+                break;
+            }
+            self.admit_due(scratch);
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        while let Some(slot) = scratch.due_events.pop() {
-            self.pending.file(Key { time: self.pending.get(slot).time, slot });
-        }
         let after = scratch.activity;
         Visited { latest, executed: after.executed - before.executed, undone: after.undone - before.undone }
     }
@@ -67,7 +97,7 @@ impl<M: Model> Tile<M> {
     /// Executes an event and the plain ones after it, and gives the time of the last. What they send is left in the
     /// effects, so that the next event need not wait for it, and the run ends when one of those might be next.
     #[inline(never)]
-    fn run_from(&mut self, mut slot: Slot, scratch: &mut Scratch<M>) -> Time {
+    fn run_from(&mut self, mut slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) -> Time {
         let Scratch { model, history, effects, due_events, lines, .. } = scratch;
         let (model, first) = (&**model, history.position());
         // The next event may be one that a rollback has made due, or the one that an orphan is waiting for.
@@ -82,13 +112,19 @@ impl<M: Model> Tile<M> {
             let (chain, memory) = self.lps.open(index, event.lp, &self.constants);
             let (entry, journal) = history.begin(chain, event.envelope());
             entry.state_before = *memory.state;
+            let journal_bytes = journal.used_bytes();
             memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &event.payload));
+            let history_bytes = size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
             history.end(std::mem::take(&mut effects.sent_sum));
             if effects.fault.is_some() {
                 self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp: event.lp, reason }));
             }
             self.pending.vacate(slot);
 
+            let bytes = history_bytes + std::mem::take(&mut effects.row_bytes);
+            if stint.count_event(bytes) || effects.sent.len() >= MOST_SENT_IN_A_RUN {
+                break time;
+            }
             let Some(next) = due_events.pop() else { break time };
             (slot, event) = (next, self.pending.get(next));
             index = self.lps.index(event.lp);
@@ -100,8 +136,11 @@ impl<M: Model> Tile<M> {
                 break time;
             }
         };
-        self.sums.events += history.position() - first;
-        scratch.activity.executed += history.position() - first;
+        let executed = history.position() - first;
+        history.count_growth(first, effects.sent.len() as i64 - executed as i64);
+        stint.spend(effects.sent.len() * Pending::<M::Event>::EVENT_BYTES);
+        self.sums.events += executed;
+        scratch.activity.executed += executed;
         latest
     }
 
@@ -122,6 +161,10 @@ impl<M: Model> Tile<M> {
         let (meter, took_ns) = (&mut self.meter, took.as_nanos() as u64 as f64);
         // Undoing an event runs its handler again, so it costs about as much as executing it did.
         let handled = (visited.executed + visited.undone).max(1) as f64;
+        self.slow_visits = match took_ns > SLOW_EVENT_NS * handled {
+            true => WARY_VISITS,
+            false => self.slow_visits.saturating_sub((visited.executed > 0).into()),
+        };
         if meter.usual_ns_per_event == 0.0 {
             meter.usual_ns_per_event = took_ns / handled;
         }

@@ -2,7 +2,9 @@
 
 mod execution;
 mod prefetch;
+mod revoked_rows;
 mod rollback;
+mod size;
 mod transfer;
 
 use std::sync::Arc;
@@ -11,6 +13,8 @@ use bytemuck::{Pod, Zeroable};
 use tidewarp_model::TileLoad;
 use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, TileId};
 
+use self::revoked_rows::RevokedRows;
+use crate::Activity;
 use crate::codec::Writer;
 use crate::cut::Fault;
 use crate::due_events::DueEvents;
@@ -18,7 +22,9 @@ use crate::envelope::Envelope;
 use crate::history::{History, Visit};
 use crate::lps::Lps;
 use crate::pending::Pending;
-use crate::{Activity, Footprint};
+
+/// What each list that the tiles share may keep when memory is short.
+const KEPT_BYTES: usize = 256 << 10;
 
 /// Its fields are in the order given, so that a delivery touches only the first cache line.
 #[repr(C, align(64))]
@@ -38,6 +44,8 @@ pub struct Tile<M: Model> {
     settled_bytes: usize,
     /// How many of the due events have had their lines asked for.
     prefetched: usize,
+    /// For this many more visits its events are taken to be slow, since some have been, or none has yet run.
+    slow_visits: u8,
 }
 
 /// Wrapping sums over all the events that the tile has executed and not undone.
@@ -83,7 +91,7 @@ pub struct Scratch<M: Model> {
     effects: Effects<M>,
     /// For calls into the model that the history has no part in.
     spare_journal: Journal<M>,
-    row_lengths: Vec<usize>,
+    revoked_rows: RevokedRows,
 }
 
 impl<M: Model> Scratch<M> {
@@ -91,6 +99,7 @@ impl<M: Model> Scratch<M> {
         let spec = model.spec();
         Self {
             effects: Effects::new(&spec),
+            revoked_rows: RevokedRows::new(spec.tables.len()),
             model,
             spec,
             outgoing: Vec::new(),
@@ -100,8 +109,14 @@ impl<M: Model> Scratch<M> {
             lines: Prefetcher::default(),
             due_events: DueEvents::new(),
             spare_journal: Journal::default(),
-            row_lengths: Vec::new(),
         }
+    }
+
+    /// Returns the memory that a burst of events has left.
+    pub fn shrink(&mut self) {
+        self.outgoing.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
+        self.effects.sent.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
+        self.due_events.shrink();
     }
 }
 
@@ -139,6 +154,7 @@ impl<M: Model> Tile<M> {
             meter: Meter::zeroed(),
             settled_bytes: 0,
             prefetched: 0,
+            slow_visits: 1,
         }
     }
 
@@ -157,20 +173,7 @@ impl<M: Model> Tile<M> {
         history.move_oldest_visit(&mut self.lps);
     }
 
-    /// Returns spare memory.
-    pub fn shrink(&mut self) {
-        self.pending.shrink();
-        self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
-    }
-
-    pub fn footprint(&self) -> Footprint {
-        let faults = self.faults.capacity() * 2 * size_of::<Fault>();
-        let [rows, room_for_rows] = [Vec::len, Vec::capacity]
-            .map(|words| faults + self.rows.iter().map(words).sum::<usize>() * size_of::<u64>());
-        Footprint { total: self.settled_bytes + self.pending.bytes() + room_for_rows, history: 0, rows }
-    }
-
-    pub fn take_load(&mut self) -> TileLoad {
+    pub fn take_load(&mut self, bytes: usize) -> TileLoad {
         let meter = self.meter;
         self.meter = Meter { usual_ns_per_event: meter.usual_ns_per_event, ..Meter::zeroed() };
         TileLoad {
@@ -179,7 +182,7 @@ impl<M: Model> Tile<M> {
             executed_ns: meter.executed_ns,
             committed_events: meter.committed_events,
             executed_events: meter.executed_events,
-            bytes: (self.settled_bytes + self.pending.bytes()) as u64,
+            bytes: bytes as u64,
         }
     }
 }

@@ -1,36 +1,69 @@
 //! Rolling a tile's LPs back.
+//!
+//! Undoing an event takes as long as running it did, and adds to the pending events. So a rollback may be broken off after
+//! any event, and is then taken up again like a new one.
+
+use std::ops::Range;
 
 use tidewarp_model::{LpId, Model, Phase, Time};
 
 use super::{Scratch, Tile};
 use crate::envelope::Envelope;
-use crate::history::Entry;
-use crate::pending::{Slot, Stored};
+use crate::history::{Entry, Position};
+use crate::pending::{Key, Pending, Slot, Stored};
+use crate::stint::Stint;
 
 impl<M: Model> Tile<M> {
-    /// Undoes all work at or after a time.
-    pub fn retreat(&mut self, time: Time, scratch: &mut Scratch<M>) {
+    /// Undoes one visit's work at or after a time, the newest first. Later visits must have had their turn.
+    pub fn retreat(
+        &mut self,
+        visit: Range<Position>,
+        time: Time,
+        scratch: &mut Scratch<M>,
+        stint: &mut Stint,
+    ) {
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        for lp in self.lps.ids.iter() {
-            self.roll_back(lp, |done| done.time >= time, scratch);
+        for position in visit.rev() {
+            if let Some(event) = scratch.history.survivor(position).filter(|event| event.time >= time) {
+                self.undo_newest(event.lp, scratch, stint);
+                if stint.is_over() {
+                    break;
+                }
+            }
         }
+        scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
     }
 
-    /// Deals with anti-messages and stragglers, and says whether the event is still to be executed.
+    /// Deals with anti-messages and stragglers, and says whether the event is to be executed now.
     #[cold]
-    pub(super) fn handle_straggler(&mut self, slot: Slot, scratch: &mut Scratch<M>) -> bool {
-        let survives = self.roll_back_for(self.pending.get(slot).envelope(), scratch);
-        if !survives {
-            self.pending.vacate(slot);
+    pub(super) fn handle_straggler(
+        &mut self,
+        slot: Slot,
+        scratch: &mut Scratch<M>,
+        stint: &mut Stint,
+    ) -> bool {
+        let event = self.pending.get(slot).envelope();
+        if !self.cancel(event, scratch) {
+            // An anti-message sorts before its event, so that comes back to the due events too, and finds the orphan.
+            if !self.roll_back(event, scratch, stint) {
+                self.pending.file(Key { time: event.time, slot });
+                return false;
+            }
+            if !event.is_anti() {
+                return true;
+            }
+            self.orphans.push(event);
         }
-        survives
+        self.pending.vacate(slot);
+        false
     }
 
-    fn roll_back_for(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>) -> bool {
+    /// Drops the event's opposite, if that is at hand.
+    fn cancel(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>) -> bool {
         if let Some(orphan) = self.orphans.iter().rposition(|orphan| orphan.cancels(&event)) {
             self.orphans.swap_remove(orphan);
-            return false;
+            return true;
         }
         // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
         if let Some(slot) = scratch.due_events.peek()
@@ -38,67 +71,61 @@ impl<M: Model> Tile<M> {
         {
             scratch.due_events.pop();
             self.pending.vacate(slot);
-            return false;
+            return true;
         }
-        // An anti-message sorts before its event, so that comes back to the due events too, and finds the orphan.
-        self.roll_back(event.lp, |done| *done > event, scratch);
-        if event.is_anti() {
-            self.orphans.push(event);
-        }
-        !event.is_anti()
+        false
     }
 
-    fn roll_back(
-        &mut self,
-        lp: LpId,
-        is_wrong: impl Fn(&Envelope<M::Event>) -> bool,
-        scratch: &mut Scratch<M>,
-    ) {
-        let undone_before = scratch.activity.undone;
-        let index = self.lps.index(lp);
-        while let Some((done, changes)) = scratch.history.pop_newest_if(self.lps.chain(index), &is_wrong) {
-            self.lps.restore(lp, done.state_before, changes);
-            self.revoke_effects(&done, scratch);
-            self.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
-            self.dispatch(lp, || done.event.into(), &mut scratch.outgoing);
-            scratch.activity.undone += 1;
+    /// Undoes what the event's LP has done after it, and says whether the event's own turn can follow at once.
+    fn roll_back(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>, stint: &mut Stint) -> bool {
+        let (index, undone_before) = (self.lps.index(event.lp), scratch.activity.undone);
+        let mut has_time = true;
+        while has_time && scratch.history.newest(self.lps.chain(index)).is_some_and(|done| done > event) {
+            self.undo_newest(event.lp, scratch, stint);
+            has_time = !stint.is_over();
         }
+        scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
         scratch.activity.rollbacks += u64::from(scratch.activity.undone > undone_before);
+        has_time
     }
 
-    /// Cancels an undone event's messages, rows and fault. They are found by running it once more, which costs
-    /// less than recording them for the many events that are never undone.
-    fn revoke_effects(&mut self, done: &Entry<M>, scratch: &mut Scratch<M>) {
+    fn undo_newest(&mut self, lp: LpId, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let chain = self.lps.chain(self.lps.index(lp));
+        let Some((position, done, changes)) = scratch.history.pop_newest(chain) else { return };
+        self.lps.restore(lp, done.state_before, changes);
+        let sent = self.revoke_effects(&done, scratch);
+        scratch.history.count_growth(position, 1 - sent as i64);
+        self.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
+        self.pending.push(done.event.into());
+        scratch.activity.undone += 1;
+        stint.count_event((1 + sent) * Pending::<M::Event>::EVENT_BYTES);
+    }
+
+    /// Cancels an undone event's messages, rows and fault, and gives the number of messages. They are found by running
+    /// it once more, which costs less than recording them for the many events that are never undone.
+    fn revoke_effects(&mut self, done: &Entry<M>, scratch: &mut Scratch<M>) -> usize {
         let Envelope { time, lp, payload, .. } = done.event;
-        let Scratch { model, spec, effects, spare_journal: journal, row_lengths: lengths, .. } = scratch;
-        lengths.clear();
-        lengths.extend(effects.rows.iter().map(Vec::len));
+        let Scratch { model, spec, effects, spare_journal: journal, revoked_rows, .. } = scratch;
+        revoked_rows.note_lengths(&effects.rows);
         let memory = self.lps.memory(lp, &self.constants);
         memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &payload));
         self.lps.restore(lp, done.state_before, journal.all());
         journal.clear();
 
-        for ((rows, table), &length) in effects.rows.iter_mut().zip(&spec.tables).zip(&*lengths) {
-            let emitted = (rows.len() - length) / table.width();
-            rows.truncate(length);
-            remove_last_rows(rows, table.width(), lp, emitted);
+        if std::mem::take(&mut effects.row_bytes) > 0 {
+            revoked_rows.add_new(&mut effects.rows, &spec.tables, self.lps.index(lp));
         }
         if effects.fault.take().is_some() {
             self.faults.iter().rposition(|fault| fault.lp == lp).map(|fault| self.faults.remove(fault));
         }
+        let messages = effects.sent.len();
         while let Some(sent) = scratch.effects.sent.pop() {
             let anti = Stored::new(Envelope::new(&sent).anti(), sent.fingerprint);
             self.dispatch(sent.to, || anti, &mut scratch.outgoing);
-            scratch.activity.anti_messages += 1;
         }
+        self.pending.expect_antis(messages);
+        scratch.activity.anti_messages += messages as u64;
         scratch.effects.sent_sum = 0;
-    }
-}
-
-fn remove_last_rows(rows: &mut Vec<u64>, width: usize, lp: LpId, count: usize) {
-    for _ in 0..count {
-        if let Some(row) = rows.chunks_exact(width).rposition(|row| row[1] == u64::from(lp)) {
-            rows.drain(row * width..(row + 1) * width);
-        }
+        messages
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, EpochId, Settings};
-use tidewarp_kernel::CutSums;
+use tidewarp_kernel::{Clock, CutSums};
 use tidewarp_model::{Scenario, TileId, Time, WorkerId};
 use tidewarp_rows::Block;
 
@@ -93,6 +93,10 @@ pub struct Stamp {
 /// What a worker needs to know of its process and machine.
 pub trait Host {
     fn now(&mut self) -> Duration;
+    /// See [`Clock::glance`].
+    fn glance(&mut self) -> Duration {
+        self.now()
+    }
     fn stamp(&mut self) -> Stamp;
     /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
     fn woken_at(&mut self) -> Stamp;
@@ -105,4 +109,16 @@ pub trait Host {
     fn release_free_memory(&mut self);
     /// Unsent or unparsed.
     fn buffered_bytes(&mut self) -> u64;
+}
+
+pub(super) struct HostClock<'a, H>(pub &'a mut H);
+
+impl<H: Host> Clock for HostClock<'_, H> {
+    fn now(&mut self) -> Duration {
+        self.0.now()
+    }
+
+    fn glance(&mut self) -> Duration {
+        self.0.glance()
+    }
 }

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use budget::Budget;
+use interface::HostClock;
 pub use interface::{Assignment, Host, Notice, Rest, Stamp, WorkerCut, WorkerOutput};
 pub use ledger::Frame;
 use ledger::FrameLedger;
@@ -83,7 +84,7 @@ impl Worker {
             kernel,
             ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
-            budget: Budget::new(&settings, &scenario),
+            budget: Budget::new(&settings, &scenario, machine_of_worker.len()),
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
             machine_of_worker,
@@ -140,7 +141,8 @@ impl Worker {
         let buffered = host.buffered_bytes();
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
         let is_new = self.sweep.is_none();
-        let sweep = match self.sweep.take().filter(|sweep| sweep.horizon <= memory_limit) {
+        let may_go_on = |sweep: &Sweep| sweep.horizon <= memory_limit && !self.pacer.has_outrun(*sweep);
+        let sweep = match self.sweep.take().filter(may_go_on) {
             Some(sweep) => sweep,
             None => match self.pacer.decide(&*self.kernel, &self.ledger, memory_limit, began) {
                 Decision::Run(sweep) => sweep,
@@ -162,16 +164,27 @@ impl Worker {
         }
         let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
         let finished = if is_correction {
-            self.kernel.correct(sweep, began + SLICE, &mut || host.now());
+            self.kernel.correct(
+                sweep,
+                self.budget.allowance(&*self.kernel, began + SLICE),
+                &mut HostClock(host),
+            );
             false
         } else {
             let slice = if self.is_watchful { WATCHFUL_SLICE } else { SLICE };
-            self.kernel.sweep(sweep, began + slice, &mut || host.now())
+            self.kernel.sweep(
+                sweep,
+                self.budget.allowance(&*self.kernel, began + slice),
+                &mut HostClock(host),
+            )
         };
         let took = host.now() - began;
         self.counters.executing_ns += nanoseconds(took);
         self.pacer.note_work(took, finished);
-        if finished || (is_correction && self.kernel.earliest_unsent() < sweep.steps_back(1)) {
+        self.budget.note_work(finished);
+        let unsent = self.kernel.earliest_unsent();
+        let is_overdue = is_correction && unsent < sweep.steps_back(1);
+        if finished || is_overdue || (unsent < Time::MAX && self.budget.has_sent_enough(&*self.kernel)) {
             let (clock, batches) = (self.kernel.next_time(), self.kernel.take_batches());
             self.recorder.clock = clock.min(self.spec.end);
             self.ledger.now_us = self.recorder.common_time_us(began + took);
@@ -207,13 +220,13 @@ impl Worker {
         self.recorder.note_poll(Stamp { wall: began, ..host.woken_at() }, poll.sent_us);
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
-        self.budget.trim(self.kernel.footprint(), began, host);
+        self.budget.trim(self.kernel.footprint(), poll.cut.is_some(), began, host);
         if poll.cut.is_some() {
             self.recording(Activity::Saving, host, |worker, host| worker.cut(poll.gvt, host));
         }
         self.kernel.commit(poll.gvt);
         self.pacer.follow(poll);
-        self.budget.review(&mut *self.kernel, host.buffered_bytes(), &self.pacer, &mut self.counters);
+        self.budget.review(&mut *self.kernel, poll.gvt, host, &mut self.counters);
 
         // Tiles leave under the new colour, so the report counts them first.
         let earliest =
@@ -272,7 +285,12 @@ impl Worker {
             HostSample { cpu_ns: nanoseconds(worked.cpu), busy_ns: nanoseconds(worked.wall), ..sample };
         let virtual_span = gvt - std::mem::replace(&mut self.measured_at, gvt);
         Measurement {
-            load: WorkerLoad { worker: self.id, virtual_span, host: sample, tiles: self.kernel.take_loads() },
+            load: WorkerLoad {
+                worker: self.id,
+                virtual_span,
+                host: sample,
+                tiles: self.kernel.take_loads(self.budget.doubtful_bytes()),
+            },
             events_undone: std::mem::take(&mut self.undone),
             clock: self.kernel.next_time().min(self.spec.end),
             memory_bytes: self.kernel.footprint().total as u64 + host.buffered_bytes(),

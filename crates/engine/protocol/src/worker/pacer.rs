@@ -83,6 +83,10 @@ impl Pacer {
         let (limit, hold) = self.limit(ledger.slowest_clock(), memory_limit);
         self.frontier = self.frontier.min(limit);
         let next = kernel.next_time();
+        if self.pacing == Pacing::Off {
+            // Nothing else would bring the horizon down, and each rollback would redo everything up to it.
+            self.frontier = self.frontier.min(next);
+        }
         // Starting from the next event skips any stretch of idle time in one step.
         let from = next.max(self.frontier);
         if from < limit {
@@ -104,6 +108,12 @@ impl Pacer {
         }
         self.held_since = None;
         Decision::Run(Sweep { horizon: self.frontier, step })
+    }
+
+    /// Whether the pace has since been cut so sharply that a sweep under way should be given up.
+    pub fn has_outrun(&self, sweep: Sweep) -> bool {
+        let far_past_the_window = self.steps_after(self.gvt, 2 * (Time::from(self.pace.window) + self.lead));
+        self.pacing != Pacing::Off && sweep.horizon > far_past_the_window
     }
 
     /// Whether an event is older than a neighbour's ordinary step could have sent. It is then a link in a chain of

@@ -3,6 +3,8 @@
 //! An event is written once, into a slot, and stays there until it runs. Only its key is moved about. Keys are not
 //! sorted until they are due: a visit scans for them instead, and three rungs keep those scans short.
 
+mod shrinking;
+
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::{LpId, Prefetcher, Time};
 
@@ -66,6 +68,8 @@ pub struct Pending<E> {
     /// From other tiles. They get slots only when this one is next in the cache.
     inbox: Vec<Envelope<E>>,
     earliest_in_inbox: Time,
+    /// No fewer than the anti-messages that have come since they were last looked for.
+    new_antis: usize,
     slots: Vec<Stored<E>>,
     /// The slot that was vacated last is used first, since it is in the cache.
     vacant: Vec<Slot>,
@@ -77,10 +81,23 @@ pub struct Pending<E> {
 }
 
 impl<E: Pod + Ord> Pending<E> {
+    /// What an event takes, with the spare room that lists usually have.
+    pub const EVENT_BYTES: usize = size_of::<Stored<E>>() * 9 / 8 + 2 * size_of::<Key>();
+
     pub fn new() -> Self {
         let (inbox, slots, vacant, rungs) = Default::default();
         let (earliest_in_inbox, earliest) = (Time::MAX, [Time::MAX; 3]);
-        Self { inbox, earliest_in_inbox, slots, vacant, rungs, earliest, soon_from: 0, far_from: 0 }
+        Self {
+            inbox,
+            earliest_in_inbox,
+            new_antis: 0,
+            slots,
+            vacant,
+            rungs,
+            earliest,
+            soon_from: 0,
+            far_from: 0,
+        }
     }
 
     /// Takes an event from another tile, and says whether memory had to grow.
@@ -88,8 +105,14 @@ impl<E: Pod + Ord> Pending<E> {
     pub fn receive(&mut self, event: &Envelope<E>) -> bool {
         let grows = self.inbox.len() == self.inbox.capacity();
         self.earliest_in_inbox = self.earliest_in_inbox.min(event.time);
+        self.new_antis += usize::from(event.is_anti());
         self.inbox.push(*event);
         grows
+    }
+
+    /// Up to this many of the events just pushed were anti-messages.
+    pub fn expect_antis(&mut self, count: usize) {
+        self.new_antis += count;
     }
 
     #[inline(always)]
@@ -185,28 +208,15 @@ impl<E: Pod + Ord> Pending<E> {
         self.rungs.iter().flatten().map(|key| self.get(key.slot).envelope()).chain(self.inbox.iter().copied())
     }
 
+    pub fn count(&self) -> usize {
+        self.slots.len() - self.vacant.len() + self.inbox.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.inbox.capacity() * size_of::<Envelope<E>>()
             + self.slots.capacity() * size_of::<Stored<E>>()
             + self.vacant.capacity() * size_of::<Slot>()
             + self.rungs.iter().map(Vec::capacity).sum::<usize>() * size_of::<Key>()
-    }
-
-    /// Returns memory if most slots are vacant.
-    pub fn shrink(&mut self) {
-        let count = self.slots.len() - self.vacant.len();
-        if self.slots.len() > 3 * count + 32 {
-            let mut slots = Vec::with_capacity(count + count / 2);
-            for keys in &mut self.rungs {
-                for key in &mut *keys {
-                    slots.push(self.slots[key.slot as usize]);
-                    key.slot = slots.len() as Slot - 1;
-                }
-                keys.shrink_to(2 * keys.len());
-            }
-            (self.slots, self.vacant) = (slots, Vec::new());
-            self.inbox.shrink_to_fit();
-        }
     }
 
     #[cold]

@@ -1,0 +1,80 @@
+//! How much the kernel may do before its worker looks at its memory and its sockets again.
+
+use std::time::Duration;
+
+/// A clock costs about as much to read as a light event does to run.
+const EVENTS_BETWEEN_GLANCES: u32 = 32;
+
+pub trait Clock {
+    fn now(&mut self) -> Duration;
+
+    /// The time in the midst of a visit. A simulated clock, which moves on whenever it is read, stands still for this.
+    fn glance(&mut self) -> Duration {
+        self.now()
+    }
+}
+
+impl<F: FnMut() -> Duration> Clock for F {
+    fn now(&mut self) -> Duration {
+        self()
+    }
+}
+
+/// The kernel breaks off at whichever limit it meets first. It always does a little, however low they are.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    pub deadline: Duration,
+    /// For new history, rows and events.
+    pub bytes: usize,
+    /// For events to any one other worker.
+    pub sent_bytes: usize,
+}
+
+impl Allowance {
+    pub const UNLIMITED: Self = Self { deadline: Duration::MAX, bytes: usize::MAX, sent_bytes: usize::MAX };
+}
+
+/// What is left of an allowance, for the loops that run and undo events.
+pub struct Stint<'a> {
+    pub clock: &'a mut dyn Clock,
+    pub bytes_left: usize,
+    pub most_sent: usize,
+    deadline: Duration,
+    stride: u32,
+    until_glance: u32,
+}
+
+impl<'a> Stint<'a> {
+    pub fn new(allowance: Allowance, event_bytes: usize, clock: &'a mut dyn Clock) -> Self {
+        let Allowance { deadline, bytes, sent_bytes } = allowance;
+        let most_sent = sent_bytes / event_bytes;
+        Self { clock, bytes_left: bytes.max(1), most_sent, deadline, stride: 1, until_glance: 1 }
+    }
+
+    /// Sets the deadline. Where events are slow, the clock is read after each.
+    pub fn watch(&mut self, deadline: Duration, are_events_slow: bool) {
+        self.stride = if are_events_slow { 1 } else { EVENTS_BETWEEN_GLANCES };
+        (self.deadline, self.until_glance) = (deadline, self.stride);
+    }
+
+    /// Counts an event that was run or undone, and says whether it is time to ask [`Stint::is_over`].
+    #[inline(always)]
+    pub fn count_event(&mut self, bytes: usize) -> bool {
+        self.spend(bytes);
+        self.until_glance = self.until_glance.saturating_sub(1);
+        self.bytes_left == 0 || self.until_glance == 0
+    }
+
+    #[inline(always)]
+    pub fn spend(&mut self, bytes: usize) {
+        self.bytes_left = self.bytes_left.saturating_sub(bytes);
+    }
+
+    #[inline(always)]
+    pub fn is_over(&mut self) -> bool {
+        if self.until_glance == 0 && self.clock.glance() < self.deadline {
+            self.until_glance = self.stride;
+        }
+        self.bytes_left == 0 || self.until_glance == 0
+    }
+}

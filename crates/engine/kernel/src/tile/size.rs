@@ -1,0 +1,64 @@
+//! How much memory a tile takes, and how much of that is its state.
+
+use tidewarp_model::{Model, QueueChange, Table, Time};
+
+use super::Tile;
+use crate::Footprint;
+use crate::cut::Fault;
+use crate::envelope::Envelope;
+use crate::history::History;
+use crate::pending::Pending;
+
+impl<M: Model> Tile<M> {
+    /// Returns spare memory, if there is much.
+    pub fn shrink(&mut self) {
+        self.pending.shrink();
+        self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
+    }
+
+    /// The same, when memory is short.
+    pub fn squeeze(&mut self) {
+        self.pending.squeeze();
+        self.rows.iter_mut().for_each(|rows| rows.shrink_to(2 * rows.len()));
+        self.shrink();
+    }
+
+    /// Its `events` are all the pending ones.
+    pub fn footprint(&self) -> Footprint {
+        let faults = self.faults.capacity() * 2 * size_of::<Fault>();
+        let [rows, room_for_rows] = [Vec::len, Vec::capacity]
+            .map(|words| faults + self.rows.iter().map(words).sum::<usize>() * size_of::<u64>());
+        let events = self.pending.bytes();
+        Footprint { total: self.settled_bytes + events + room_for_rows, rows, events, ..Footprint::default() }
+    }
+
+    pub fn row_bytes_before(&self, time: Time, tables: &[Table]) -> usize {
+        let words = |(rows, table): (&Vec<u64>, &Table)| {
+            table.width() * rows.chunks_exact(table.width()).filter(|row| row[0] < time).count()
+        };
+        self.rows.iter().zip(tables).map(words).sum::<usize>() * size_of::<u64>()
+    }
+
+    /// As it stands, with whatever speculation has added.
+    pub fn state_bytes(&self) -> usize {
+        self.settled_bytes + self.pending.count() * Pending::<M::Event>::EVENT_BYTES
+    }
+
+    /// As a cut at this time would have it. The tile must just have been shrunk.
+    pub fn state_bytes_at(&self, time: Time, history: &History<M>) -> usize {
+        let count =
+            |event: Envelope<M::Event>| isize::from(event.sent < time) * if event.is_anti() { -1 } else { 1 };
+        let mut events: isize = self.pending.iter().chain(self.orphans.iter().copied()).map(count).sum();
+        let ((items, room_for_items), mut pushed) = (self.lps.items(), 0);
+        history.walk_back(self.lps.chains(), time, |done, changes| {
+            events += count(done.event);
+            let growth = |change: &_| if matches!(change, QueueChange::Pushed(_)) { 1 } else { -1 };
+            pushed += changes.queues.iter().map(growth).sum::<isize>();
+        });
+        // A queue's room doubles as it grows, so it is usually half as large again as what it holds.
+        let room_then = items.saturating_add_signed(-pushed) * 3 / 2;
+        self.settled_bytes - room_for_items * size_of::<M::Item>()
+            + room_then * size_of::<M::Item>()
+            + events.max(0) as usize * Pending::<M::Event>::EVENT_BYTES
+    }
+}

@@ -1,0 +1,7 @@
+# A run with no pacing could collapse for good
+
+With `--pacing off` a worker's horizon never came down, so after each rollback it redid everything up to there, and sent nothing meanwhile. [The earlier entry](../unpaced-collapse.md) has the runs that showed it.
+
+The horizon now falls back to the step of the earliest event (`protocol/src/worker/pacer.rs`).
+
+`with_no_pacing_a_rollback_brings_the_horizon_down` in `testing/simulator/tests/limits` fails without that: 68% of the work is undone, and not 28%.

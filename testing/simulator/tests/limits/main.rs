@@ -1,0 +1,98 @@
+//! Whatever a model is heavy in, a worker keeps to its memory, answers its polls, and lets GVT move.
+
+mod heap;
+mod model;
+mod rig;
+
+use std::time::Duration;
+
+use model::{DELAY, Heavy};
+use rig::{Findings, Trial};
+use tidewarp_checkpoint::{Pacing, Settings};
+
+const BUDGET: u64 = 32 << 20;
+/// What a real worker holds besides its heap.
+const PROGRAM_BYTES: u64 = 8 << 20;
+
+fn tokens(lps: u32, end: u64) -> Heavy {
+    Heavy { lps, holders: lps, tokens_each: 1, end, ..Heavy::default() }
+}
+
+/// The step is far too long, so only the budget holds the workers.
+fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
+    let settings = Settings { memory: BUDGET, ..Settings::default() };
+    Trial { model, settings, steps: [1 << 30; 2], speeds, most_rounds: 1000 }
+}
+
+fn keeps_to_its_budget(trial: Trial) -> Findings {
+    let findings = trial.run();
+    assert!(PROGRAM_BYTES + findings.peak_bytes <= trial.settings.memory * 5 / 4, "{findings:?}");
+    findings
+}
+
+#[test]
+fn speculative_rows_do_not_stall_gvt() {
+    keeps_to_its_budget(trial(Heavy { rows: 10, ..tokens(64, 4000 * DELAY) }, &[8, 8]));
+}
+
+#[test]
+fn events_that_speculation_sends_count_against_their_sender() {
+    let broadcast = Heavy { holders: 1, opens: 1000 * DELAY, messages: 20_000, ..tokens(4096, 1150 * DELAY) };
+    keeps_to_its_budget(trial(broadcast.clone(), &[8, 1, 1]));
+    keeps_to_its_budget(trial(broadcast, &[8]));
+}
+
+#[test]
+fn many_senders_do_not_flood_a_slow_worker() {
+    keeps_to_its_budget(trial(
+        Heavy { messages: 100, is_for_the_first: true, ..tokens(64, 200 * DELAY) },
+        &[1, 8, 8, 8, 8, 8],
+    ));
+}
+
+#[test]
+fn a_retreat_frees_memory_as_it_goes() {
+    let findings = keeps_to_its_budget(trial(tokens(4096, 300 * DELAY), &[1, 100]));
+    assert!(findings.counters.retreats > 0);
+}
+
+#[test]
+fn many_writes_to_cells_do_not_stall_gvt() {
+    let trial = trial(Heavy { cell_writes: 3000, ..tokens(8, 1000 * DELAY) }, &[8, 8]);
+    keeps_to_its_budget(Trial { settings: Settings { memory: 16 << 20, ..Settings::default() }, ..trial });
+}
+
+#[test]
+fn deep_rollbacks_add_nothing_to_the_state() {
+    let model = Heavy { tokens_each: 40_000, roaming_ppm: 100, ..tokens(2, 6 * DELAY) };
+    let findings = keeps_to_its_budget(Trial { most_rounds: 3000, ..trial(model, &[8, 8]) });
+    // The 80,000 tokens take under 8 MiB in all, and the balancer acts from 60% of the budget.
+    assert!(
+        findings.state_bytes < BUDGET * 6 / 10 && findings.counters.events_undone > 100_000,
+        "{findings:?}"
+    );
+}
+
+#[test]
+fn slow_events_keep_no_poll_waiting_whether_they_are_run_or_undone() {
+    let takes = Duration::from_millis(5);
+    let model = Heavy { tokens_each: 100, roaming_ppm: 10_000, takes, ..tokens(2, 10 * DELAY) };
+    let findings = Trial { most_rounds: 10_000, ..trial(model, &[1, 200]) }.run();
+    assert!(findings.longest_silence < 10 * takes && findings.counters.events_undone > 100, "{findings:?}");
+}
+
+#[test]
+fn a_sweep_is_given_up_when_the_step_is_cut() {
+    let model = Heavy { roaming_ppm: 300_000, takes: Duration::from_micros(20), ..tokens(256, 400 * DELAY) };
+    let counters =
+        Trial { steps: [1 << 30, DELAY / 10], most_rounds: 10_000, ..trial(model, &[2, 2]) }.run().counters;
+    assert!(counters.events_undone < 500, "{counters:?}");
+}
+
+#[test]
+fn with_no_pacing_a_rollback_brings_the_horizon_down() {
+    let model = Heavy { roaming_ppm: 200_000, takes: Duration::from_micros(20), ..tokens(8, 1000 * DELAY) };
+    let settings = Settings { pacing: Pacing::Off, ..Settings::default() };
+    let counters = Trial { settings, steps: [DELAY; 2], ..trial(model, &[20, 200]) }.run().counters;
+    assert!(counters.events_undone < counters.events_executed / 2, "{counters:?}");
+}

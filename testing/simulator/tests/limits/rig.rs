@@ -1,0 +1,170 @@
+//! Real workers in one thread, with a coordinator that does no more than find GVT and grant cuts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_balance::HostSample;
+use tidewarp_checkpoint::{Counters, Settings};
+use tidewarp_kernel::{Catalog, CutSums};
+use tidewarp_model::{Model, Time, WorkerId};
+use tidewarp_protocol::{Assignment, Host, Notice, Pace, Poll, Report, Rest, Stamp, Worker, WorkerOutput};
+use tidewarp_rows::{Block, BlockIndex, RowDigest, Tail};
+
+use crate::heap::Account;
+use crate::model::{Heavy, NOW};
+
+pub struct Trial {
+    pub model: Heavy,
+    pub settings: Settings,
+    /// In the first round, and in the rest.
+    pub steps: [Time; 2],
+    /// For each worker, its slices of work in a round.
+    pub speeds: &'static [u32],
+    /// If the run needs more, GVT is creeping.
+    pub most_rounds: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// Each is of whichever worker had most.
+    pub peak_bytes: u64,
+    pub state_bytes: u64,
+    pub longest_silence: Duration,
+    pub counters: Counters,
+}
+
+struct Rig {
+    workers: Vec<(Worker, Account)>,
+    report: Report,
+    sums: CutSums,
+    blocks: Vec<Vec<Block>>,
+    findings: Findings,
+}
+
+impl Trial {
+    /// Runs it to the end, and holds its results to the oracle's.
+    pub fn run(&self) -> Findings {
+        let spec = self.model.spec();
+        let workers = (0..self.speeds.len() as WorkerId).map(|worker| self.start(worker)).collect();
+        let (sums, blocks, findings) = Default::default();
+        let mut rig = Rig { workers, report: Report::empty(0), sums, blocks, findings };
+        let (mut gvt, mut last_cut) = (0, 0);
+        for round in 1.. {
+            assert!(round <= self.most_rounds, "GVT has come only to {gvt} of {}", spec.end);
+            let pace = Pace { step: self.steps[usize::from(round > 1)], window: 8 };
+            let cut = (gvt > last_cut && (rig.report.wants_cut || gvt > spec.end)).then_some(0);
+            rig.poll(&Poll { round, gvt, cut, moves: Vec::new(), measure: round % 4 == 0, pace, sent_us: 0 });
+            if gvt > spec.end {
+                break;
+            }
+            last_cut = cut.map_or(last_cut, |_| gvt);
+            let earliest = rig.report.earliest.min(rig.report.earliest_sent);
+            gvt = if earliest < spec.end { gvt.max(earliest) } else { spec.end + 1 };
+            for (worker, &slices) in self.speeds.iter().enumerate() {
+                (0..slices).all(|_| rig.call(worker, |worker| worker.work(&mut Clock)) == Rest::None);
+            }
+        }
+        let (expected, rows) = tidewarp_sequential::run(&self.model).unwrap();
+        assert_eq!((rig.sums.events, rig.sums.event_digest), (expected.events, expected.event_digest));
+        let index = BlockIndex::new(rig.blocks.iter().flatten().map(|block| &block.span));
+        let mut merged = Tail::default();
+        merged.extend(&spec.tables[0], &rig.blocks, &index.slice(0..index.rows())).unwrap();
+        assert_eq!(merged.digest(), RowDigest::of_rows(spec.tables[0].width(), &rows[0]));
+        let peak_bytes = rig.workers.iter().map(|(_, heap)| heap.peak as u64).max().unwrap();
+        Findings { peak_bytes, ..rig.findings }
+    }
+
+    fn start(&self, worker: WorkerId) -> (Worker, Account) {
+        let (model, workers) = (Arc::new(self.model.clone()), self.speeds.len() as u32);
+        let (tiles, mut heap) = (model.spec().tiles(), Account::default());
+        let catalog: Catalog = Arc::new(move |_| Ok(model.clone()));
+        let assignment = || Assignment {
+            epoch: Default::default(),
+            worker,
+            slot: worker,
+            scenario: Default::default(),
+            settings: self.settings.clone(),
+            gvt: 0,
+            machines: vec![("here".into(), workers)],
+            owners: (0..tiles).map(|tile| tile * workers / tiles).collect(),
+            saved_tiles: None,
+        };
+        (heap.charge(|| Worker::new(assignment(), &catalog, 0).unwrap()), heap)
+    }
+}
+
+impl Rig {
+    fn poll(&mut self, poll: &Poll) {
+        (self.report, self.sums) = (Report::empty(poll.round), CutSums::default());
+        for worker in 0..self.workers.len() {
+            self.call(worker, |worker| worker.handle_poll(poll, &mut Clock));
+        }
+        assert!(self.sums.pass_audit());
+        self.findings.counters += self.report.counters;
+        for measurement in &self.report.measurements {
+            let bytes = measurement.load.tiles.iter().map(|tile| tile.bytes).sum();
+            self.findings.state_bytes = self.findings.state_bytes.max(bytes);
+        }
+    }
+
+    fn call<T>(&mut self, from: usize, act: impl FnOnce(&mut Worker) -> T) -> T {
+        let ((worker, heap), began) = (&mut self.workers[from], NOW.get());
+        let result = heap.charge(|| act(worker));
+        self.findings.longest_silence = self.findings.longest_silence.max(NOW.get() - began);
+        self.deliver(from);
+        result
+    }
+
+    fn deliver(&mut self, from: usize) {
+        while let Some(output) = self.workers[from].0.poll_output() {
+            match &output {
+                WorkerOutput::Frame { to, bytes, .. } => {
+                    self.call(*to as usize, |worker| worker.handle_frame(from as WorkerId, bytes, &mut Clock))
+                }
+                WorkerOutput::Notice(Notice::Report(report)) => self.report += report.clone(),
+                WorkerOutput::Notice(Notice::Cut(cut)) => {
+                    self.sums += cut.sums.clone();
+                    let copy = |block: &Block| Block { span: block.span, bytes: block.bytes.to_vec().into() };
+                    self.blocks.push(cut.rows[0].iter().map(copy).collect());
+                }
+                WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready { .. }), "{notice:?}"),
+            }
+            self.workers[from].1.charge(|| drop(output));
+        }
+    }
+}
+
+struct Clock;
+
+impl Host for Clock {
+    fn now(&mut self) -> Duration {
+        NOW.set(NOW.get() + Duration::from_micros(2));
+        NOW.get()
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        Stamp { wall: NOW.get(), cpu: NOW.get() }
+    }
+
+    fn woken_at(&mut self) -> Stamp {
+        self.stamp()
+    }
+
+    fn take_turn(&mut self, _: Time) -> bool {
+        true
+    }
+
+    fn sample(&mut self) -> HostSample {
+        HostSample::default()
+    }
+
+    fn resident_bytes(&mut self) -> (u64, u64) {
+        (0, 0)
+    }
+
+    fn release_free_memory(&mut self) {}
+
+    fn buffered_bytes(&mut self) -> u64 {
+        0
+    }
+}
