@@ -50,6 +50,6 @@ run has been found short of something. A coordinator whose own machine is starve
 - Whether a worker was awaited was at first sampled at the agent's ticks, every 50 ms. A worker that woke every 100 ms fell into step
   with them, and in one simulated run of ten it cost 31 s. The waits are now timed exactly.
 - Tests, like debuggers, stop workers on purpose and set a long `--worker-timeout`, and their workers were now replaced. So with a
-  timeout of a minute or more, an agent does not look at `/proc`.
+  timeout of a minute or more, an agent did not look at `/proc`. That is [now a switch of its own](bugs/long-timeout-hides-stopped-workers.md).
 - A recovery that needed a hung machine went on waiting for it after a healthy one had come back, and then stopped the run (seeds 1370 and 1823).
   It now starts again when a healthy machine is to be had.

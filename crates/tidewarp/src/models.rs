@@ -79,7 +79,7 @@ impl Models {
             }),
             None => scenario.root().and_then(|root| Err(self.unknown_model(&root.get("model")))),
         };
-        model.map_err(Exit::BadInput.mark())
+        model.and_then(|model| model.spec().check().map(|()| model)).map_err(Exit::BadInput.mark())
     }
 
     /// The models as agents and workers need them.
@@ -126,5 +126,50 @@ impl<M: Model> AnyModel for M {
 
     fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation> {
         Arc::new(*self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_model::Context;
+
+    use super::*;
+
+    struct Span(std::ops::Range<u64>);
+
+    impl Model for Span {
+        const NAME: &'static str = "span";
+        type State = ();
+        type Event = ();
+        type Cell = ();
+        type Item = ();
+        type TileConstants = ();
+
+        fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+            scenario.read(|root| {
+                let time = |key| root.get(key).or(u64::MAX).integer(0..=u64::MAX);
+                Ok(Self(time("start")?..time("end")?))
+            })
+        }
+
+        fn spec(&self) -> ModelSpec {
+            ModelSpec::new(1, self.0.clone(), 1)
+        }
+
+        fn start(&self, _: &mut Context<Self>) {}
+
+        fn handle(&self, _: &mut Context<Self>, _: &()) {}
+    }
+
+    #[test]
+    fn a_span_that_no_engine_could_run_is_refused_by_commands_and_by_agents() {
+        let models = || Models::default().with::<Span>();
+        for (keys, is_valid) in
+            [("start = 5\nend = 5", true), ("start = 6\nend = 5", false), ("start = 0", false)]
+        {
+            let scenario = Scenario::new("span.toml", &format!("model = 'span'\n{keys}"), &[""; 0]).unwrap();
+            assert_eq!(models().build(&scenario).is_ok(), is_valid, "{keys}");
+            assert_eq!(models().into_catalog(None)(&scenario).is_ok(), is_valid, "{keys}");
+        }
     }
 }

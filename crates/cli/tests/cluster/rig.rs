@@ -203,6 +203,8 @@ impl Cluster {
     fn command_of(&self, program: &Path, subcommand: &str) -> Command {
         let mut command = Command::new(program);
         command.env("TIDEWARP_ETCD", tidewarp_register::find_etcd().unwrap());
+        // The tests hold a run by stopping its workers.
+        command.env("TIDEWARP_DEBUG_WORKERS", "1");
         command.arg(subcommand).env("TIDEWARP_CREDENTIALS", self.path("credentials"));
         command
     }

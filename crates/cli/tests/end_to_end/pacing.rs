@@ -49,7 +49,7 @@ fn without_pacing_light_workers_race_ahead_and_their_history_grows_without_bound
 #[test]
 fn with_pacing_memory_is_bounded_even_while_a_worker_is_stopped_for_30_seconds() {
     let rig = Rig::new();
-    let mut run = rig.start(LOPSIDED);
+    let mut run = rig.start_debugged(LOPSIDED);
     let workers = rig.wait_for_workers(&mut run, "out", 4).workers();
     wait_for_gvt(&rig, &mut run, 20_000_000);
 
@@ -101,7 +101,7 @@ fn six_hundred_workers_finish_a_city_and_use_no_processor_while_they_wait() {
     let city = "small.toml --set city.intersections=40000 --set demand.trips=20000 --set end=07:06 \
                 --set demand.profile=[['07:00',1],['07:03',1]]";
     let expected = rig.sequential(city);
-    let mut run = rig.start(&format!("run {city} --workers 600 --worker-timeout 5m --out out"));
+    let mut run = rig.start_debugged(&format!("run {city} --workers 600 --worker-timeout 5m --out out"));
     let workers = rig.wait_for_workers(&mut run, "out", 600).workers();
     wait_for_gvt(&rig, &mut run, 7 * 3_600_000);
 

@@ -50,7 +50,14 @@ impl Rig {
         self.start_as(Command::new(env!("CARGO_BIN_EXE_tidewarp")), line)
     }
 
-    /// The same, with a command that has been given more than a line can hold.
+    /// For a run whose workers are to be stopped on purpose, and not replaced.
+    pub fn start_debugged(&self, line: &str) -> Running {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewarp"));
+        command.env("TIDEWARP_DEBUG_WORKERS", "1");
+        self.start_as(command, line)
+    }
+
+    /// Starts a command that has been given more than a line can hold.
     pub fn start_as(&self, mut command: Command, line: &str) -> Running {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let child = command

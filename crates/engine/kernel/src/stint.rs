@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewarp_model::LpId;
+
 /// A clock costs about as much to read as a light event does to run.
 const EVENTS_BETWEEN_GLANCES: u32 = 32;
 
@@ -12,6 +14,9 @@ pub trait Clock {
     fn glance(&mut self) -> Duration {
         self.now()
     }
+
+    /// In a wary stint, this LP's handler is about to be called.
+    fn note_lp(&mut self, _: LpId) {}
 }
 
 impl<F: FnMut() -> Duration> Clock for F {
@@ -28,10 +33,13 @@ pub struct Allowance {
     pub bytes: usize,
     /// For events to any one other worker.
     pub sent_bytes: usize,
+    /// Whether any event may take long, or never end.
+    pub is_wary: bool,
 }
 
 impl Allowance {
-    pub const UNLIMITED: Self = Self { deadline: Duration::MAX, bytes: usize::MAX, sent_bytes: usize::MAX };
+    pub const UNLIMITED: Self =
+        Self { deadline: Duration::MAX, bytes: usize::MAX, sent_bytes: usize::MAX, is_wary: false };
 }
 
 /// What is left of an allowance, for the loops that run and undo events.
@@ -39,6 +47,7 @@ pub struct Stint<'a> {
     pub clock: &'a mut dyn Clock,
     pub bytes_left: usize,
     pub most_sent: usize,
+    is_wary: bool,
     deadline: Duration,
     stride: u32,
     until_glance: u32,
@@ -46,15 +55,22 @@ pub struct Stint<'a> {
 
 impl<'a> Stint<'a> {
     pub fn new(allowance: Allowance, event_bytes: usize, clock: &'a mut dyn Clock) -> Self {
-        let Allowance { deadline, bytes, sent_bytes } = allowance;
+        let Allowance { deadline, bytes, sent_bytes, is_wary } = allowance;
         let most_sent = sent_bytes / event_bytes;
-        Self { clock, bytes_left: bytes.max(1), most_sent, deadline, stride: 1, until_glance: 1 }
+        Self { clock, bytes_left: bytes.max(1), most_sent, is_wary, deadline, stride: 1, until_glance: 1 }
     }
 
     /// Sets the deadline. Where events are slow, the clock is read after each.
     pub fn watch(&mut self, deadline: Duration, are_events_slow: bool) {
-        self.stride = if are_events_slow { 1 } else { EVENTS_BETWEEN_GLANCES };
+        self.stride = if are_events_slow || self.is_wary { 1 } else { EVENTS_BETWEEN_GLANCES };
         (self.deadline, self.until_glance) = (deadline, self.stride);
+    }
+
+    #[inline(always)]
+    pub fn begin_event(&mut self, lp: LpId) {
+        if self.is_wary {
+            self.clock.note_lp(lp);
+        }
     }
 
     /// Counts an event that was run or undone, and says whether it is time to ask [`Stint::is_over`].

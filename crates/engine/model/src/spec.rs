@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::{ScenarioError, Time};
 
 /// A run's size, span and output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +50,30 @@ impl ModelSpec {
     /// Tiles of 64 LPs, or of fewer if that would make under 256 tiles.
     pub fn usual_tile_bits(lps: u32) -> u32 {
         (lps / 256).max(1).ilog2().min(6)
+    }
+
+    /// Says what is wrong, if no engine could run it.
+    pub fn check(&self) -> Result<(), ScenarioError> {
+        let Self { start, end, tile_bits, lps, own_tiles, .. } = *self;
+        let is_repeated =
+            |(index, table): &(usize, &Table)| self.tables[..*index].iter().any(|it| it.name == table.name);
+        let problem = if end > Time::MAX / 2 {
+            format!("it ends at tick {end}, and the latest end is {}", Time::MAX / 2)
+        } else if start > end {
+            let shown = |time| Self { end: Time::MAX, ..self.clone() }.format_time(time);
+            format!("it ends at {}, before its start at {}", shown(end), shown(start))
+        } else if tile_bits >= u32::BITS {
+            format!("its `tile_bits` is {tile_bits}, and must be under {}", u32::BITS)
+        } else if lps == 0 {
+            "it has no LPs".into()
+        } else if let Some(tiles) = own_tiles.filter(|tiles| !(1..=lps).contains(tiles)) {
+            format!("it has {tiles} tiles for {lps} LPs")
+        } else if let Some((_, table)) = self.tables.iter().enumerate().find(is_repeated) {
+            format!("it has two tables named `{}`", table.name)
+        } else {
+            return Ok(());
+        };
+        Err(ScenarioError(format!("the model cannot be run: {problem}")))
     }
 
     /// A time as a user would read it. The closing rows' `end + 1` is shown as the end.

@@ -244,6 +244,8 @@ pub struct Work {
     pub owners: Vec<WorkerId>,
     /// Empty at the start of a run.
     pub sources: Vec<Source>,
+    /// Whether workers may have timed out more than once. They then read the clock after every event, and show whose it is.
+    pub is_wary: bool,
 }
 
 /// Where to get the saved state of some tiles.

@@ -77,8 +77,6 @@ pub const LONGEST_TRIAL: Duration = ms(800);
 /// After a worker has been silent for this long, its agent watches whether it runs, for the length of a vigil.
 pub const WORKER_SILENCE: Duration = ms(200);
 pub const VIGIL: Duration = ms(600);
-/// Whoever sets a worker timeout this long may mean to stop a worker, as a debugger does, so no vigil is kept.
-pub const PATIENT_WORKER_TIMEOUT: Duration = ms(60_000);
 /// A disk that has finished none of its writes for this long is taken to hang.
 pub const DISK_HANG: Duration = ms(2000);
 /// One that goes on by itself within this time is only slow, and is allowed longer from then on.

@@ -71,7 +71,7 @@ fn between(boundaries: impl Iterator<Item = Key>, keys: &[Key], sources: &[Vec<B
         let first = keys[ends[0]];
         let earlier = sources.iter().flatten().filter(|block| block.span.last < first);
         let skip = ends[0] as u32 - earlier.map(|block| block.span.rows).sum::<u32>();
-        Slice { keys: first..=keys[ends[1] - 1], skip, rows: (ends[1] - ends[0]) as u32 }
+        Slice::of_keys(first..=keys[ends[1] - 1], skip, (ends[1] - ends[0]) as u32)
     };
     positions.windows(2).map(slice).collect()
 }

@@ -32,7 +32,7 @@ fn time(name: &str, limits: &[u64], key: impl Fn(u64) -> [u64; 2]) {
         let began = Instant::now();
         let blocks: Vec<_> = sources.iter().map(|rows| encode_blocks(table.width(), rows)).collect();
         let encoded = began.elapsed();
-        let all = Slice { keys: Key::MIN..=Key::MAX, skip: 0, rows: ROWS as u32 };
+        let all = Slice::of_keys(Key::MIN..=Key::MAX, 0, ROWS as u32);
         let part = assemble(&table, &Tail::default(), &blocks, &all).expect("the blocks are sound");
         let each = |amount: u128| amount as f64 / ROWS as f64;
         println!(

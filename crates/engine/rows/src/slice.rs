@@ -2,6 +2,8 @@
 //!
 //! The blocks' first and last keys bound how many rows can lie before any key. That gives a range of keys which
 //! surely holds the wanted rows, and whoever opens the blocks in that range can count off exactly those.
+//!
+//! One key may fill any number of blocks. Those all come from one worker, in order, so they are told apart by counting them.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -14,9 +16,23 @@ use crate::{Block, BlockSpan, Key, MOST_ROWS_IN_A_BLOCK, RowsError};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slice {
     pub keys: RangeInclusive<Key>,
+    /// Of the blocks that hold nothing but the first key, the first that is needed, and likewise the last for the last key.
+    pub repeats: (u32, u32),
     /// How many rows of those blocks come before it.
     pub skip: u32,
     pub rows: u32,
+}
+
+/// A key, and a place among the blocks that hold it. Those that hold nothing else count from 1.
+type Place = (Key, u32);
+
+/// The places of each block's first and last rows, and how many it has.
+fn places<'a>(spans: impl Iterator<Item = &'a BlockSpan>) -> impl Iterator<Item = (Place, Place, u32)> {
+    spans.scan((Key::MIN, 0), |previous: &mut Place, &BlockSpan { first, last, rows }| {
+        let repeat = 1 + if previous.0 == first { previous.1 } else { 0 };
+        *previous = (last, if first == last { repeat } else { 0 });
+        Some(((first, if first == last { repeat } else { u32::MAX }), *previous, rows))
+    })
 }
 
 /// What is known of one table's rows from the spans of all their blocks.
@@ -26,10 +42,11 @@ pub struct BlockIndex {
 }
 
 impl BlockIndex {
+    /// Each worker's spans must lie together, and in order.
     pub fn new<'a>(spans: impl Iterator<Item = &'a BlockSpan> + Clone) -> Self {
         Self {
-            firsts: RunningTotals::new(spans.clone().map(|span| (span.first, span.rows))),
-            lasts: RunningTotals::new(spans.map(|span| (span.last, span.rows))),
+            firsts: RunningTotals::new(places(spans.clone()).map(|(first, _, rows)| (first, rows))),
+            lasts: RunningTotals::new(places(spans).map(|(_, last, rows)| (last, rows))),
         }
     }
 
@@ -42,18 +59,18 @@ impl BlockIndex {
             return Slice::EMPTY;
         }
         // No row is earlier than its block's first key, or later than its last.
-        let (low, high) = (self.firsts.key_at(positions.start), self.lasts.key_at(positions.end - 1));
+        let (low, high) = (self.firsts.place_at(positions.start), self.lasts.place_at(positions.end - 1));
         let passed_over = self.lasts.before(self.lasts.0.partition_point(|&(last, _)| last < low));
         let (skip, rows) = (positions.start.saturating_sub(passed_over), positions.end - positions.start);
-        Slice { keys: low..=high, skip: skip as u32, rows: rows as u32 }
+        Slice { keys: low.0..=high.0, repeats: (low.1, high.1), skip: skip as u32, rows: rows as u32 }
     }
 }
 
-/// A key of each block, in order, with the rows of that block and all before it.
-struct RunningTotals(Vec<(Key, u64)>);
+/// A place in each block, in order, with the rows of that block and all before it.
+struct RunningTotals(Vec<(Place, u64)>);
 
 impl RunningTotals {
-    fn new(blocks: impl Iterator<Item = (Key, u32)>) -> Self {
+    fn new(blocks: impl Iterator<Item = (Place, u32)>) -> Self {
         let mut totals: Vec<_> = blocks.map(|(key, rows)| (key, u64::from(rows))).collect();
         totals.sort_by_key(|&(key, _)| key);
         (1..totals.len()).for_each(|block| totals[block].1 += totals[block - 1].1);
@@ -64,18 +81,35 @@ impl RunningTotals {
         self.0[..block].last().map_or(0, |&(_, total)| total)
     }
 
-    fn key_at(&self, position: u64) -> Key {
-        self.0.get(self.0.partition_point(|&(_, total)| total <= position)).map_or(Key::MAX, |&(key, _)| key)
+    fn place_at(&self, position: u64) -> Place {
+        self.0
+            .get(self.0.partition_point(|&(_, total)| total <= position))
+            .map_or((Key::MAX, u32::MAX), |&(key, _)| key)
     }
 }
 
 impl Slice {
-    pub const EMPTY: Self = Self { keys: Key::MAX..=Key::MAX, skip: 0, rows: 0 };
+    pub const EMPTY: Self = Self::of_keys(Key::MAX..=Key::MAX, 0, 0);
+
+    /// From all the blocks that overlap the keys.
+    pub const fn of_keys(keys: RangeInclusive<Key>, skip: u32, rows: u32) -> Self {
+        Self { keys, repeats: (0, u32::MAX), skip, rows }
+    }
+
+    /// The same rows, as found among blocks that [`Slice::blocks_of`] has already picked out.
+    pub fn among_its_blocks(&self) -> Self {
+        Self::of_keys(self.keys.clone(), self.skip, self.rows)
+    }
 
     /// Those of one worker's blocks that the slice is to be taken from.
     pub fn blocks_of<'a>(&self, source: &'a [Block]) -> &'a [Block] {
-        let rest = &source[source.partition_point(|block| block.span.last < *self.keys.start())..];
-        &rest[..rest.partition_point(|block| block.span.first <= *self.keys.end())]
+        let (low, high) = ((*self.keys.start(), self.repeats.0), (*self.keys.end(), self.repeats.1));
+        let rest = &source[source.partition_point(|block| block.span.last < low.0)..];
+        let overlapping = &rest[..rest.partition_point(|block| block.span.first <= high.0)];
+        let places = || places(overlapping.iter().map(|block| &block.span));
+        let start = places().take_while(|&(_, last, _)| last < low).count();
+        let end = places().take_while(|&(first, ..)| first <= high).count();
+        &overlapping[start.min(end)..end]
     }
 
     /// Finds its rows in the blocks. Rows with equal keys keep the order of their source.

@@ -33,6 +33,32 @@ fn spread_over_workers(rows: &[Row]) -> (Vec<Vec<Block>>, BlockIndex) {
     (sources, index)
 }
 
+#[test]
+fn a_slice_takes_few_blocks_however_many_rows_share_a_key() {
+    // LPs 0 and 3 share a worker, and the blocks of the other two straddle their keys.
+    let counts = [
+        (0, 0, 100),
+        (0, 1, 7),
+        (1, 0, 20_000),
+        (1, 1, 5),
+        (1, 2, 9000),
+        (1, 3, 5000),
+        (2, 0, 300),
+        (2, 1, 9),
+    ];
+    let row = |time, lp, count| (0..count).map(move |row| [time, lp, 0, 0, row, 0, 0]);
+    let rows: Vec<Row> = counts.into_iter().flat_map(|(time, lp, count)| row(time, lp, count)).collect();
+    let (sources, index) = spread_over_workers(&rows);
+    for (start, expected) in (0..).step_by(333).zip(rows.chunks(333)) {
+        let slice = index.slice(start..start + expected.len() as u64);
+        let sent: Vec<_> = sources.iter().map(|source| slice.blocks_of(source).to_vec()).collect();
+        let rows_sent: u32 = sent.iter().flatten().map(|block| block.span.rows).sum();
+        assert!(rows_sent < 2500, "{rows_sent} rows are sent for those from {start}");
+        let part = assemble(&table(), &Tail::default(), &sent, &slice.among_its_blocks()).unwrap();
+        assert_eq!(read_words(&table(), part.parquet).unwrap(), expected.as_flattened());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -95,7 +121,7 @@ proptest! {
             block.bytes = damaged(&block.bytes, &damage);
             block.span.rows = count.map_or(block.span.rows, |count| count >> (count % 32));
         }
-        let slice = Slice { keys: Key { time: 7, lp: 0 }..=Key::MAX, skip: 2, rows: 3 };
+        let slice = Slice::of_keys(Key { time: 7, lp: 0 }..=Key::MAX, 2, 3);
         let _ = assemble(&table(), &Tail::default(), &[blocks], &slice);
     }
 

@@ -81,6 +81,7 @@ impl<'a, M: Model> Oracle<'a, M> {
     /// Builds and starts every LP.
     pub fn new(model: &'a M) -> Result<Self, Fault> {
         let spec = model.spec();
+        spec.check().map_err(|error| Fault { time: spec.start, lp: 0, reason: error.0 })?;
         let tiles: Vec<_> = (0..spec.tiles()).map(|tile| spec.lps_of(model, tile)).collect();
         let terrains: Vec<_> = tiles.iter().map(|lps| model.constants(lps)).collect();
         let mut cells = Vec::new();

@@ -21,7 +21,7 @@ fn tokens(lps: u32, end: u64) -> Heavy {
 /// The step is far too long, so only the budget holds the workers.
 fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
     let settings = Settings { memory: BUDGET, ..Settings::default() };
-    Trial { model, settings, steps: [1 << 30; 2], speeds, most_rounds: 1000 }
+    Trial { model, settings, steps: [1 << 30; 2], speeds, most_rounds: 1000, is_wary: false }
 }
 
 fn keeps_to_its_budget(trial: Trial) -> Findings {
@@ -79,6 +79,14 @@ fn slow_events_keep_no_poll_waiting_whether_they_are_run_or_undone() {
     let model = Heavy { tokens_each: 100, roaming_ppm: 10_000, takes, ..tokens(2, 10 * DELAY) };
     let findings = Trial { most_rounds: 10_000, ..trial(model, &[1, 200]) }.run();
     assert!(findings.longest_silence < 10 * takes && findings.counters.events_undone > 100, "{findings:?}");
+}
+
+#[test]
+fn a_wary_worker_keeps_no_poll_waiting_when_events_suddenly_turn_slow() {
+    let takes = Duration::from_secs(1);
+    let model = Heavy { opens: 10_000 * DELAY, takes, ..tokens(1, 10_100 * DELAY) };
+    let findings = Trial { is_wary: true, ..trial(model, &[8]) }.run();
+    assert!(findings.longest_silence < 2 * takes, "{findings:?}");
 }
 
 #[test]

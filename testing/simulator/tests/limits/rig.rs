@@ -22,6 +22,7 @@ pub struct Trial {
     pub speeds: &'static [u32],
     /// If the run needs more, GVT is creeping.
     pub most_rounds: u64,
+    pub is_wary: bool,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +89,7 @@ impl Trial {
             machines: vec![("here".into(), workers)],
             owners: (0..tiles).map(|tile| tile * workers / tiles).collect(),
             saved_tiles: None,
+            is_wary: self.is_wary,
         };
         (heap.charge(|| Worker::new(assignment(), &catalog, 0).unwrap()), heap)
     }

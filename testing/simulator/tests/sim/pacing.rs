@@ -67,6 +67,7 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
         machines: vec![("here".into(), 2)],
         owners: (0..64).map(|tile| tile % 2).collect(),
         saved_tiles: None,
+        is_wary: false,
     };
     let (mut worker, mut host) = (Worker::new(assignment, &catalog, 0).unwrap(), SlowHost(Duration::ZERO));
     let pace = Pace { step: STEP, window: 1 };

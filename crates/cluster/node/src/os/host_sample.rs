@@ -57,7 +57,7 @@ pub fn usage_of(pid: u32) -> Option<Usage> {
     let stat = read(&format!("/proc/{pid}/stat"));
     let fields = stat.rsplit_once(')')?.1;
     let cpu = Duration::from_nanos((number(fields, 11)? + number(fields, 12)?) * TICK_NS);
-    Some(Usage { cpu, is_asleep: fields.trim_start().starts_with('S') })
+    Some(Usage { cpu, is_asleep: fields.trim_start().starts_with('S'), lp: None })
 }
 
 fn read(path: &str) -> String {

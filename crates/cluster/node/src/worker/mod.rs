@@ -17,7 +17,7 @@ use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{Time, WorkerId};
+use tidewarp_model::{LpId, Time, WorkerId};
 use tidewarp_process::Priority;
 use tidewarp_protocol::{Assignment, Host, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
@@ -132,6 +132,8 @@ impl Process {
                 turns: Turns::new(segment.clone(), slot),
                 sampler: HostSampler::new(),
                 buffered_bytes: 0,
+                segment: segment.clone(),
+                slot,
             },
             worker: Worker::new(assignment, catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
             id,
@@ -225,11 +227,17 @@ struct Machine {
     turns: Turns,
     sampler: HostSampler,
     buffered_bytes: usize,
+    segment: Arc<Segment>,
+    slot: usize,
 }
 
 impl Host for Machine {
     fn now(&mut self) -> Duration {
         machine_time()
+    }
+
+    fn note_lp(&mut self, lp: Option<LpId>) {
+        self.segment.running_lp(self.slot).store(lp.map_or(0, |lp| lp + 1), Relaxed);
     }
 
     fn stamp(&mut self) -> Stamp {

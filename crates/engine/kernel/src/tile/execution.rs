@@ -107,6 +107,7 @@ impl<M: Model> Tile<M> {
         let mut index = self.lps.index(event.lp);
         let latest = loop {
             lines.advance();
+            stint.begin_event(event.lp);
             let time = event.time;
             self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint);
             let (chain, memory) = self.lps.open(index, event.lp, &self.constants);

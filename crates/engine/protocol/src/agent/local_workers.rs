@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{Address, EpochId, PieceId};
-use tidewarp_model::{Scenario, TileId, WorkerId};
+use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
 use tidewarp_telemetry::share_within_cores;
 
 use super::vigil::{Concern, Usage, Vigil};
 use crate::outbox::Outbox;
 use crate::task::Task;
-use crate::timing::{PATIENT_WORKER_TIMEOUT, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
+use crate::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
 use crate::{AgentOutput, Assignment, Measurement, Poll, ToAgent, Work, WorkerCut};
@@ -34,6 +34,8 @@ pub struct LocalWorkers {
     asked_at: Duration,
     deadline: Duration,
     vigil: Option<Vigil>,
+    /// Whose handler each silent worker was last seen in.
+    handlers: BTreeMap<WorkerId, LpId>,
     pub has_lost_one: bool,
     pub has_stuck_one: bool,
 }
@@ -82,6 +84,7 @@ impl LocalWorkers {
             asked_at: now,
             deadline: now,
             vigil: None,
+            handlers: BTreeMap::new(),
             has_lost_one: false,
             has_stuck_one: false,
         }
@@ -139,6 +142,7 @@ impl LocalWorkers {
                 machines: self.machines.clone(),
                 owners: owners.clone(),
                 saved_tiles: (!sources.is_empty()).then_some(tiles),
+                is_wary: self.work.is_wary,
             })));
         }
         self.scenario = ScenarioStep::HandedOver;
@@ -153,13 +157,16 @@ impl LocalWorkers {
         outbox.push(AgentOutput::Poll(self.epoch, poll));
     }
 
-    pub fn overdue(&self, now: Duration) -> Option<WorkerId> {
-        self.silent.first().copied().filter(|_| now > self.deadline)
+    /// Says which worker has been silent for too long, if one has.
+    pub fn overdue(&self, now: Duration) -> Option<String> {
+        let worker = self.silent.first().filter(|_| now > self.deadline)?;
+        let place = self.handlers.get(worker).map(|lp| format!(" from the handler of LP {lp}"));
+        Some(format!("worker {worker} does not answer{}", place.unwrap_or_default()))
     }
 
     /// Looks at the workers' processes if there is cause. What passes while the agent itself is paused proves nothing.
     pub fn keep_vigil(&mut self, now: Duration, was_paused: bool, outbox: &mut Outbox) {
-        if was_paused || self.work.settings.worker_timeout >= PATIENT_WORKER_TIMEOUT {
+        if was_paused {
             self.vigil = None;
         } else if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
             self.vigil.get_or_insert_with(|| Vigil::new(Concern::Silence));
@@ -180,6 +187,8 @@ impl LocalWorkers {
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
     ) -> Option<WorkerId> {
+        self.handlers =
+            self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?))).collect();
         let vigil = self.vigil.as_mut()?;
         self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
         let verdict = vigil.look(now, usages, crowding)?;
@@ -190,6 +199,7 @@ impl LocalWorkers {
     /// Says whether it was the last.
     pub fn take_answer(&mut self, now: Duration, worker: WorkerId) -> bool {
         self.vigil.iter_mut().for_each(|vigil| vigil.note_wait(worker, self.asked_at, now));
+        self.handlers.remove(&worker);
         self.silent.remove(&worker) && self.silent.is_empty()
     }
 

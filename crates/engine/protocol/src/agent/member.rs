@@ -114,9 +114,9 @@ impl Member {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        if let Some(worker) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
+        if let Some(reason) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
         {
-            self.complain_of_silence(format!("worker {worker} does not answer"));
+            self.complain_of_silence(reason);
         }
     }
 

@@ -13,6 +13,8 @@ mod parts;
 mod prober;
 mod scrubber;
 mod self_care;
+#[cfg(test)]
+mod silence_tests;
 mod vigil;
 mod writes;
 
@@ -195,6 +197,19 @@ impl Agent {
         self.settle(now);
     }
 
+    /// To its own epoch, a message that is dropped is as bad as a broken link. No other epoch has lost anything.
+    fn miss_message(&mut self, from: &Address, message: &Message) {
+        let (&Message::ToAgent { epoch, .. } | &Message::ToCoordinator { epoch, .. }) = message else {
+            return;
+        };
+        if let Some(member) = member_in(&mut self.members, epoch) {
+            member.link_broke(from);
+        }
+        if let Some(coordinator) = self.election.coordinator_mut() {
+            coordinator.miss_message(epoch, from);
+        }
+    }
+
     pub fn handle(&mut self, now: Duration, input: AgentInput) {
         let outbox = &mut self.outbox;
         match input {
@@ -202,7 +217,7 @@ impl Agent {
                 Ok(()) => self.receive(now, &from, message),
                 Err(rule) => {
                     tracing::error!(%from, "a message was dropped, because {rule}");
-                    return self.handle(now, AgentInput::LinkBroken { peer: from });
+                    self.miss_message(&from, &message);
                 }
             },
             AgentInput::LinkBroken { peer } => {

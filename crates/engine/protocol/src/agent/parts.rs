@@ -138,13 +138,14 @@ impl Merge {
             Some(piece) => Tail::decode(&store.piece(piece)?)?,
             None => Tail::default(),
         };
+        let slice = order.slice.among_its_blocks();
         let (kind, bytes, digest) = match order.product {
             Product::Part => {
-                let part = assemble(&table, &tail, &sources, &order.slice)?;
+                let part = assemble(&table, &tail, &sources, &slice)?;
                 (PieceKind::Part, part.parquet, part.digest)
             }
             Product::Tail => {
-                tail.extend(&table, &sources, &order.slice)?;
+                tail.extend(&table, &sources, &slice)?;
                 (PieceKind::Tail(cut), tail.encode(), tail.digest())
             }
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_model::WorkerId;
+use tidewarp_model::{LpId, WorkerId};
 
 use crate::timing::VIGIL;
 
@@ -16,6 +16,8 @@ pub struct Usage {
     pub cpu: Duration,
     /// Whether it is waiting of its own accord, as a model may. Only the worker timeout limits that.
     pub is_asleep: bool,
+    /// Whose handler it is in, if it is wary enough to say.
+    pub lp: Option<LpId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

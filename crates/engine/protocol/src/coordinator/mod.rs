@@ -231,6 +231,12 @@ impl Coordinator {
         self.jobs.values().any(|job| job.stage.epoch() == Some(epoch))
     }
 
+    pub fn miss_message(&mut self, epoch: EpochId, from: &Address) {
+        if let Some(job) = self.job_in(epoch) {
+            job.stage.link_broke(from);
+        }
+    }
+
     pub fn take_plan(&mut self, epoch: EpochId, plan: planning::Plan) {
         if let Some(job) = self.job_in(epoch) {
             job.take_plan(plan);

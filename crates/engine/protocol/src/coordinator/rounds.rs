@@ -265,6 +265,7 @@ mod tests {
             workers_per_machine: vec![1],
             owners: vec![0],
             sources: Vec::new(),
+            is_wary: false,
         };
         let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
         let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());

@@ -54,6 +54,7 @@ pub struct Budget {
     /// The lowest total since spare memory was last collected.
     least_total: usize,
     next_trim: Duration,
+    is_wary: bool,
 }
 
 /// What the last poll left to be done about a lack of room.
@@ -66,7 +67,7 @@ enum Remedy {
 }
 
 impl Budget {
-    pub fn new(settings: &Settings, scenario: &Scenario, workers: usize) -> Self {
+    pub fn new(settings: &Settings, scenario: &Scenario, workers: usize, is_wary: bool) -> Self {
         let bytes = (settings.pacing != Pacing::Off).then_some(settings.memory as usize);
         let senders = workers.saturating_sub(1).clamp(1, MOST_SENDERS);
         Self {
@@ -82,6 +83,7 @@ impl Budget {
             is_sweeping: false,
             least_total: 0,
             next_trim: Duration::ZERO,
+            is_wary,
         }
     }
 
@@ -151,7 +153,7 @@ impl Budget {
 
     pub fn allowance(&self, kernel: &dyn Kernel, deadline: Duration) -> Allowance {
         let bytes = self.room(kernel.footprint()) / SLICES_IN_THE_ROOM;
-        Allowance { deadline, bytes, sent_bytes: self.share / SLICES_IN_THE_ROOM }
+        Allowance { deadline, bytes, sent_bytes: self.share / SLICES_IN_THE_ROOM, is_wary: self.is_wary }
     }
 
     pub fn note_work(&mut self, has_finished_sweep: bool) {

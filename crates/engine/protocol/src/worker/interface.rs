@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, EpochId, Settings};
 use tidewarp_kernel::{Clock, CutSums};
-use tidewarp_model::{Scenario, TileId, Time, WorkerId};
+use tidewarp_model::{LpId, Scenario, TileId, Time, WorkerId};
 use tidewarp_rows::Block;
 
 use crate::Report;
@@ -28,6 +28,8 @@ pub struct Assignment {
     pub owners: Vec<WorkerId>,
     /// `None` at the start of a run.
     pub saved_tiles: Option<Vec<Bytes>>,
+    /// See [`crate::Work::is_wary`].
+    pub is_wary: bool,
 }
 
 impl Assignment {
@@ -97,6 +99,8 @@ pub trait Host {
     fn glance(&mut self) -> Duration {
         self.now()
     }
+    /// Lets the agent see whose handler is running, in case it never returns.
+    fn note_lp(&mut self, _: Option<LpId>) {}
     fn stamp(&mut self) -> Stamp;
     /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
     fn woken_at(&mut self) -> Stamp;
@@ -111,7 +115,14 @@ pub trait Host {
     fn buffered_bytes(&mut self) -> u64;
 }
 
-pub(super) struct HostClock<'a, H>(pub &'a mut H);
+/// The host, for one call into the kernel.
+pub(super) struct HostClock<'a, H: Host>(pub &'a mut H);
+
+impl<H: Host> Drop for HostClock<'_, H> {
+    fn drop(&mut self) {
+        self.0.note_lp(None);
+    }
+}
 
 impl<H: Host> Clock for HostClock<'_, H> {
     fn now(&mut self) -> Duration {
@@ -120,5 +131,9 @@ impl<H: Host> Clock for HostClock<'_, H> {
 
     fn glance(&mut self) -> Duration {
         self.0.glance()
+    }
+
+    fn note_lp(&mut self, lp: LpId) {
+        self.0.note_lp(Some(lp));
     }
 }

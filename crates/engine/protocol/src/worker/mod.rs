@@ -84,7 +84,7 @@ impl Worker {
             kernel,
             ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
-            budget: Budget::new(&settings, &scenario, machine_of_worker.len()),
+            budget: Budget::new(&settings, &scenario, machine_of_worker.len(), assignment.is_wary),
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
             machine_of_worker,

@@ -10,6 +10,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use pool::Pool;
@@ -131,7 +132,14 @@ impl Workers {
 
     pub(crate) fn usages(&self, epoch: EpochId) -> BTreeMap<WorkerId, Usage> {
         let pids = self.agent.worker_pids.lock().clone().into_iter().filter(|&(_, (of, _))| of == epoch);
-        pids.filter_map(|(pid, (_, worker))| Some((worker, usage_of(pid)?))).collect()
+        // Whoever stops workers on purpose wants them left alone until the worker timeout.
+        let is_debugged = std::env::var_os("TIDEWARP_DEBUG_WORKERS").is_some();
+        let usage = |(pid, (_, worker))| {
+            let (usage, segment) = (usage_of(pid)?, &self.groups.get(&epoch)?.process.segment);
+            let lp = segment.running_lp(segment.layout.endpoint_of(worker)).load(Relaxed).checked_sub(1);
+            Some((worker, Usage { is_asleep: usage.is_asleep || is_debugged, lp, ..usage }))
+        };
+        pids.filter_map(usage).collect()
     }
 
     pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {

@@ -161,6 +161,7 @@ mod tests {
             machines: vec![("here".into(), 1), ("there".into(), 1)],
             owners: Vec::new(),
             saved_tiles: None,
+            is_wary: false,
         };
         let layout = Layout { first_worker: 0, workers: 1, is_crowded: false };
         let segment = Arc::new(Segment::create(layout).unwrap());

@@ -140,6 +140,11 @@ impl Segment {
         &self.atomics().0[worker * BELL_WORDS + 5]
     }
 
+    /// One more than the LP whose handler a wary worker is in, or 0.
+    pub(crate) fn running_lp(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 6]
+    }
+
     /// How far a worker has come in virtual time.
     pub(crate) fn position(&self, worker: usize) -> &AtomicU64 {
         &self.atomics().1[1 + worker]

@@ -237,6 +237,7 @@ fn share_out(
         workers_per_machine,
         owners,
         sources,
+        is_wary: slow_failures > 1,
     };
     Start { work, geometry, follows_failure }
 }

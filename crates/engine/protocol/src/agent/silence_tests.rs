@@ -1,0 +1,68 @@
+//! What an agent makes of a worker that says nothing, and of a message that it cannot take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{DiskSummary, HistoryId, RunId, Settings};
+use tidewarp_model::LpId;
+
+use super::local_workers::LocalWorkers;
+use super::{Agent, Usage};
+use crate::fixtures::{FINAL, HISTORY, config, epoch, manifest};
+use crate::outbox::Outbox;
+use crate::timing::TICK;
+use crate::tree::Tree;
+use crate::{AgentInput, AgentOutput, Broadcast, Message, Pace, Poll, ToAgent, Work};
+
+/// Polls a worker that never answers and uses no core, and gives the complaint and its time.
+fn complaint(worker_timeout: Duration, is_asleep: bool, lp: Option<LpId>) -> (String, Duration) {
+    let (tree, outbox) = (Tree::new(["a".into()].into(), [vec![0]].into()), &mut Outbox::new("a".into()));
+    let work = Work {
+        scenario: manifest(1, 0).scenario.id,
+        settings: Settings { worker_timeout, ..Settings::default() },
+        gvt: 0,
+        workers_per_machine: vec![1],
+        owners: vec![0],
+        sources: Vec::new(),
+        is_wary: true,
+    };
+    let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1 });
+    let mut workers = LocalWorkers::new(now, epoch(1), &tree, 0, Arc::new(work), outbox);
+    let poll = Poll { round: 1, gvt: 0, cut: None, moves: Vec::new(), measure: false, pace, sent_us: 0 };
+    workers.poll(now, Arc::new(poll), outbox);
+    loop {
+        now += TICK;
+        workers.keep_vigil(now, false, outbox);
+        let usages = [(0, Usage { cpu: Duration::ZERO, is_asleep, lp })].into();
+        let looks = matches!(outbox.outputs.pop_back(), Some(AgentOutput::LookAtWorkers(_)));
+        if looks && workers.look(now, usages, 1.0).is_some() {
+            return ("hardly running".into(), now);
+        }
+        if let Some(reason) = workers.overdue(now) {
+            return (reason, now);
+        }
+    }
+}
+
+#[test]
+fn a_stopped_worker_is_found_within_a_second_however_long_the_timeout() {
+    assert!(complaint(Duration::from_secs(3600), false, None).1 < Duration::from_secs(1));
+}
+
+#[test]
+fn a_handler_that_never_returns_is_named_by_its_lp() {
+    let (reason, _) = complaint(Duration::from_secs(2), true, Some(17));
+    assert_eq!(reason, "worker 0 does not answer from the handler of LP 17");
+}
+
+#[test]
+fn an_invalid_message_troubles_only_its_own_epoch() {
+    let mut agent = Agent::new(config(), DiskSummary::default(), Duration::ZERO);
+    let mut tell = |message| agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
+    tell(Message::Enrol { epoch: epoch(1), history: HISTORY });
+    tell(Message::Enrol { epoch: epoch(2), history: HistoryId { run: RunId(8), ..HISTORY } });
+    let outside_its_run = Broadcast::Manifest(manifest(2, FINAL + 1).into());
+    tell(Message::ToAgent { epoch: epoch(2), body: ToAgent::Broadcast(outside_its_run) });
+    let troubles = agent.members.values_mut().map(|member| member.report().map(|(_, it)| it.is_some()));
+    assert_eq!(troubles.collect::<Vec<_>>(), [Some(false), Some(true)]);
+}
