@@ -9,4 +9,7 @@ A retreat now goes from the newest work to the oldest, so each anti-message find
 An ordinary rollback breaks off in the same way. A retreat that would keep a poll waiting for over 100 ms goes on at the next one.
 
 `a_retreat_frees_memory_as_it_goes` in `testing/simulator/tests/limits` fails on the old code, with a heap of 91 MiB under a budget of 32. The first case now peaks at 120 MiB of 128.
-`workers_may_retreat_while_recomputing` looks through more plans for its five, since fewer of them now retreat.
+`workers_that_are_short_of_memory_keep_the_promises` runs retreats under the simulator's faults.
+
+Collecting undone history now spares most small plans a retreat, so `workers_may_retreat_while_recomputing` no longer found five that do. It still runs its first 120 plans as drawn and demands five,
+but the further plans that it looks through have a hungrier model.

@@ -13,7 +13,7 @@ fn sweep(plans: impl Iterator<Item = Plan>, fault: PlannedFault, marks: &[Mark])
     let mut hits = stories.map(|story| marks.iter().all(|mark| story.marks.contains_key(mark)));
     let wanted = 5usize.saturating_sub(hits.by_ref().take(120).filter(|&hit| hit).count());
     assert_eq!(
-        hits.take(1000).filter(|&hit| hit).take(wanted).count(),
+        hits.take(360).filter(|&hit| hit).take(wanted).count(),
         wanted,
         "too few plans reached {marks:?}"
     );
@@ -42,7 +42,31 @@ fn workers_may_retreat_while_recomputing() {
                 plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
             plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
         });
+        // As drawn, only about one of these in a hundred has to retreat.
+        let plans =
+            (0..).zip(plans).map(|(count, plan)| if count < 120 { plan } else { hungry(plan, count) });
         sweep(plans, fault, &[Mark::Recomputing, Mark::Retreat]);
+    }
+}
+
+/// Gives a plan a model whose history, and sometimes whose rows, would fill the room several times, and a long step.
+fn hungry(mut plan: Plan, seed: u64) -> Plan {
+    let echo_rows = if seed.is_multiple_of(4) { 300 } else { 1 };
+    let subject = Subject::of::<Stress<1024>>(&format!(
+        "seed = {seed}\nlps = 8\ntile_bits = 1\nstart = 0\nend = 8000\nlongest_delay = 100\necho_rows = {echo_rows}\n\
+         doom = 8000\ntile_bytes = 1_500_000"
+    ));
+    (plan.settings.step, plan.settings.lead) = (Some(4000), Some(50));
+    Plan { subject: Subject { tile_bytes: 1_500_000, ..subject }, ..plan }
+}
+
+#[test]
+fn workers_that_are_short_of_memory_keep_the_promises() {
+    let plans = (1..).map(Plan::draw_plain).filter(|plan| plan.subject.tile_bytes > 0).take(40);
+    let stories: Vec<_> =
+        (0..).zip(plans).map(|(seed, plan)| simulate(hungry(plan, seed), &mut Unscripted, false)).collect();
+    for mark in [Mark::Retreat, Mark::CutForMemory] {
+        assert!(stories.iter().any(|story| story.marks.contains_key(&mark)), "no plan reached {mark:?}");
     }
 }
 
