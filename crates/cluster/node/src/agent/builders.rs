@@ -31,6 +31,8 @@ const GROWTH_OF_A_FILE: u64 = 4;
 const QUICK_TRIES_AT_ONCE: u64 = 4;
 /// A builder that is blocked uses no processor time. It gets this many seconds by the clock for each that it may use.
 const CLOCK_SECONDS_FOR_EACH: u64 = 10;
+/// A model that was only just within the limits must not stop its run when the coordinator changes.
+const LEEWAY_FOR_A_SAVED_RUN: u64 = 2;
 const MOST_TRIES: u32 = 4;
 const REST_AFTER_LOSS: Duration = Duration::from_millis(100);
 
@@ -64,7 +66,11 @@ impl Builders {
     /// Dropping the future kills the builder. Gives `None` if this machine lets no builder live, but the run is a saved one.
     /// Its model has been built within the limits before, and so the agent can dare to do it.
     pub(super) async fn build(&self, order: &ModelOrder) -> Option<Built> {
-        let (limits, mut losses) = (self.limits(order, 1, LONGEST_BUILD_SECONDS), 0);
+        let (mut limits, mut losses) = (self.limits(order, 1, LONGEST_BUILD_SECONDS), 0);
+        if order.is_saved {
+            limits.bytes = limits.bytes.saturating_mul(LEEWAY_FOR_A_SAVED_RUN);
+            limits.cpu_seconds *= LEEWAY_FOR_A_SAVED_RUN;
+        }
         loop {
             let reason = match self.build_in_turn(order, limits).await {
                 Ok(built) => return Some(built),
@@ -145,6 +151,8 @@ async fn run(order: &ModelOrder, limits: Limits) -> Result<Built, Setback> {
             _ if status.code() == Some(OUT_OF_MEMORY) || words.contains("memory allocation of") => {
                 Err(Setback::Memory)
             }
+            // It could not get as far as the model.
+            _ if status.code().is_some() => Err(Setback::Lost(format!("{words:.500}"))),
             _ => Ok(Err(StopReason::BadScenario(format!(
                 "the model crashed as it was built ({status}): {words:.500}"
             )))),

@@ -54,7 +54,7 @@ impl Coordinator {
             Command::Delete { run } => (run, self.delete(run).map(|()| Accepted::AwaitsDisks)),
         };
         match accepted {
-            Ok(Accepted::AwaitsJob) => self.requests.push((run, request)),
+            Ok(Accepted::AwaitsJob) => self.await_job(run, request),
             Ok(Accepted::AwaitsDisks) => {
                 let deadline = now + timing::CONFIRMATION;
                 self.confirmations.push(Confirmation { request, run, deadline })

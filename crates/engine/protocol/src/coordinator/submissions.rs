@@ -3,13 +3,25 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use tidewarp_checkpoint::RunId;
+
 use super::Coordinator;
 use crate::{Refusal, timing};
 
 /// They share a quarter of the budget. Each also claims epochs, so however small it is, it takes this part of that quarter.
 const MOST_UNSAVED: u64 = 64;
+const MOST_WAITING_COMMANDS: usize = 10_000;
 
 impl Coordinator {
+    /// The coordinator is not told when a client leaves, so a command that is repeated for ever would pile up.
+    pub(super) fn await_job(&mut self, run: RunId, request: u64) {
+        if self.requests.len() >= MOST_WAITING_COMMANDS {
+            let (_, oldest) = self.requests.remove(0);
+            self.answers.push((0, oldest, Err(busy())));
+        }
+        self.requests.push((run, request));
+    }
+
     /// Gives up those that are getting nowhere until there is room for `newcomer` bytes, and says whether there is. Nothing of
     /// them has been acknowledged, and a client that still waits will ask again.
     pub(super) fn make_room_for_submission(&mut self, now: Duration, newcomer: Option<u64>) -> bool {
@@ -34,4 +46,46 @@ impl Coordinator {
 
 pub(super) fn busy() -> Refusal {
     Refusal::NotYet("the coordinator is busy with other submissions".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_checkpoint::{HistoryId, Settings};
+    use tidewarp_model::Scenario;
+
+    use super::*;
+    use crate::fixtures::config;
+    use crate::outbox::Outbox;
+    use crate::{AgentConfig, Census, Command, Record};
+
+    fn coordinator() -> Coordinator {
+        let record = Record { census: Census::Complete, ..Record::default() };
+        let config = AgentConfig { budget_bytes: 64 << 20, ..config() };
+        Coordinator::new(Duration::ZERO, &config, record, None, &mut Outbox::new("a".into()))
+    }
+
+    fn submit(coordinator: &mut Coordinator, now: Duration, run: u64) {
+        let (scenario, settings) = (Scenario::default(), Settings::default());
+        let history = HistoryId::of(RunId(run), &scenario);
+        let command = Command::Submit { history, scenario, settings, first_tried_under: None };
+        coordinator.command(now, run, command, &mut Outbox::new("a".into()));
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_fresh_submissions_and_replaces_a_stuck_one() {
+        let mut coordinator = coordinator();
+        (1..=MOST_UNSAVED).for_each(|run| submit(&mut coordinator, Duration::from_millis(run), run));
+        submit(&mut coordinator, Duration::from_secs(1), 100);
+        submit(&mut coordinator, 2 * timing::SLOW_SUBMISSION, 101);
+        let refused: Vec<_> = coordinator.answers.iter().map(|&(_, request, _)| request).collect();
+        assert_eq!(refused, [100, 1]);
+        assert_eq!([coordinator.jobs.len(), coordinator.telemetry.len()], [MOST_UNSAVED as usize; 2]);
+    }
+
+    #[test]
+    fn a_command_that_is_repeated_does_not_pile_up() {
+        let mut coordinator = coordinator();
+        (0..MOST_WAITING_COMMANDS + 5).for_each(|_| submit(&mut coordinator, Duration::ZERO, 1));
+        assert_eq!((coordinator.requests.len(), coordinator.answers.len()), (MOST_WAITING_COMMANDS, 5));
+    }
 }

@@ -95,6 +95,9 @@ impl Requests {
                         body.reserve_exact(capacity - body.len());
                     }
                     body.extend_from_slice(&chunk);
+                    if announced == Some(needed) {
+                        continue;
+                    }
                 }
                 Err(_) => {}
             }

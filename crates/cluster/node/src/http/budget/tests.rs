@@ -78,6 +78,15 @@ async fn uploads_that_do_not_fit_together_are_taken_in_turn() {
     assert_eq!(futures_util::future::join_all(uploads).await, [StatusCode::OK; 3]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_body_that_has_all_come_is_not_blamed_for_a_pause_of_the_agent() {
+    let (requests, body) = (Requests::new(MIB), upload(200, 100, 100));
+    let mut read = Box::pin(status(requests, body));
+    assert!((&mut read).now_or_never().is_none());
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(read.await, StatusCode::OK);
+}
+
 fn enter(connections: &Connections) -> Arc<Connection> {
     let connection = Connection::new();
     connections.enter(&connection);
