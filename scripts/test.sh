@@ -36,6 +36,7 @@ prepare() {
     need curl curl
     need ip iproute2
     need kill procps
+    need strace strace
     need chromium chromium fonts-inter
     need ogrinfo gdal-bin
     need systemd-analyze systemd

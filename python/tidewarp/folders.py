@@ -2,19 +2,21 @@
 
 import html
 import json
+import os
 import tomllib
+import warnings
 from dataclasses import dataclass
 from importlib.util import find_spec
 from itertools import takewhile
 from pathlib import Path
-from typing import Any, ClassVar, NamedTuple
+from typing import Any, ClassVar, Literal, NamedTuple
 
 import pandas as pd
 import pyarrow as pa
 import pyarrow.dataset
 
-from . import program
-from .errors import BadInput
+from . import parts, program
+from .errors import BadInput, ResultWarning, TidewarpError
 from .options import StrPath
 
 # Ids are text, however much they look like numbers.
@@ -102,11 +104,13 @@ class Results:
 
     @property
     def tables(self) -> list[str]:
-        return sorted(name for name in {entry.stem for entry in self.path.iterdir()} if self._files(name))
+        # Only its owner may look into a local run's own folder.
+        names = {entry.stem for entry in self.path.iterdir() if os.access(entry, os.R_OK)}
+        return sorted(name for name in names if self._files(name))
 
     def dataset(self, name: str) -> pyarrow.dataset.Dataset:
         """A table that is not read yet, for one that is too large for memory."""
-        files = self._files(name)
+        files = self._checked_files(name)
         if not files:
             raise KeyError(f"{self.path} has no table {name!r}, but has {self.tables}")
         return pyarrow.dataset.dataset(files)
@@ -120,8 +124,22 @@ class Results:
         return self.table(name, columns).to_pandas()
 
     def _files(self, name: str) -> list[Path]:
-        patterns = [f"{name}.parquet", f"{name}/part-*.parquet", f"{name}/tail.parquet"]
-        return [file for pattern in patterns for file in sorted(self.path.glob(pattern))]
+        single = self.path / f"{name}.parquet"
+        return parts.listed(self.path / name) or ([single] if single.is_file() else [])
+
+    def _checked_files(self, name: str) -> list[Path]:
+        if not parts.listed(self.path / name) and self._rows(name) is None:
+            return self._files(name)
+        files, flaw = parts.checked(self.path / name, self._rows(name), self.finished)
+        if flaw and any(missing.startswith(f"{name}/") for missing in self.summary.get("missing", [])):
+            warnings.warn(f"{flaw}, so only the rows before it are given", ResultWarning, stacklevel=3)
+        elif flaw:
+            raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
+        return files
+
+    def _rows(self, name: str) -> int | None:
+        """How many rows of a table the record says are saved."""
+        return None
 
     def _outcome(self) -> str:
         raise NotImplementedError
@@ -144,7 +162,9 @@ class Page(NamedTuple):
 
     def _repr_html_(self) -> str:
         page = html.escape(self.path.read_text(encoding="utf-8"))
-        return f'<iframe srcdoc="{page}" width="100%" height="{self.height}" style="border: 0"></iframe>'
+        # The folder may come from anyone, so its scripts must not reach the notebook around them.
+        looks = f'width="100%" height="{self.height}" style="border: 0"'
+        return f'<iframe sandbox="allow-scripts" srcdoc="{page}" {looks}></iframe>'
 
 
 class Run(Results):
@@ -156,32 +176,49 @@ class Run(Results):
     def expansion(self) -> float:
         """The real vehicles that each simulated one stands for. This run's tables count simulated ones."""
         file = self.path / "demand.json"
-        return float(json.loads(file.read_bytes())["expansion"]) if file.exists() else 1.0
+        return float(json.loads(file.read_bytes())["expansion"]) if self._is_label(file) else 1.0
 
     def links(self) -> pd.DataFrame:
         """A row for each link, with its `total_volume`, which is multiplied by `expansion`.
 
         With geopandas installed, it is a GeoDataFrame with the further columns of `links.fgb`.
         """
-        has_labels = (self.path / "links.csv").exists()
+        has_labels = self._is_label(self.path / "links.csv")
         labels = read_links(self.path) if has_labels else pd.DataFrame({"link": []}, dtype="int64")
         if find_spec("geopandas"):
             layer = self._layer()
             # A network without coordinates has no lines.
             if len(layer):
-                return layer.merge(labels[["link", *labels.columns.difference(layer.columns)]], how="left")
+                links = layer.merge(labels[["link", *labels.columns.difference(layer.columns)]], how="left")
+                unplaced = labels[~labels["link"].isin(layer["link"])]
+                if len(unplaced):
+                    links = pd.concat([links, self._with_volumes(unplaced, "left")])
+                return links.sort_values("link", ignore_index=True)
+        return self._with_volumes(labels, "outer")
+
+    def _with_volumes(self, labels: pd.DataFrame, how: Literal["left", "outer"]) -> pd.DataFrame:
         sums = self.table("link_stats", ["link", "volume"]).group_by("link").aggregate([("volume", "sum")])
-        links = labels.merge(sums.to_pandas(), on="link", how="outer")
+        links = labels.merge(sums.to_pandas(), on="link", how=how)
         volumes = (links.pop("volume_sum").fillna(0) * self.expansion).round().astype("int64")
         return links.assign(total_volume=volumes, expansion=self.expansion)
 
     def _layer(self) -> pd.DataFrame:
         import geopandas
 
-        file = self.path / "links.fgb"
-        if not file.exists():
+        file, marks = self.path / "links.fgb", self.path / ".made"
+        is_own = file.exists() and file.stat().st_size > 0 and ((marks / file.name).exists() or not marks.exists())
+        # Until the run has ended, each part that arrives puts the file out of date.
+        if not is_own or not (self.path / self.RECORD).exists():
             program.call("report", [self.path], {"geometry": True}, progress=False)
         return geopandas.read_file(file).sort_values("link", ignore_index=True)
+
+    def _is_label(self, file: Path) -> bool:
+        """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
+        return file.exists() and (self.path / "scenario-files.bin").exists()
+
+    def _rows(self, name: str) -> int | None:
+        rows: dict[str, int] = self.summary.get("rows", {})
+        return rows.get(name)
 
     def _outcome(self) -> str:
         return ", ".join(f"{rows:,} rows of {table}" for table, rows in self.summary["rows"].items())
@@ -208,6 +245,9 @@ class Study(Results):
 
     def links(self) -> pd.DataFrame:
         return self.final.links()
+
+    def _rows(self, name: str) -> int | None:
+        return int(self.summary["history"][-1]["trips"]) if name == "routes" and self.finished else None
 
     def _outcome(self) -> str:
         outcome = "converged" if self.converged else "did not converge"

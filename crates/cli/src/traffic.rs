@@ -16,12 +16,19 @@ impl Hooks for TrafficHooks {
         tidewarp_report::plan(run, options)
     }
 
+    fn report_files(&self) -> &'static [&'static str] {
+        &[tidewarp_report::LAYER]
+    }
+
+    fn caveats(&self, scenario: &Scenario) -> Vec<String> {
+        let of_demand = Provenance::of(scenario).unwrap_or_default().warnings();
+        [of_demand, TripCounts::of(scenario).unwrap_or_default().warnings()].concat()
+    }
+
     fn warnings(&self, scenario: &Scenario, summary: &Summary) -> Vec<String> {
         let imported = TripCounts::of(scenario);
         let total = |name: &str| summary.model.get(name).and_then(|total| total.as_u64()).unwrap_or(0);
-        let of_demand = Provenance::of(scenario).unwrap_or_default().warnings();
-        let trips = imported.as_ref().map(|trips| trips.within).or(summary.rows.get("trips").copied());
-        let of_traffic = tidewarp_traffic::warnings(trips, total);
-        [of_demand, imported.unwrap_or_default().warnings(), of_traffic].concat()
+        let trips = imported.map(|trips| trips.within).or(summary.rows.get("trips").copied());
+        tidewarp_traffic::warnings(trips, total)
     }
 }

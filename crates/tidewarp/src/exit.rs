@@ -21,6 +21,11 @@ impl Exit {
         move |error| self.because(format!("{:#}", error.into()))
     }
 
+    /// The code that an error is marked with.
+    pub(crate) fn of(error: &anyhow::Error) -> Option<Self> {
+        error.downcast_ref().map(|Marked(exit, _)| *exit)
+    }
+
     /// Makes an error with this code.
     pub fn because(self, message: impl Into<String>) -> anyhow::Error {
         Marked(self, message.into()).into()
@@ -51,7 +56,7 @@ impl Error for Marked {}
 /// Prints the error, if there is one.
 pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    let exit = error.downcast_ref().map(|Marked(exit, _)| *exit);
+    let exit = Exit::of(&error);
     let heading = match exit {
         Some(Exit::Stopped) => "stopped",
         Some(Exit::Different) => "different",

@@ -7,7 +7,7 @@ use indicatif::{HumanBytes, HumanCount};
 use serde::Deserialize;
 use tidewarp_checkpoint::{ByCause, Holdups, MachineHoldup};
 use tidewarp_model::ModelSpec;
-use tidewarp_results::{Folder, SetAside, State, Summary, Writer};
+use tidewarp_results::{Error, Folder, SetAside, State, Summary, Writer};
 
 use crate::exit::Exit;
 use crate::progress::{note, short};
@@ -65,15 +65,45 @@ pub fn complete(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyh
     {
         summary = summary.stopped(flaw);
     }
-    for SetAside { from, to } in folder.take_set_aside() {
-        note(format_args!("{} was not this run's, and has been moved to {}.", from.display(), to.display()));
-    }
-    match (folder.write_summary(&summary), &summary.reason) {
+    let written = write_summary(folder, spec, &mut summary);
+    tell_of_moves(folder);
+    match (written, &summary.reason) {
         // A full disk may be why it stopped.
         (Err(error), Some(reason)) => return Err(Exit::Stopped.because(format!("{reason}; and {error}"))),
         (written, _) => written?,
     }
     Ok(summary)
+}
+
+fn write_summary(folder: &Writer, spec: &ModelSpec, summary: &mut Summary) -> Result<(), Error> {
+    if summary.state == State::Stopped {
+        // The summary may be an earlier one, and the folder may have changed since.
+        summary.missing.retain(|name| name == Summary::LAST_MANIFEST);
+        summary.missing.splice(..0, folder.lacks(spec, Some(summary))?);
+        folder.sync_tables(&spec.tables)?;
+    }
+    let is_finished = |summary: &Summary| summary.state == State::Finished;
+    if is_finished(summary) && folder.summary()?.as_ref().is_some_and(is_finished) {
+        // It was never withdrawn, so nothing has changed.
+        return Ok(());
+    }
+    // `report` may have been run meanwhile, and may still be at work.
+    folder.remove_derived()?;
+    folder.write_summary(summary)?;
+    folder.remove_derived()
+}
+
+pub fn tell_of_moves(folder: &Writer) {
+    for SetAside { from, to } in folder.take_set_aside() {
+        note(format_args!("{} was not this run's, and has been moved to {}.", from.display(), to.display()));
+    }
+    if let Some(now) = folder.moved_to() {
+        note(format_args!(
+            "{} has been moved, and the results are in {}.",
+            folder.path().display(),
+            now.display()
+        ));
+    }
 }
 
 pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> String {

@@ -23,6 +23,16 @@ pub trait Hooks: Sync {
         Ok(None)
     }
 
+    /// The files that its report may write beside the page. They are removed when the tables change.
+    fn report_files(&self) -> &'static [&'static str] {
+        &[]
+    }
+
+    /// Reasons to doubt any run of a scenario, finished or not. They come before its [`Hooks::warnings`].
+    fn caveats(&self, _scenario: &Scenario) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Reasons to doubt a finished run, as full sentences. They are printed after it, kept in its summary, and
     /// head its report.
     fn warnings(&self, _scenario: &Scenario, _summary: &Summary) -> Vec<String> {
@@ -40,6 +50,11 @@ pub trait Commands: clap::Subcommand {
     /// Carries on a [`Chain`] that one of these commands started. `resume` calls it.
     fn resume_chain(_chain: Chain) -> anyhow::Result<()> {
         Err(Exit::BadInput.because(FOREIGN_CHAIN))
+    }
+
+    /// The files and folders that such a chain's command writes, as it named them when it started the chain.
+    fn chain_outputs(_folder: &Folder) -> anyhow::Result<Vec<String>> {
+        Ok(Vec::new())
     }
 
     /// Writes the report of such a chain again, and returns its path. `report` calls it.
@@ -70,8 +85,10 @@ pub(crate) struct Reviewer<'a> {
 
 impl Reviewer<'_> {
     pub fn add_warnings(self, mut summary: Summary) -> Summary {
+        let hooks = self.models.hooks(self.scenario);
+        summary.warnings = hooks.caveats(self.scenario);
         if summary.state == State::Finished {
-            summary.warnings = self.models.hooks(self.scenario).warnings(self.scenario, &summary);
+            summary.warnings.extend(hooks.warnings(self.scenario, &summary));
         }
         summary
     }

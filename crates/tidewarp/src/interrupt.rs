@@ -1,9 +1,9 @@
 //! Ctrl-C asks for an orderly stop. A second one ends the command at once, which loses nothing saved.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
@@ -12,7 +12,10 @@ pub const REASON: &str = "interrupted; `tidewarp resume` carries on";
 /// For a folder that nothing writes to, and that has no summary.
 pub const KILLED: &str = "its command was killed; `tidewarp resume` carries on";
 
-pub struct Interrupt(Arc<AtomicBool>);
+pub struct Interrupt {
+    raised: Arc<AtomicBool>,
+    noticed_at: OnceLock<Instant>,
+}
 
 impl Interrupt {
     pub fn watch() -> io::Result<Self> {
@@ -21,16 +24,22 @@ impl Interrupt {
             flag::register_conditional_default(signal, Arc::clone(&raised))?;
             flag::register(signal, Arc::clone(&raised))?;
         }
-        Ok(Self(raised))
+        Ok(Self { raised, noticed_at: OnceLock::new() })
     }
 
     pub fn is_raised(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.raised.load(Ordering::Relaxed)
     }
 
     pub async fn raised(&self) {
+        self.raised_for(Duration::ZERO).await;
+    }
+
+    /// Every step of stopping counts from the same moment, so their limits do not add up.
+    pub async fn raised_for(&self, time: Duration) {
         while !self.is_raised() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+        tokio::time::sleep_until((*self.noticed_at.get_or_init(Instant::now) + time).into()).await;
     }
 }

@@ -39,7 +39,7 @@ pub use tidewarp_model::{
     ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table,
     Time, Total, TotalFormat, Zeroable, hash,
 };
-pub use tidewarp_results::{Folder, Summary};
+pub use tidewarp_results::{Folder, Needs, Summary};
 pub use tidewarp_web::report;
 
 /// The whole command line, for one model. For several, see [`Models`].

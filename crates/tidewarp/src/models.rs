@@ -1,6 +1,5 @@
 //! The models that a program knows, behind one interface that hides their types.
 
-use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -55,11 +54,12 @@ impl Models {
         exit::conclude(CommandLine::<C>::parse().carry_out(self))
     }
 
-    /// A results folder, with what was run into it.
-    pub fn open_run(&self, dir: &Path) -> anyhow::Result<Run> {
-        let folder = Folder::at(dir);
-        let scenario = Request::load(&folder)?.scenario;
-        Ok(Run { spec: self.build(&scenario)?.spec(), folder, scenario })
+    /// A results folder, with what was run into it. It is an error if it lacks rows that its summary counts.
+    pub fn open_run(&self, folder: &Folder) -> anyhow::Result<Run> {
+        let scenario = Request::load(folder)?.scenario;
+        let spec = self.build(&scenario)?.spec();
+        folder.check_rows(&spec)?;
+        Ok(Run { spec, folder: folder.clone(), scenario })
     }
 
     pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {

@@ -123,3 +123,11 @@ pub fn short(number: f64) -> String {
     let decimals = if unit == 1.0 { 0 } else { 2_usize.saturating_sub((number / unit).log10() as usize) };
     format!("{:.decimals$}{suffix}", number / unit)
 }
+
+/// Prints a command's answer. A reader that has seen enough, such as `head`, is no failure.
+pub fn say(text: impl std::fmt::Display) -> anyhow::Result<()> {
+    match std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{text}\n")) {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
+    }
+}

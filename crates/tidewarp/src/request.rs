@@ -1,13 +1,15 @@
 //! What a run was asked to do. It is kept with the results, so that `resume` and `verify` need only the folder.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
-use tidewarp_results::{Folder, Writer};
+use tidewarp_results::{Folder, Needs, Writer};
 
+use crate::commands::report::AfterRun;
+use crate::distributed::local_files;
 use crate::exit::Exit;
 use crate::{Chain, Models};
 
@@ -55,6 +57,14 @@ impl Engine {
         engine
     }
 
+    /// Adds what its agents keep in the command's folder.
+    pub fn add_needs(&self, mut needs: Needs) -> Needs {
+        if matches!(self, Self::Local { .. }) {
+            needs.names.extend(local_files::NAMES.map(String::from));
+        }
+        needs
+    }
+
     pub fn job(&self) -> Option<&Job> {
         match self {
             Self::Local { job, .. } | Self::Cluster { job, .. } => Some(job),
@@ -80,15 +90,27 @@ impl Request {
             if let Some(files) = folder.read(FILES)? {
                 request.scenario.files = postcard::from_bytes(&files).context(FILES)?;
             }
+            if let Engine::Local { machines, .. } = request.engine {
+                ensure!(machines <= local_files::MOST_AGENTS.into(), "{name} asks for {machines} agents");
+            }
             anyhow::Ok(request)
         };
         read().map_err(Exit::BadInput.mark())
     }
 
-    pub fn save(&self, folder: &Writer, models: &Models) -> anyhow::Result<()> {
-        for (name, table) in models.hooks(&self.scenario).label_files(&self.scenario)? {
-            folder.write(name, &table)?;
-        }
+    /// What its results folder will hold, besides the tables and what the agents keep.
+    pub fn needs(&self, models: &Models, report: &AfterRun) -> anyhow::Result<Needs> {
+        let hooks = models.hooks(&self.scenario);
+        let derived: Vec<_> =
+            [Folder::REPORT].iter().chain(hooks.report_files()).map(|&it| it.into()).collect();
+        let mut names = vec![FILES.into(), Folder::TIMELINE.into()];
+        names.extend(self.engine.job().filter(|job| job.settings.trace).map(|_| Folder::TRACE.into()));
+        names.extend(derived.iter().filter(|_| !report.no_report).cloned());
+        let files = hooks.label_files(&self.scenario)?.into_iter().map(|(name, file)| (name.into(), file));
+        Ok(Needs { names, files: files.collect(), derived })
+    }
+
+    pub fn save(&self, folder: &Writer) -> anyhow::Result<()> {
         self.save_as(folder, Folder::REQUEST)
     }
 
@@ -100,4 +122,10 @@ impl Request {
         }
         Ok(folder.write_json(name, &Self { engine: self.engine.clone(), scenario })?)
     }
+}
+
+/// A results folder to read for some time, during which it may be moved.
+pub fn open_folder(path: &Path) -> anyhow::Result<Folder> {
+    let folder = Folder::at(path).pinned().with_context(|| format!("{} holds no run", path.display()));
+    folder.map_err(Exit::BadInput.mark())
 }

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tidewarp::{Exit, Models, RunOptions, Time};
+use tidewarp::{Exit, Models, Needs, RunOptions, Time};
 use tidewarp_assign::Rule;
 use tidewarp_study::{Counts, Purpose, Study, roads_of};
 
@@ -47,9 +47,15 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         keeps_iterations: options.keep_iterations,
         skim_period_ms: Some(Time::from(options.skim_minutes) * 60_000).filter(|&ms| ms > 0),
     });
-    let chain = options.run.launcher.start_chain(scenario, &purpose, &options.run.out, models)?;
-    counts.map(|text| chain.folder().write(Counts::NAME, &text)).transpose()?;
-    purpose.carry_out(chain)
+    let files = Vec::from_iter(counts.map(|text| (Counts::NAME.into(), text)));
+    let outputs = Needs { names: purpose.outputs(), files, ..Needs::default() };
+    purpose.carry_out(options.run.launcher.start_chain(
+        scenario,
+        &purpose,
+        &options.run.out,
+        outputs,
+        models,
+    )?)
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

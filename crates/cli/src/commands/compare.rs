@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use tidewarp::{Chain, Exit, Folder, Launcher, Models};
+use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs};
 use tidewarp_study::{Comparison, Project, Purpose, StudyRecord};
 
 #[derive(clap::Args)]
@@ -31,6 +31,8 @@ pub struct Options {
 pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(std::path::absolute(&options.dir)?);
     let (study, scenario) = (StudyRecord::of_finished(&folder)?, Chain::scenario_in(&folder)?);
+    // A record that names a place outside the study is refused before anything is written.
+    Chain::purpose_in::<Purpose>(&folder)?;
     let purpose = Purpose::Comparison(Box::new(Comparison {
         project: Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?,
         seeds: options.seeds,
@@ -39,5 +41,6 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         study_folder: folder.path().into(),
         study,
     }));
-    purpose.carry_out(options.launcher.start_chain(scenario, &purpose, &options.out, models)?)
+    let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
+    purpose.carry_out(options.launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?)
 }

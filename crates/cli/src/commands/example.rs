@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Parser;
-use tidewarp::Exit;
+use tidewarp::{Exit, Folder};
 
 /// Where each file goes, and what is in it.
 const FILES: [(&str, &str); 7] = [
@@ -25,7 +25,7 @@ pub struct Options {
 
 pub fn example(Options { dir }: &Options) -> anyhow::Result<()> {
     let (name, network) = (dir.display(), dir.join("network"));
-    if fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some()) {
+    if !Folder::at(dir).list("").map_err(Exit::BadInput.mark())?.is_empty() {
         return Err(Exit::BadInput.because(format!("{name} is not empty; give another folder")));
     }
     fs::create_dir_all(&network)

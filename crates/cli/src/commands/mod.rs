@@ -36,6 +36,10 @@ impl Commands for TrafficCommand {
         Chain::purpose_in::<Purpose>(chain.folder())?.carry_out(chain)
     }
 
+    fn chain_outputs(folder: &Folder) -> anyhow::Result<Vec<String>> {
+        Ok(Chain::purpose_in::<Purpose>(folder)?.outputs())
+    }
+
     fn report_chain(folder: &Folder, models: &Models) -> anyhow::Result<PathBuf> {
         Chain::purpose_in::<Purpose>(folder)?.report(folder, models)
     }

@@ -191,6 +191,11 @@ fn a_command_that_never_saw_the_lost_manifest_reports_no_earlier_gvt() {
     let summary = Folder::at(&out).summary().unwrap().unwrap();
     assert!(summary.published_gvt >= Some(told), "{:?} is before {told}", summary.published_gvt);
     assert!(summary.missing.contains(&"the last manifest".into()), "{:?}", summary.missing);
+
+    let status = cluster.command("status").arg(&out).arg("--json").output().unwrap();
+    assert!(status.status.success(), "{status:?}");
+    let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
+    assert!(status["state"] == "stopped" && status["published_gvt"].as_u64() >= Some(told), "{status}");
 }
 
 #[test]

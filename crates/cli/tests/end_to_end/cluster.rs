@@ -8,8 +8,8 @@ use crate::rig::{PHOLD, Rig, Running, SLOWLY};
 
 /// Three machines, each on a loopback address that no other test has, so that their ports are free.
 pub struct Machines {
-    hosts: [String; 3],
-    agents: Vec<Running>,
+    pub hosts: [String; 3],
+    pub agents: Vec<Running>,
 }
 
 impl Machines {

@@ -8,6 +8,7 @@ mod critical_path;
 mod equality;
 mod file_systems;
 mod following;
+mod foreign_folders;
 mod fork;
 mod formats;
 mod importing;
@@ -22,7 +23,10 @@ mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
 mod skims;
+mod stopping;
 mod studies;
 mod study_figures;
+mod users_files;
 mod verdicts;
 mod verifying;
+mod whole_answers;

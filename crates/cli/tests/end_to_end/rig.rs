@@ -39,6 +39,21 @@ impl Rig {
         fs::write(self.path(name), text).unwrap();
     }
 
+    /// Changes a JSON file.
+    pub fn edit(&self, name: &str, change: impl FnOnce(&mut Value)) {
+        let mut json = self.json(name);
+        change(&mut json);
+        self.write(name, &json.to_string());
+    }
+
+    /// Runs a command that must be refused, for a reason that has this text, with nothing changed.
+    #[track_caller]
+    pub fn refuses(&self, line: &str, text: &str) {
+        let before = crate::samples::files(self.0.path());
+        self.start(line).exits_with(2).says(text);
+        assert!(crate::samples::files(self.0.path()) == before, "`{line}` changed something");
+    }
+
     pub fn copy(&self, from: &str, to: &str) {
         assert!(
             Command::new("cp").arg("-a").args([self.path(from), self.path(to)]).status().unwrap().success()

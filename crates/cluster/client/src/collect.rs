@@ -20,6 +20,12 @@ const DOWNLOADS_AT_ONCE: usize = 48;
 /// Succeeds once the folder holds every part of a finished run. Otherwise each table is left with as long a
 /// prefix as could be had, its tail included. Parts that are there already are checked, and kept if intact.
 pub async fn collect(watch: &Watch, folder: &Arc<Writer>) -> Result<(), Error> {
+    if let Some(table) = watch.manifest().spec.tables.iter().find(|table| !folder.has_table(&table.name)) {
+        let name = &table.name;
+        return Err(Error::Refused(format!(
+            "an agent's manifest has a table {name:?}, which this run has not"
+        )));
+    }
     let early = Arc::new(EarlyParts::new(watch, folder));
     let listener = early.clone();
     let _listening = AbortOnDropHandle::new(tokio::spawn(async move { listener.listen().await }));

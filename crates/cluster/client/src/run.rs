@@ -13,6 +13,7 @@ use tidewarp_api::{
 use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
 use tidewarp_model::Scenario;
+use tidewarp_results::is_plain_name;
 
 use crate::agents::Question;
 use crate::{Agents, Error};
@@ -173,6 +174,12 @@ impl Run {
         let manifest: Manifest = MANIFEST.decode(bytes).map_err(garbled)?;
         if [manifest.parts.len(), manifest.tails.len()] != [manifest.spec.tables.len(); 2] {
             return Err(garbled("its tables and parts do not match"));
+        }
+        if let Some(table) = manifest.spec.tables.iter().find(|table| !is_plain_name(&table.name)) {
+            let name = &table.name;
+            return Err(Error::Refused(format!(
+                "an agent's manifest has a table {name:?}, which no model may have"
+            )));
         }
         self.agents.learn(manifest.pieces().flat_map(|piece| &piece.holders));
         Ok(manifest)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceKind, positioned};
-use tidewarp_results::part_name;
+use tidewarp_results::{Folder, part_name};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -94,7 +94,7 @@ impl Watch {
     /// The part or tail that holds a saved row. While the run goes on, its coordinator will either find a copy or
     /// stop it, so only after that can the search fail.
     pub async fn fetch(&self, table: usize, row: u64) -> Result<SavedRows, Error> {
-        let (mut search, mut searched_since_finish) = (FIRST_SEARCH, Duration::ZERO);
+        let (mut search, mut searched_since_end) = (FIRST_SEARCH, Duration::ZERO);
         loop {
             let View { manifest, .. } = self.view.borrow().clone();
             let (first_row, Part { piece, .. }) = manifest
@@ -108,18 +108,31 @@ impl Watch {
                     Err(_) if may_be_replaced && self.view.borrow().failure.is_none() => continue,
                     Err(failure) => failure,
                 };
-            let end = self.view.borrow().end();
-            if end.transpose()?.is_some() {
-                searched_since_finish += search;
+            let view = self.view.borrow().clone();
+            match view.end() {
+                None => {}
+                // The cluster has been waited for already.
+                Some(Err(failure)) if view.manifest.outcome == Outcome::Running => return Err(failure),
+                // A tail that was replaced just before the end is not missing.
+                Some(_) if manifest.outcome == Outcome::Running => continue,
+                // The run has waited for this very piece, and stopped for want of it.
+                Some(Err(Error::Stopped(reason))) if reason.contains(&piece.id.to_string()) => {
+                    searched_since_end = Duration::MAX;
+                }
+                Some(_) => searched_since_end += search,
             }
-            if searched_since_finish > self.run.agents.patience() {
+            if searched_since_end > self.run.agents.patience() {
                 let index =
                     positioned(&manifest.parts[table]).take_while(|&(first, _)| first < first_row).count();
+                let name = if kind == PieceKind::Part { part_name(index) } else { Folder::TAIL.into() };
+                let stop = match view.end() {
+                    Some(Err(stop)) => format!("{stop}; and "),
+                    _ => String::new(),
+                };
                 return Err(Error::Stopped(format!(
-                    "{}/{} (piece {}, held by {}) is missing: {failure}. Bring back a holder and resume, or \
+                    "{stop}{}/{name} (piece {}, held by {}) is missing: {failure}. Bring back a holder and resume, or \
                      resume with --recompute",
                     manifest.spec.tables[table].name,
-                    part_name(index),
                     piece.id,
                     piece.holders.join(", "),
                 )));

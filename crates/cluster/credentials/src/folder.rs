@@ -20,7 +20,7 @@ pub(crate) fn read(folder: &Path, name: &str) -> Result<String, Error> {
 
 /// Writes files that only their owner can read, and none of them if any is already there.
 pub(crate) fn write(folder: &Path, files: &[(&str, &str)]) -> Result<(), Error> {
-    if files.iter().any(|(name, _)| folder.join(name).exists()) {
+    if files.iter().any(|(name, _)| folder.join(name).symlink_metadata().is_ok()) {
         return Err(Error::Exists(folder.to_owned()));
     }
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);

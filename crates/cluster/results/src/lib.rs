@@ -1,22 +1,28 @@
 //! The folder that a run leaves its results in, and their check against a sequential run.
 
+mod contents;
 mod folder;
 mod ledger;
+mod marks;
 mod summary;
 mod tables;
+mod taking;
 mod timeline;
 mod trace;
 mod verify;
+mod writer;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use folder::{Folder, Writer, part_name};
+pub use folder::{Folder, is_plain_name, part_name};
 pub use ledger::Ledger;
 pub use summary::{State, Summary, hex, named_totals};
-pub use tables::{CheckedPart, SetAside};
+pub use tables::CheckedPart;
+pub use taking::Needs;
 pub use tidewarp_telemetry::{TIMELINE_COLUMNS, TimelineRow};
 pub use verify::{Difference, Verifier};
+pub use writer::{SetAside, Writer};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -28,6 +34,18 @@ pub enum Error {
     Occupied(PathBuf),
     #[error("`{0}` cannot name a table: use letters, digits, `_` and `-`")]
     TableName(String),
+    #[error("`{0}` cannot name a table here, since the results folder needs that name for itself")]
+    TableNameNeeded(String),
+    #[error("{} is in the way, and tidewarp did not make it; move it, or choose another folder", .0.display())]
+    Taken(PathBuf),
+    #[error("{} is a symbolic link, which could lead out of the folder; put what it stands for in its place", .0.display())]
+    Link(PathBuf),
+    #[error("`{}` is not a name within the folder", .0.display())]
+    Outside(PathBuf),
+    #[error("{}: {problem}", path.display())]
+    UnknownVersion { path: PathBuf, problem: String },
+    #[error("in {folder}, {flaw}; `tidewarp resume {folder}` mends it")]
+    Flawed { folder: PathBuf, flaw: String },
     #[error("{} was changed or removed after it had been checked; `tidewarp resume` restores it", .0.display())]
     PartChanged(PathBuf),
     #[error("the parts in the folder have the digest {found}, but the run's is {expected}")]

@@ -8,6 +8,9 @@ use tidewarp_model::{ModelSpec, Time, TotalFormat};
 
 use crate::{Error, Folder, Writer};
 
+/// What the folder is known to hold while it has no summary. If the command is killed, the next one is held to it.
+pub(crate) const EARLIER_SUMMARY: &str = ".earlier-summary.json";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
@@ -22,7 +25,7 @@ pub struct Summary {
     pub state: State,
     /// Why it stopped.
     pub reason: Option<String>,
-    /// The model's reasons to doubt a finished run.
+    /// The model's reasons to doubt the results.
     pub warnings: Vec<String>,
     /// Everything before this time is saved. It is `end + 1` for a finished run.
     /// `None` if the run stopped while it was catching up, after etcd had lost its contents, or if it was salvaged.
@@ -57,6 +60,20 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Among the `missing` if the GVT is later than the checkpoint that the rest describes.
+    pub const LAST_MANIFEST: &str = "the last manifest";
+
+    /// Whether it describes all of the run, though the folder may lack some of that.
+    pub fn is_complete(&self, spec: &ModelSpec) -> bool {
+        self.state == State::Finished
+            || self.gvt() > Some(spec.end) && !self.missing.iter().any(|name| name == Self::LAST_MANIFEST)
+    }
+
+    #[must_use]
+    pub fn finished(self) -> Self {
+        Self { state: State::Finished, reason: None, missing: Vec::new(), ..self }
+    }
+
     /// The folder holds every row before this time, but for those that are `missing`.
     pub fn gvt(&self) -> Option<Time> {
         self.published_gvt.or(self.salvaged_gvt)
@@ -102,6 +119,26 @@ impl Folder {
 
 impl Writer {
     pub fn write_summary(&self, summary: &Summary) -> Result<(), Error> {
-        self.write_json(Folder::SUMMARY, summary)
+        self.write_json(Folder::SUMMARY, summary)?;
+        self.remove(EARLIER_SUMMARY)
+    }
+
+    /// The summary, or what a killed command last knew in its place.
+    pub fn last_summary(&self) -> Result<Option<Summary>, Error> {
+        self.summary()?.map_or_else(|| self.read_json(EARLIER_SUMMARY), |summary| Ok(Some(summary)))
+    }
+
+    /// Takes away what is about to become untrue, before the tables change.
+    pub fn withdraw_summary(&self) -> Result<(), Error> {
+        if let Some(summary) = self.summary()? {
+            self.note_progress(&summary)?;
+            self.remove(Folder::SUMMARY)?;
+        }
+        self.remove_derived()
+    }
+
+    /// Keeps a summary for [`Writer::last_summary`] alone.
+    pub fn note_progress(&self, summary: &Summary) -> Result<(), Error> {
+        self.write_json(EARLIER_SUMMARY, summary)
     }
 }

@@ -1,89 +1,98 @@
 //! How parts and tails enter the tables' folders, and the proof that a finished folder holds nothing else.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::fs::{self, Metadata};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{MutexGuard, PoisonError};
 
 use tidewarp_model::Table;
-use tidewarp_rows::{Part, RowDigest, count_rows, encode_part, read_words, run_digest};
+use tidewarp_rows::{Part, RowDigest, count_rows, encode_part, read_batches, read_words, run_digest};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::folder::{Draft, list, sync_names, unless_absent};
-use crate::{Error, Folder, Ledger, Summary, Writer, hex, part_name};
+use crate::folder::unless_absent;
+use crate::writer::Draft;
+use crate::{Error, Folder, Ledger, SetAside, Summary, Writer, hex, part_name};
 
 /// What a writer has done to the tables' folders.
 #[derive(Debug, Default)]
 pub(crate) struct Tables {
-    ledgers: BTreeMap<String, Ledger<FileStamp>>,
-    set_aside: Vec<SetAside>,
+    /// They know each part by its hash.
+    ledgers: BTreeMap<String, Ledger<Option<u128>>>,
+    /// So that a file which nobody has touched is not read again.
+    hashes: BTreeMap<PathBuf, (FileStamp, u128)>,
+    pub set_aside: Vec<SetAside>,
 }
 
-/// A file that was in a table's folder, and is none of the run's.
-#[derive(Debug)]
-pub struct SetAside {
-    pub from: PathBuf,
-    pub to: PathBuf,
-}
-
-/// Survives a renaming, but neither a write nor a replacement.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 struct FileStamp {
-    inode: u64,
-    bytes: u64,
-    modified: (i64, i64),
+    /// The inode, the size and the time of modification, which survive a renaming.
+    lasting: (u64, u64, i64, i64),
+    /// Unlike the time of modification, it cannot be set back.
+    changed: (i64, i64),
 }
 
 impl From<Metadata> for FileStamp {
     fn from(file: Metadata) -> Self {
-        Self { inode: file.ino(), bytes: file.len(), modified: (file.mtime(), file.mtime_nsec()) }
+        let lasting = (file.ino(), file.len(), file.mtime(), file.mtime_nsec());
+        Self { lasting, changed: (file.ctime(), file.ctime_nsec()) }
     }
 }
 
 /// A file that is known to hold a part.
 pub struct CheckedPart {
     stamp: FileStamp,
+    hash: u128,
     /// `None` if it is in its place already.
     draft: Option<Draft>,
 }
 
 impl Writer {
-    /// The file in a part's place, if there is one and its bytes are right.
+    /// Whether the folder was taken for a table of this name.
+    pub fn has_table(&self, name: &str) -> bool {
+        self.table_names.iter().any(|table| table == name)
+    }
+
+    /// The file in a part's place, if there is one and its bytes are right. One that cannot be read is as good as
+    /// damaged, since it will be set aside and not destroyed.
     pub fn find_part(
         &self,
         table: &str,
         index: usize,
         is_right: impl FnOnce(Vec<u8>) -> bool,
     ) -> Result<Option<CheckedPart>, Error> {
-        let path = self.path().join(table).join(part_name(index));
+        let name = Path::new(table).join(part_name(index));
         // Taken first, so that a change during the reading is noticed too.
-        let Some(stamp) = stamp(&path).map_err(Error::at(&path))? else { return Ok(None) };
-        Ok(fs::read(path).is_ok_and(is_right).then_some(CheckedPart { stamp, draft: None }))
+        let Some(stamp) = self.stamp(&name)? else { return Ok(None) };
+        let Ok(Some(bytes)) = self.read(name) else { return Ok(None) };
+        let hash = xxh3_128(&bytes);
+        Ok(is_right(bytes).then_some(CheckedPart { stamp, hash, draft: None }))
     }
 
     /// Writes a part that nobody sees yet. Many threads may do so at once.
     pub fn draft_part(&self, bytes: &[u8]) -> Result<CheckedPart, Error> {
         let draft = self.draft(bytes)?;
-        let stamp = fs::metadata(draft.path()).map_err(Error::at(draft.path()))?.into();
-        Ok(CheckedPart { stamp, draft: Some(draft) })
+        let stamp = fs::metadata(draft.path()).map_err(Error::at(self.path()))?.into();
+        Ok(CheckedPart { stamp, hash: xxh3_128(bytes), draft: Some(draft) })
     }
 
     /// Makes it the table's next part.
     pub fn append_part(&self, table: &str, part: CheckedPart, digest: RowDigest) -> Result<(), Error> {
+        let index = self.parts_appended(table);
+        let (name, mut stamp) = (Path::new(table).join(part_name(index)), Some(part.stamp));
         if let Some(draft) = part.draft {
-            let index = self.parts_appended(table);
-            let name = |index| Path::new(table).join(part_name(index));
-            if self.path().join(name(index)).symlink_metadata().is_ok() {
-                self.set_aside(&name(index))?;
-            } else if !self.path().join(name(index + 1)).exists() {
+            if self.has(&name)? {
+                self.set_aside(&name)?;
+            } else if self.has(tail_of(table))? && self.part_numbers(table)?.last() < Some(&index) {
                 // This part begins with the tail's rows, which must never be there twice.
-                self.remove(Path::new(table).join(Folder::TAIL))?;
+                self.make_way_for(table, &fs::read(draft.path()).map_err(self.failed(&name))?)?;
             }
-            self.publish(draft, name(index))?;
+            self.publish(draft, &name)?;
+            stamp = self.stamp(&name)?.filter(|now| now.lasting == part.stamp.lasting);
         }
-        self.tables().ledgers.entry(table.into()).or_default().enter(part.stamp, digest);
+        let mut tables = self.tables();
+        tables.hashes.extend(stamp.map(|stamp| (name, (stamp, part.hash))));
+        tables.ledgers.entry(table.into()).or_default().enter(Some(part.hash), digest);
         Ok(())
     }
 
@@ -99,36 +108,47 @@ impl Writer {
 
     /// Writes the rows that follow the parts appended so far, unless the folder holds more than those already.
     pub fn write_tail(&self, table: &str, tail: &Part) -> Result<(), Error> {
-        if self.has_rows_after(table, self.parts_appended(table), tail.digest.rows + 1) {
+        let goes_further = |there: Vec<u8>| {
+            count_rows(there.clone().into()).is_ok_and(|rows| rows > tail.digest.rows)
+                && begins_with(&there, &tail.parquet)
+        };
+        if self.part_numbers(table)?.last() >= Some(&self.parts_appended(table))
+            || self.read(tail_of(table)).is_ok_and(|there| there.is_some_and(goes_further))
+        {
             return Ok(());
         }
-        self.write(Path::new(table).join(Folder::TAIL), &tail.parquet)
+        // A tail of its own is replaced in one step.
+        if self.has(tail_of(table))? && !self.has_tail_of(table, &tail.parquet) {
+            self.set_aside(&tail_of(table))?;
+        }
+        self.write(tail_of(table), &tail.parquet)
     }
 
     /// Reads the parts of a folder that was called finished, and says whether they are still the summary's rows. If they
     /// are, they count as appended.
     pub fn append_finished_parts(&self, tables: &[Table], summary: &Summary) -> Result<bool, Error> {
-        let mut ledgers = BTreeMap::new();
+        let (mut parts, mut digests) = (Vec::new(), Vec::new());
         for table in tables {
-            let mut ledger = Ledger::default();
-            while ledger.parts() == 0 || Some(&ledger.digest().rows) < summary.rows.get(&table.name) {
+            let (mut index, mut so_far) = (0, RowDigest::default());
+            while index == 0 || Some(&so_far.rows) < summary.rows.get(&table.name) {
                 let mut digest = None;
-                let found = self.find_part(&table.name, ledger.parts(), |bytes| {
-                    let words = read_words(table, bytes.into()).ok();
+                let found = self.find_part(&table.name, index, |bytes| {
+                    let words = read_words(table, bytes.clone().into()).ok();
+                    let words = words.filter(|words| self.is_as_written(table, words, &bytes));
                     digest = words.map(|words| RowDigest::of_rows(table.width(), &words));
                     digest.is_some()
                 })?;
                 let Some((part, digest)) = found.zip(digest) else { return Ok(false) };
-                ledger.enter(part.stamp, digest);
+                parts.push((&table.name, part, digest));
+                (index, so_far) = (index + 1, so_far.then(digest));
             }
-            ledgers.insert(table.name.clone(), ledger);
+            digests.push(so_far);
         }
-        let is_whole =
-            hex(run_digest(tables.iter().map(|table| ledgers[&table.name].digest()))) == summary.digest;
-        if is_whole {
-            self.tables().ledgers = ledgers;
+        if hex(run_digest(digests)) != summary.digest {
+            return Ok(false);
         }
-        Ok(is_whole)
+        parts.into_iter().try_for_each(|(table, part, digest)| self.append_part(table, part, digest))?;
+        Ok(true)
     }
 
     /// Proves that the tables' folders hold the appended parts, unchanged, and that those make up the run's digest. All
@@ -142,37 +162,54 @@ impl Writer {
         if found != digest {
             return Err(Error::WrongDigest { found, expected: digest.into() });
         }
-        for Table { name, .. } in tables {
-            let folder = self.path().join(name);
-            let listing = stamps(&folder).map_err(Error::at(&folder))?;
-            let audit = self.tables().ledgers[name].audit(listing);
-            for stranger in audit.map_err(|part| Error::PartChanged(folder.join(part)))? {
-                self.set_aside(&Path::new(name).join(stranger))?;
+        for Table { name: table, .. } in tables {
+            let entry = |name: PathBuf| Ok((name.file_name().unwrap_or_default().into(), self.hash(&name)?));
+            let listing = self.list(table)?.into_iter().map(entry).collect::<Result<_, Error>>()?;
+            let audit = self.tables().ledgers[table].audit(listing);
+            for stranger in audit.map_err(|part| Error::PartChanged(self.path().join(table).join(part)))? {
+                self.set_aside(&Path::new(table).join(stranger))?;
             }
-            // The summary, which comes next, must not outlast the names of the parts in a power cut.
-            sync_names(&folder)?;
         }
-        Ok(())
+        self.sync_tables(tables)
     }
 
-    /// What has been set aside since the last call, for the user to be told.
-    pub fn take_set_aside(&self) -> Vec<SetAside> {
-        std::mem::take(&mut self.tables().set_aside)
+    /// A summary must not outlast the names of the parts in a power cut.
+    pub fn sync_tables(&self, tables: &[Table]) -> Result<(), Error> {
+        tables
+            .iter()
+            .filter(|table| self.place(&table.name).is_dir())
+            .try_for_each(|it| self.sync_names(&it.name))
     }
 
-    fn set_aside(&self, name: &Path) -> Result<(), Error> {
-        let (from, mut to) = (self.path().join(name), self.path().join(Folder::SET_ASIDE).join(name));
-        while to.symlink_metadata().is_ok() {
-            to.as_mut_os_string().push("~");
-        }
-        to.parent().map_or(Ok(()), fs::create_dir_all).map_err(Error::at(&to))?;
-        fs::rename(&from, &to).map_err(Error::at(&from))?;
-        self.tables().set_aside.push(SetAside { from, to });
-        Ok(())
-    }
-
-    fn tables(&self) -> MutexGuard<'_, Tables> {
+    pub(crate) fn tables(&self) -> MutexGuard<'_, Tables> {
         self.tables.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Takes the tail away. It is destroyed only if the part has all its rows.
+    fn make_way_for(&self, table: &str, part: &[u8]) -> Result<(), Error> {
+        if self.has_tail_of(table, part) {
+            self.remove(tail_of(table))
+        } else {
+            self.set_aside(&tail_of(table))
+        }
+    }
+
+    fn has_tail_of(&self, table: &str, longer: &[u8]) -> bool {
+        self.read(tail_of(table)).is_ok_and(|tail| tail.is_some_and(|tail| begins_with(longer, &tail)))
+    }
+
+    /// `None` for a file that is not named like a part, or cannot be read.
+    fn hash(&self, name: &Path) -> Result<Option<u128>, Error> {
+        let number = |name: &Path| name.file_stem()?.to_str()?.strip_prefix("part-")?.parse::<usize>().ok();
+        let known = self.tables().hashes.get(name).copied();
+        Ok(match known {
+            Some((stamp, hash)) if self.stamp(name)? == Some(stamp) => Some(hash),
+            _ => number(name).and_then(|_| self.read(name).ok()?).map(|bytes| xxh3_128(&bytes)),
+        })
+    }
+
+    fn stamp(&self, name: &Path) -> Result<Option<FileStamp>, Error> {
+        Ok(unless_absent(fs::metadata(self.place(name))).map_err(self.failed(name))?.map(FileStamp::from))
     }
 }
 
@@ -180,16 +217,24 @@ impl Folder {
     /// Whether so many rows follow a table's first parts, in a further part or in the tail.
     pub fn has_rows_after(&self, table: &str, parts: usize, rows: u64) -> bool {
         let tail_rows = || count_rows(self.read_tail_after(table, parts).ok()??.into()).ok();
-        self.path().join(table).join(part_name(parts)).exists() || tail_rows() >= Some(rows)
+        self.place(table).join(part_name(parts)).exists() || tail_rows() >= Some(rows)
     }
 }
 
-fn stamp(path: &Path) -> io::Result<Option<FileStamp>> {
-    Ok(unless_absent(fs::metadata(path))?.map(FileStamp::from))
+fn tail_of(table: &str) -> PathBuf {
+    Path::new(table).join(Folder::TAIL)
 }
 
-fn stamps(folder: &Path) -> io::Result<BTreeMap<OsString, FileStamp>> {
-    let entry =
-        |path: PathBuf| Ok((path.file_name().unwrap_or_default().into(), stamp(&path)?.unwrap_or_default()));
-    list(folder)?.into_iter().map(entry).collect()
+/// Whether one Parquet file begins with all the rows of another.
+fn begins_with(longer: &[u8], shorter: &[u8]) -> bool {
+    let [Ok(mut longer), Ok(mut shorter)] = [longer, shorter].map(|file| read_batches(file.to_vec().into()))
+    else {
+        return false;
+    };
+    shorter.all(|few| match (few, longer.next()) {
+        (Ok(few), Some(Ok(many))) => {
+            few.num_rows() <= many.num_rows() && many.slice(0, few.num_rows()) == few
+        }
+        _ => false,
+    })
 }

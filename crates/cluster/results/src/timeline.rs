@@ -14,7 +14,7 @@ use tidewarp_telemetry::{TIMELINE_COLUMNS, TimelineRow};
 
 use crate::{Error, Folder, Writer};
 
-const FILE: &str = "timeline.parquet";
+const FILE: &str = Folder::TIMELINE;
 
 type Fallible<T> = Result<T, Box<dyn AnyError + Send + Sync>>;
 

@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::{Value, json};
 use tidewarp_telemetry::{Activity, Trace};
 
-use crate::{Error, Writer};
+use crate::{Error, Folder, Writer};
 
-const FILE: &str = "trace.json";
 const CRITICAL_PATH: usize = 1;
 
 impl Writer {
@@ -42,7 +41,7 @@ impl Writer {
                 }
             }
         }
-        self.write(FILE, (text + "\n]\n").as_bytes())
+        self.write(Folder::TRACE, (text + "\n]\n").as_bytes())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidewarp_model::{ColumnKind, ModelSpec, Table, Time};
 use tidewarp_rows::{RowDigest, read_words, run_digest};
@@ -29,7 +29,7 @@ pub struct Verifier<'a> {
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(folder: &Folder, spec: &'a ModelSpec) -> Result<Self, Error> {
+    pub fn new(folder: &'a Folder, spec: &'a ModelSpec) -> Result<Self, Error> {
         // Read before the parts are listed, so that a run that ends meanwhile is not taken to have lost some.
         let summary = folder.summary()?;
         let complete_before = match &summary {
@@ -37,13 +37,13 @@ impl<'a> Verifier<'a> {
             Some(summary) if summary.missing.is_empty() => summary.gvt().unwrap_or(0),
             _ => 0,
         };
-        let saved = |table: &'a Table| {
-            let mut files = folder.files(&table.name)?;
-            // With no summary the run may be going on, and a part may take the tail's place at any moment.
-            files.retain(|file| summary.is_some() || !file.ends_with(Folder::TAIL));
-            Ok(SavedTable::new(table, files))
-        };
+        // With no summary the run may be going on, and a part may take the tail's place at any moment.
+        let saved = |table| SavedTable::new(folder, table, summary.is_some());
         let tables = spec.tables.iter().map(saved).collect::<Result<_, Error>>()?;
+        if summary.is_some() && folder.summary()? != summary {
+            // It has been resumed meanwhile.
+            return Self::new(folder, spec);
+        }
         Ok(Self { spec, summary, tables, complete_before })
     }
 
@@ -102,8 +102,13 @@ fn same<T: PartialEq + Debug>(key: &str, saved: &T, expected: &T) -> Result<(), 
 
 /// A table's saved rows, read one part at a time.
 struct SavedTable<'a> {
+    folder: &'a Folder,
     table: &'a Table,
     unread: VecDeque<PathBuf>,
+    /// Read at the start, since `resume` may remove it before its turn comes.
+    tail: Option<Vec<u8>>,
+    /// Whether the present file's bytes are those that its rows give.
+    is_as_written: bool,
     part: PathBuf,
     words: Vec<u64>,
     /// The next word to check.
@@ -112,9 +117,12 @@ struct SavedTable<'a> {
 }
 
 impl<'a> SavedTable<'a> {
-    fn new(table: &'a Table, parts: Vec<PathBuf>) -> Self {
+    fn new(folder: &'a Folder, table: &'a Table, with_tail: bool) -> Result<Self, Error> {
+        let tail = if with_tail { folder.read(Path::new(&table.name).join(Folder::TAIL))? } else { None };
+        let mut unread = VecDeque::from(folder.file_names(&table.name)?);
+        unread.retain(|file| tail.is_some() || !file.ends_with(Folder::TAIL));
         let (part, words, checked) = Default::default();
-        Self { table, unread: parts.into(), part, words, position: 0, checked }
+        Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
     }
 
     fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Difference> {
@@ -131,20 +139,25 @@ impl<'a> SavedTable<'a> {
     }
 
     fn next_row(&mut self) -> Result<Option<&[u64]>, Difference> {
-        while self.position == self.words.len()
-            && let Some(part) = self.unread.pop_front()
-        {
-            let unreadable = |problem: &dyn std::error::Error| {
-                Difference(format!(
-                    "{} row {}: {}: {problem}",
-                    self.table.name,
-                    self.checked.rows,
-                    part.display()
-                ))
+        while self.position == self.words.len() {
+            // Told only now, since a row that differs says more.
+            if !self.is_as_written {
+                let part = self.part.display();
+                return Err(Difference(format!("{part} has the right rows, but its bytes are damaged")));
+            }
+            let Some(name) = self.unread.pop_front() else { break };
+            self.part = self.folder.path().join(&name);
+            let unreadable = |problem: &dyn std::fmt::Display| {
+                let (table, row, part) = (&self.table.name, self.checked.rows, self.part.display());
+                Difference(format!("{table} row {row}: {part}: {problem}"))
             };
-            let bytes = std::fs::read(&part).map_err(|error| unreadable(&error))?;
-            self.words = read_words(self.table, bytes.into()).map_err(|error| unreadable(&error))?;
-            (self.part, self.position) = (part, 0);
+            let is_tail = name.ends_with(Folder::TAIL);
+            let bytes = if is_tail { Ok(self.tail.take()) } else { self.folder.read(&name) };
+            let bytes =
+                bytes.map_err(|error| unreadable(&error))?.ok_or_else(|| unreadable(&"it is gone"))?;
+            self.words = read_words(self.table, bytes.clone().into()).map_err(|error| unreadable(&error))?;
+            (self.is_as_written, self.position) =
+                (self.folder.is_as_written(self.table, &self.words, &bytes), 0);
         }
         Ok(self.current_row())
     }

@@ -25,7 +25,7 @@ pub use digest::{RowDigest, run_digest};
 pub use earlier::{PartReader, PartStore};
 pub use part::{Part, assemble, encode_part, schema};
 pub use part_sizes::PartSizes;
-pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, read_batches, read_words};
+pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, count_rows_in, read_batches, read_words};
 pub use slice::{BlockIndex, Slice};
 pub use tail::Tail;
 pub use version::version_metadata;

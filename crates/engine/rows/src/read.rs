@@ -8,6 +8,7 @@ use arrow_array::{Array, ArrowPrimitiveType, RecordBatch};
 use arrow_schema::DataType;
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::file::reader::ChunkReader;
 use tidewarp_model::Table;
 
 use crate::{RowsError, schema, version};
@@ -29,6 +30,11 @@ pub fn read_batches(
 
 /// How many rows a part says that it has.
 pub fn count_rows(parquet: Bytes) -> Result<u64, RowsError> {
+    count_rows_in(parquet)
+}
+
+/// The same for a file, of which only the footer is read.
+pub fn count_rows_in(parquet: impl ChunkReader + 'static) -> Result<u64, RowsError> {
     u64::try_from(open(parquet)?.metadata().file_metadata().num_rows()).map_err(RowsError::parquet)
 }
 
@@ -67,7 +73,7 @@ pub fn batch_words(table: &Table, batch: &RecordBatch) -> Result<Vec<u64>, RowsE
     Ok(words)
 }
 
-fn open(parquet: Bytes) -> Result<ParquetRecordBatchReaderBuilder<Bytes>, RowsError> {
+fn open<R: ChunkReader + 'static>(parquet: R) -> Result<ParquetRecordBatchReaderBuilder<R>, RowsError> {
     let builder = guarded(|| ParquetRecordBatchReaderBuilder::try_new(parquet))?;
     version::check(builder.metadata().file_metadata())?;
     Ok(builder)

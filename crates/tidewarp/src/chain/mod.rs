@@ -2,27 +2,28 @@
 
 mod in_process;
 mod record;
+mod results_folder;
 mod running;
 
 use std::cell::OnceCell;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{ErrorKind, Write, stdout};
+use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use record::ChainedRun;
-use record::{Entry, Place, RECORD, Record, copy_path};
+use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidewarp_model::{EarlierRun, Scenario, Table};
-use tidewarp_results::{Folder, Writer, part_name};
+use tidewarp_results::{Folder, Needs, Writer, part_name};
 
 use crate::Models;
 use crate::commands::report::AfterRun;
-use crate::distributed::Cluster;
+use crate::distributed::{Cluster, local_files};
 use crate::earlier_runs::{attachment_key, earlier_runs};
 use crate::exit::Exit;
-use crate::finish::Stopwatch;
+use crate::finish::{Stopwatch, tell_of_moves};
 use crate::interrupt::Interrupt;
 use crate::options::Access;
 use crate::progress::note;
@@ -41,6 +42,8 @@ pub struct Chain<'a> {
     record: Record,
     /// `None` once a run has been carried out since the last stop.
     resumption: Option<Resumption>,
+    /// After `--recompute`, the folder keeps the old record until it is clear that the first run can be made again.
+    is_record_held_back: bool,
     access: Access,
     report: AfterRun,
     models: &'a Models,
@@ -56,44 +59,48 @@ pub(crate) struct Resumption {
 
 impl<'a> Chain<'a> {
     pub(crate) fn is_in(folder: &Folder) -> bool {
-        folder.path().join(Folder::CHAIN).exists()
+        folder.place(Folder::CHAIN).exists()
     }
 
     pub(crate) fn create(
         out: &Path,
+        outputs: Needs,
         request: Request,
         purpose: Value,
         access: Access,
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        let folder = Writer::create(out, &[]).map_err(Exit::BadInput.mark())?;
-        Self::open(
-            folder,
-            request,
-            Record { purpose, nonce: fresh_nonce(), wall_s: 0.0, runs: Vec::new() },
-            access,
-            report,
-            models,
-        )
+        let needs = needs(outputs, &request.engine, &report);
+        let folder = Writer::create_for(out, &[], &needs).map_err(Exit::BadInput.mark())?;
+        let record =
+            Record { purpose, nonce: fresh_nonce(), wall_s: 0.0, runs: Vec::new(), forgotten: Vec::new() };
+        folder.write_json(RECORD, &record)?;
+        Self::open(folder, request, record, access, report, models)
     }
 
     pub(crate) fn reopen(
-        folder: Writer,
-        amend: impl FnOnce(&mut Engine) -> anyhow::Result<()>,
+        mut folder: Writer,
+        outputs: Vec<String>,
+        request: Request,
         resumption: Resumption,
         access: Access,
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        let (mut request, mut record) = (Request::load_from(&folder, Folder::CHAIN)?, Record::load(&folder)?);
-        amend(&mut request.engine)?;
+        let mut record = Record::load(&folder)?;
+        let needs = needs(Needs { names: outputs, ..Needs::default() }, &request.engine, &report);
+        folder.reserve(&[], &needs).map_err(Exit::BadInput.mark())?;
         if resumption.recompute {
             // What a lost run read has been discarded, so only the first run can be made again.
-            record = Record { nonce: fresh_nonce(), runs: Vec::new(), ..record };
+            record.start_again(fresh_nonce(), &folder);
         }
         let mut chain = Self::open(folder, request, record, access, report, models)?;
-        chain.resumption = Some(resumption);
+        if !resumption.dead.is_empty() {
+            // No run may be left to pass the word on.
+            chain.cluster()?.look_after(false, &resumption.dead)?;
+        }
+        (chain.is_record_held_back, chain.resumption) = (resumption.recompute, Some(resumption));
         Ok(chain)
     }
 
@@ -105,7 +112,6 @@ impl<'a> Chain<'a> {
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        folder.write_json(RECORD, &record)?;
         request.save_as(&folder, Folder::CHAIN)?;
         let (interrupt, stopwatch) = (Interrupt::watch()?, Stopwatch::after_seconds(record.wall_s));
         Ok(Self {
@@ -114,6 +120,7 @@ impl<'a> Chain<'a> {
             request,
             record,
             resumption: None,
+            is_record_held_back: false,
             access,
             report,
             models,
@@ -165,7 +172,8 @@ impl<'a> Chain<'a> {
         }
         let record = Record::load(other)?;
         let entry = &record.runs[record.position(id)?];
-        let (files, name) = (entry.read(other)?, format!("adopted-{}", entry.name));
+        let (files, name) = (entry.read(other)?, format!("{ADOPTED}{}", entry.name));
+        self.folder.remove_all(copy_path(&name))?;
         for Table { name: table, .. } in &entry.tables {
             for (index, part) in
                 (0..).map_while(|index| files.get(&attachment_key(id, table, index))).enumerate()
@@ -186,7 +194,7 @@ impl<'a> Chain<'a> {
         }
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
-        remove_folder(&self.folder.path().join(copy_path(&entry.name)))
+        Ok(self.folder.remove_all(copy_path(&entry.name))?)
     }
 
     /// Ends a chain whose results are all in its folder: frees what its local agents held, writes its report, and
@@ -197,13 +205,13 @@ impl<'a> Chain<'a> {
         closing_report: &str,
         warnings: &[String],
     ) -> anyhow::Result<()> {
+        self.begin_work()?;
         self.save()?;
         self.cluster.take();
         if matches!(self.request.engine, Engine::Local { .. }) {
-            ["machines", "local/register"]
-                .iter()
-                .try_for_each(|name| remove_folder(&self.folder.path().join(name)))?;
+            local_files::free(&self.folder)?;
         }
+        tell_of_moves(&self.folder);
         // The results are safe by now, so nothing here can fail the command.
         writeln!(stdout(), "{closing_report}").ok();
         match (!self.report.no_report).then(|| write_report(self.models)) {
@@ -218,8 +226,14 @@ impl<'a> Chain<'a> {
     /// Ends a chain that turns out to be bad input, and leaves its folder free for another.
     pub fn abandon(mut self) -> anyhow::Result<()> {
         self.cluster.take();
-        let own = [Folder::CHAIN, RECORD, request::FILES, "runs", "machines", "local"];
-        own.iter().try_for_each(|name| remove_folder(&self.folder.path().join(name)))
+        if matches!(self.request.engine, Engine::Local { .. }) {
+            local_files::remove(&self.folder)?;
+        }
+        self.record.runs.iter().try_for_each(|entry| self.folder.remove_all(copy_path(&entry.name)))?;
+        self.folder.remove_empty(COPIES)?;
+        self.folder.abandon()?;
+        // The folder of an earlier build has no marks to go by.
+        Ok([RECORD, request::FILES].iter().try_for_each(|name| self.folder.remove(name))?)
     }
 
     /// Records a run. If it has been copied, `place` makes its place from the hash of the copy.
@@ -234,7 +248,15 @@ impl<'a> Chain<'a> {
         self.save()
     }
 
+    /// Called once a run has its inputs, and before it starts.
+    fn begin_work(&mut self) -> anyhow::Result<()> {
+        if std::mem::take(&mut self.is_record_held_back) { self.save() } else { Ok(()) }
+    }
+
     fn save(&mut self) -> anyhow::Result<()> {
+        if self.is_record_held_back {
+            return Ok(());
+        }
         self.record.wall_s = self.seconds();
         Ok(self.folder.write_json(RECORD, &self.record)?)
     }
@@ -244,12 +266,9 @@ fn fresh_nonce() -> u64 {
     RandomState::new().hash_one(())
 }
 
-fn remove_folder(path: &Path) -> anyhow::Result<()> {
-    match std::fs::remove_dir_all(path) {
-        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(std::fs::remove_file(path)?),
-        Err(error) if error.kind() != ErrorKind::NotFound => {
-            Err(anyhow::anyhow!("{}: {error}", path.display()))
-        }
-        _ => Ok(()),
-    }
+/// Adds what every chain writes to the outputs of its command.
+fn needs(mut outputs: Needs, engine: &Engine, report: &AfterRun) -> Needs {
+    outputs.names.extend([RECORD, request::FILES, COPIES].map(String::from));
+    outputs.names.extend((!report.no_report).then(|| Folder::REPORT.into()));
+    engine.add_needs(outputs)
 }

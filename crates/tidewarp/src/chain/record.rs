@@ -3,17 +3,23 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tidewarp_checkpoint::RunId;
 use tidewarp_model::Table;
-use tidewarp_results::{Folder, Summary, hex};
+use tidewarp_results::{Folder, Summary, hex, is_plain_name};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::earlier_runs::attachment_key;
 use crate::exit::Exit;
 
 pub const RECORD: &str = "chain-record.json";
+/// The folder for the copies of runs' tables.
+pub const COPIES: &str = "runs";
+/// Begins the name of a run that another chain carried out.
+pub const ADOPTED: &str = "adopted-";
 
 /// A finished run of a chain.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +48,9 @@ pub struct Record {
     pub wall_s: f64,
     /// In the order in which they finished.
     pub runs: Vec<Entry>,
+    /// The ids that runs had before `--recompute`, by which the chain still knows the results folders that it began.
+    #[serde(default)]
+    pub forgotten: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,9 +77,22 @@ pub enum Place {
 pub type Attachments = BTreeMap<String, Bytes>;
 
 impl Record {
+    /// The folder may come from anyone, so every name in the record is checked, and so are the copies that they lead to.
     pub fn load(folder: &Folder) -> anyhow::Result<Self> {
-        let record = folder.read_json(RECORD).map_err(Exit::BadInput.mark())?;
-        record.ok_or_else(|| Exit::BadInput.because(format!("{} has no {RECORD}", folder.path().display())))
+        let (path, record) =
+            (folder.path().display(), folder.read_json(RECORD).map_err(Exit::BadInput.mark())?);
+        let record: Self = record.ok_or_else(|| Exit::BadInput.because(format!("{path} has no {RECORD}")))?;
+        let checked = record.runs.iter().try_for_each(Entry::check_names);
+        checked.with_context(|| format!("{path}/{RECORD}")).map_err(Exit::BadInput.mark())?;
+        folder.check_no_links(COPIES).map_err(Exit::BadInput.mark())?;
+        Ok(record)
+    }
+
+    /// Forgets every run but those that it has adopted and still has intact, since their own chain may be gone.
+    pub fn start_again(&mut self, nonce: u64, chain: &Folder) {
+        let is_lost = |entry: &mut Entry| !entry.name.starts_with(ADOPTED) || entry.read(chain).is_err();
+        self.forgotten.extend(self.runs.extract_if(.., is_lost).map(|entry| entry.run.id));
+        self.nonce = nonce;
     }
 
     pub fn position(&self, id: &str) -> anyhow::Result<usize> {
@@ -83,16 +105,33 @@ impl Record {
 
 /// Where the copy of a run's tables goes, within the chain's folder.
 pub fn copy_path(name: &str) -> PathBuf {
-    Path::new("runs").join(name)
+    Path::new(COPIES).join(name)
+}
+
+/// A run's name is that of a folder.
+pub fn check_name(name: &str) -> anyhow::Result<()> {
+    ensure!(Path::new(name).file_name() == Some(name.as_ref()), "{name:?} cannot name a run");
+    Ok(())
 }
 
 impl Entry {
+    fn check_names(&self) -> anyhow::Result<()> {
+        for Table { name, .. } in &self.tables {
+            ensure!(is_plain_name(name), "{name:?} cannot name a table");
+        }
+        ensure!(self.run.id.parse::<RunId>().is_ok(), "{:?} is not a run's id", self.run.id);
+        check_name(&self.name)
+    }
+
     /// Whatever the chain's folder holds of it, and the hash of that.
     pub fn read_unchecked(&self, chain: &Folder) -> anyhow::Result<(Attachments, String)> {
-        let (copy, mut files) = (Folder::at(chain.path().join(copy_path(&self.name))), Attachments::new());
+        let (copy, mut files) = (chain.within(copy_path(&self.name)), Attachments::new());
         for Table { name: table, .. } in &self.tables {
-            for (index, part) in copy.files(table)?.iter().enumerate() {
-                files.insert(attachment_key(&self.run.id, table, index), std::fs::read(part)?.into());
+            for (index, part) in copy.file_names(table)?.iter().enumerate() {
+                files.insert(
+                    attachment_key(&self.run.id, table, index),
+                    copy.read(part)?.unwrap_or_default().into(),
+                );
             }
         }
         let mut hash = Xxh3::new();

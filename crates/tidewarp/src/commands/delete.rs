@@ -1,3 +1,5 @@
+use std::path::Path;
+
 use tidewarp_checkpoint::RunId;
 use tidewarp_client::Run;
 use tidewarp_results::Folder;
@@ -5,6 +7,7 @@ use tidewarp_results::Folder;
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{AgentsOptions, run_in_url};
+use crate::progress::say;
 use crate::request::{Engine, Request};
 
 #[derive(clap::Args)]
@@ -18,16 +21,37 @@ pub struct Options {
 
 pub fn delete(options: &Options) -> anyhow::Result<()> {
     block_on(async {
-        for name in &options.runs {
-            let (id, target) = match name.parse() {
-                Ok(id) => (id, None),
-                Err(_) => (run_named_by(name)?, Some(name.as_str())),
+        // Every name is made out before any run is deleted.
+        let reach = |name: &String| {
+            let (id, target) = match id_in(name)? {
+                Some(id) => (id, None),
+                None => (run_named_by(name)?, Some(name.as_str())),
             };
-            Run { agents: options.agents.reach(target)?, id }.delete().await.map_err(from_client)?;
-            println!("Run {id} is deleted. Machines that are away will free its space when they return.");
+            Ok(Run { agents: options.agents.reach(target)?, id })
+        };
+        for run in options.runs.iter().map(reach).collect::<anyhow::Result<Vec<_>>>()? {
+            run.delete().await.map_err(from_client)?;
+            say(format_args!(
+                "Run {} is deleted. Machines that are away will free its space when they return.",
+                run.id
+            ))?;
         }
         Ok(())
     })
+}
+
+/// A folder's name, such as a date, may look like an id.
+fn id_in(name: &str) -> anyhow::Result<Option<RunId>> {
+    let Ok(id) = name.parse::<RunId>() else { return Ok(None) };
+    if !Path::new(name).is_dir() {
+        return Ok(Some(id));
+    }
+    if id.to_string() == name && run_named_by(name).ok() != Some(id) {
+        return Err(Exit::BadInput.because(format!(
+            "{name} is a run's id, and also a folder that does not hold that run; write ./{name} for the folder, or the run's URL"
+        )));
+    }
+    Ok(None)
 }
 
 /// Unlike other commands, this one never takes an agent's URL for the cluster's latest run.

@@ -1,5 +1,5 @@
 use std::io::{self, Stdout, Write};
-use std::time::Duration;
+use std::path::Path;
 
 use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
@@ -12,11 +12,9 @@ use tidewarp_rows::{Tail, count_rows, read_batches, schema};
 
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
-use crate::options::{Doubt, Place, Target};
+use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target};
 use crate::request::{Engine, Request};
 use crate::{Models, interrupt};
-
-const FOLDER_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -44,7 +42,9 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
     let result = block_on(async {
         // A local run's agents end with it, and its folder stays.
         if let Some(folder) = options.target.folder()
-            && !matches!(Request::load(&folder)?.engine, Engine::Cluster { .. })
+            && let engine = Request::load(&folder)?.engine
+            && !matches!(engine, Engine::Cluster { .. })
+            && !options.target.names_another_run(&engine)
         {
             return follow_folder(&folder, options, models);
         }
@@ -80,6 +80,7 @@ async fn follow_run(run: &Run, options: &Options) -> anyhow::Result<()> {
 }
 
 fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow::Result<()> {
+    let folder = &folder.pinned()?;
     let spec = models.build(&Request::load(folder)?.scenario)?.spec();
     let table = &spec.tables[options.table_in(&spec)?];
     let (mut printer, mut index) = (Printer::new(table, options)?, 0);
@@ -97,14 +98,29 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
         }
         match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
             None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
-            None => return Err(Exit::Stopped.because(interrupt::KILLED)),
-            Some((Some(reason), _)) => return Err(Exit::Stopped.because(reason)),
+            None => return Err(stop(interrupt::KILLED, folder, &spec, table)?),
+            // It has been resumed meanwhile, and may have taken its tail away.
+            Some((Some(_), rows)) if rows > Some(printer.position) && folder.summary()?.is_none() => {}
+            Some((Some(reason), _)) => return Err(stop(&reason, folder, &spec, table)?),
             Some((None, rows)) if rows == Some(printer.position) => return printer.finish(),
+            Some((None, rows)) if rows < Some(printer.position) => {
+                return Err(Exit::Stopped
+                    .because(format!("the folder has rows of {} that are not the run's", table.name)));
+            }
             Some(_) => {
                 return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name)));
             }
         }
     }
+}
+
+/// A stop's reason alone would say that every saved row has been printed.
+fn stop(reason: &str, folder: &Folder, spec: &ModelSpec, table: &Table) -> anyhow::Result<anyhow::Error> {
+    let lacks = folder.lacks(spec, folder.summary()?.as_ref())?;
+    Ok(Exit::Stopped.because(match lacks.iter().find(|name| Path::new(name).starts_with(&table.name)) {
+        Some(name) => format!("{reason}; and {name} is missing, so not every saved row was printed"),
+        None => reason.into(),
+    }))
 }
 
 impl Options {

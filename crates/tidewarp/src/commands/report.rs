@@ -2,11 +2,12 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Instant;
 
-use tidewarp_results::{Folder, Summary};
+use tidewarp_results::{Folder, State, Summary};
 use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 
 use crate::exit::Exit;
-use crate::progress::note;
+use crate::progress::{note, say};
+use crate::request::open_folder;
 use crate::{Chain, Commands, Models};
 
 /// Planning a report takes memory in proportion to the model, so for one that the cluster may refuse it waits for the end.
@@ -25,17 +26,44 @@ pub struct Options {
 }
 
 pub fn report<C: Commands>(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let folder = Folder::at(&options.dir);
+    let folder = open_folder(&options.dir)?;
+    folder.check_free(Folder::REPORT).map_err(Exit::BadInput.mark())?;
     if options.against.is_none() && Chain::is_in(&folder) {
-        return Ok(writeln!(stdout(), "{}", C::report_chain(&folder, models)?.display())?);
+        if options.geometry {
+            return Err(Exit::BadInput.because("--geometry: name one of the results folders in this one"));
+        }
+        return say(C::report_chain(&folder, models)?.display());
     }
-    let run = models.open_run(&options.dir)?;
-    let baseline = options.against.as_deref().map(|dir| models.open_run(dir)).transpose()?;
-    let options = report::Options { baseline, geometry: options.geometry };
-    let written = plan(&run, &options, models)
-        .and_then(|own| report::write(&run, &options, own, &warnings(&run)))
-        .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
-    Ok(written.iter().try_for_each(|path| writeln!(stdout(), "{}", path.display()))?)
+    let open_run = |folder: &Folder| {
+        let run = models.open_run(folder)?;
+        folder.check_digest(&run.spec)?;
+        let missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
+        missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
+        anyhow::Ok(run)
+    };
+    loop {
+        let (summary, run) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(&folder)?);
+        let beside = models.hooks(&run.scenario).report_files();
+        beside.iter().try_for_each(|name| folder.check_free(name)).map_err(Exit::BadInput.mark())?;
+        let baseline = options.against.as_deref().map(|dir| open_run(&open_folder(dir)?)).transpose()?;
+        let options = report::Options { baseline, geometry: options.geometry || has_geometry(&run, models) };
+        let written = plan(&run, &options, models)
+            .and_then(|own| report::write(&run, &options, own, &warnings(&run, models)?))
+            .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
+        // If the run has ended meanwhile, these files would pass for those of all its rows.
+        if folder.summary()? == summary {
+            return written.iter().try_for_each(|path| say(path.display()));
+        }
+    }
+}
+
+/// If so it is made again with the page, so that the two agree.
+fn has_geometry(run: &Run, models: &Models) -> bool {
+    models.hooks(&run.scenario).report_files().iter().any(|name| run.folder.place(name).exists())
+}
+
+fn lacking(folder: &Folder, name: &str) -> String {
+    format!("{} lacks {name}, so the report leaves out rows that were saved.", folder.path().display())
 }
 
 fn plan(
@@ -49,8 +77,14 @@ fn plan(
     models.hooks(&run.scenario).report(run, options)
 }
 
-fn warnings(run: &Run) -> Vec<String> {
-    run.folder.summary().ok().flatten().map_or(Vec::new(), |summary| summary.warnings)
+fn warnings(run: &Run, models: &Models) -> anyhow::Result<Vec<String>> {
+    let summary = run.folder.summary()?.unwrap_or_default();
+    let mut warnings = match summary.state {
+        State::Finished => summary.warnings,
+        State::Stopped => models.hooks(&run.scenario).caveats(&run.scenario),
+    };
+    warnings.extend(summary.missing.first().map(|name| lacking(&run.folder, name)));
+    Ok(warnings)
 }
 
 /// The report and the warnings that follow `run` and `resume`.
@@ -77,7 +111,7 @@ impl AfterRun {
             Follower::start(move || hooks.report(&run, &report::Options::default()))
         });
         let outcome = simulate();
-        self.conclude(run, || follower.map_or(Ok(None), Follower::finish));
+        self.conclude(run, models, || follower.map_or(Ok(None), Follower::finish));
         outcome
     }
 
@@ -89,28 +123,35 @@ impl AfterRun {
         simulate: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let outcome = simulate();
-        self.conclude(run, || plan(run, &report::Options::default(), models));
+        let options = report::Options { baseline: None, geometry: has_geometry(run, models) };
+        self.conclude(run, models, || plan(run, &options, models));
         outcome
     }
 
     /// For a run within a chain, which has a report and warnings of its own.
     pub fn write_quietly(&self, run: &Run, models: &Models) {
         let options = report::Options::default();
-        let write = || report::write(run, &options, plan(run, &options, models)?, &warnings(run));
+        let write = || report::write(run, &options, plan(run, &options, models)?, &warnings(run, models)?);
         if let Some(Err(error)) = (!self.no_report).then(write) {
             note(format_args!("warning: {} has no report: {error:#}", run.folder.path().display()));
         }
     }
 
     /// The results are safe by now, so nothing here can fail the run.
-    fn conclude(&self, run: &Run, own: impl FnOnce() -> anyhow::Result<Option<Box<dyn ModelReport>>>) {
-        let Ok(Some(Summary { warnings, reason, events_committed, .. })) = run.folder.summary() else {
+    fn conclude(
+        &self,
+        run: &Run,
+        models: &Models,
+        own: impl FnOnce() -> anyhow::Result<Option<Box<dyn ModelReport>>>,
+    ) {
+        let Ok(Some(Summary { warnings: said, reason, events_committed, .. })) = run.folder.summary() else {
             return;
         };
         let never_began = reason.is_some() && events_committed == 0;
         let began = Instant::now();
         if !self.no_report && !never_began {
-            match own().and_then(|own| report::write(run, &report::Options::default(), own, &warnings)) {
+            let write = |own| report::write(run, &report::Options::default(), own, &warnings(run, models)?);
+            match own().and_then(write) {
                 Ok(written) => {
                     let (page, seconds) = (written[0].display(), began.elapsed().as_secs_f64());
                     writeln!(stdout(), "  report   {page}, {seconds:.2} s later").ok();
@@ -118,6 +159,6 @@ impl AfterRun {
                 Err(error) => note(format_args!("warning: there is no report: {error:#}")),
             }
         }
-        warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
+        said.iter().for_each(|warning| note(format_args!("warning: {warning}")));
     }
 }

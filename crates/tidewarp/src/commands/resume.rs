@@ -1,11 +1,12 @@
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use tidewarp_results::{Folder, State, Writer};
 use tidewarp_web::report::Run;
 
 use super::report::AfterRun;
 use crate::chain::Resumption;
-use crate::distributed::{self, Start};
+use crate::distributed::{self, Cluster, Start, local_files};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, finish};
 use crate::hooks::Reviewer;
@@ -32,42 +33,60 @@ pub struct Options {
 }
 
 pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
-    let folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
+    let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
-        let resumption = Resumption { recompute: options.recompute, dead: options.dead.clone() };
-        let (access, report) = (options.access.clone(), options.report.clone());
-        return C::resume_chain(Chain::reopen(
-            folder,
-            |engine| options.amend(engine),
-            resumption,
-            access,
-            report,
-            models,
-        )?);
+        let mut request = Request::load_from(&folder, Folder::CHAIN)?;
+        options.amend(&mut request.engine, &folder)?;
+        let (outputs, Options { recompute, dead, access, report, .. }) =
+            (C::chain_outputs(&folder)?, options);
+        let resumption = Resumption { recompute, dead };
+        return C::resume_chain(Chain::reopen(folder, outputs, request, resumption, access, report, models)?);
     }
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
-    let (spec, mut earlier) = (model.spec(), folder.summary()?);
-    if let Some(finished) = earlier.take_if(|earlier| earlier.state == State::Finished) {
-        if folder.append_finished_parts(&spec.tables, &finished)? {
-            return finish(&folder, &spec, finished);
-        }
-        earlier = Some(finished.stopped("the folder no longer holds the run's rows"));
-    }
-    if folder.version_of(Folder::REQUEST)? == Some(0) {
+    let (spec, earlier) = (model.spec(), folder.last_summary().map_err(Exit::BadInput.mark())?);
+    let whole = match earlier.clone().filter(|earlier| earlier.is_complete(&spec)) {
+        Some(earlier) if folder.append_finished_parts(&spec.tables, &earlier)? => Some(earlier.finished()),
+        _ => None,
+    };
+    if whole.is_none() && folder.version_of(Folder::REQUEST)? == Some(0) {
         return Err(Exit::BadInput.because(format!(
             "{} is format 0, which this build reads but cannot add to; resume it with the build that began it, \
              or `salvage` its data folders with a build of commit d2a2f1a",
             options.dir.display()
         )));
     }
-    options.amend(&mut request.engine)?;
-    request.save(&folder, models)?;
-    // It is about to become untrue.
-    folder.remove(Folder::SUMMARY)?;
-    let stopwatch = Stopwatch::after(earlier.as_ref());
+    let is_on_cluster = matches!(request.engine, Engine::Cluster { .. });
+    let has_errand = !options.dead.is_empty() || options.recompute && is_on_cluster;
+    // A folder that is whole needs no agents, and may be far from them by now.
+    if whole.is_none() || has_errand || !options.access.cluster.is_empty() {
+        options.amend(&mut request.engine, &folder)?;
+    }
+    let needs = request.needs(models, &options.report)?;
+    let needs = if whole.is_some() { needs } else { request.engine.add_needs(needs) };
+    folder.reserve(&spec.tables, &needs).map_err(Exit::BadInput.mark())?;
+    drop(needs);
+    let folder = Arc::new(folder);
     let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
     let reviewer = Reviewer { models, scenario: &run.scenario };
+    if let Some(summary) = whole {
+        if !options.access.cluster.is_empty() {
+            request.save(&folder)?;
+        }
+        options.report.wait_for(&run, models, || finish(&folder, &spec, reviewer.add_warnings(summary)))?;
+        if has_errand {
+            Cluster::reach(&request.engine, &folder, &options.access)?
+                .look_after(options.recompute, &options.dead)?;
+        }
+        return Ok(());
+    }
+    let earlier = earlier.map(|earlier| match earlier.state {
+        State::Finished => earlier.stopped("the folder no longer holds the run's rows"),
+        State::Stopped => earlier,
+    });
+    request.save(&folder)?;
+    folder.withdraw_summary()?;
+    let stopwatch = Stopwatch::after(earlier.as_ref());
     options.report.wait_for(&run, models, || {
         if matches!(request.engine, Engine::Sequential) {
             return sequential::run(&*model, reviewer, &folder, earlier.as_ref(), &stopwatch);
@@ -78,12 +97,12 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
             dead: options.dead,
             earlier: earlier.map(Box::new),
         };
-        distributed::run(&request, &spec, reviewer, folder, start, &options.access, &stopwatch)
+        distributed::run(&request, &spec, reviewer, &folder, start, &options.access, &stopwatch)
     })
 }
 
 impl Options {
-    fn amend(&self, engine: &mut Engine) -> anyhow::Result<()> {
+    fn amend(&self, engine: &mut Engine, folder: &Folder) -> anyhow::Result<()> {
         let access = &self.access;
         match engine {
             Engine::Salvaged => {
@@ -94,10 +113,14 @@ impl Options {
             Engine::Sequential | Engine::Local { .. } if !access.cluster.is_empty() => {
                 return Err(Exit::BadInput.because("--cluster: this run's checkpoints are not on a cluster"));
             }
+            Engine::Sequential | Engine::Local { .. } if !self.dead.is_empty() => {
+                return Err(Exit::BadInput.because("--dead: this run is not on a cluster"));
+            }
             Engine::Sequential => {}
             Engine::Local { machines, job } => {
                 job.settings = self.engine.settings(&job.settings)?;
-                *machines = self.engine.machines(&job.settings, *machines)?;
+                let with_data = local_files::agents_with_data(folder).map_err(Exit::BadInput.mark())?;
+                *machines = self.engine.machines_again(&mut job.settings, *machines, with_data)?;
             }
             Engine::Cluster { urls, credentials, job } => {
                 job.settings = self.engine.cluster_settings(&job.settings)?;

@@ -1,14 +1,15 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::Serialize;
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
-use tidewarp_results::{Folder, Writer};
+use tidewarp_results::{Folder, Needs, Writer};
 use tidewarp_web::report::Run;
 
 use super::report::AfterRun;
-use crate::distributed::{self, Start};
+use crate::distributed::{self, Start, local_files};
 use crate::exit::Exit;
 use crate::finish::Stopwatch;
 use crate::hooks::Reviewer;
@@ -71,23 +72,19 @@ impl Launcher {
         Self { report: AfterRun { no_report: true }, ..self.clone() }
     }
 
-    /// Starts a chain of runs in a new folder. `purpose` is whatever the command needs to carry it on after a stop.
+    /// Starts a chain of runs in a new folder. `purpose` is whatever the command needs to carry it on after a stop, and
+    /// `outputs` is what it will write there. The folder is refused if any of that is in use.
     pub fn start_chain<'a>(
         &self,
         scenario: Scenario,
         purpose: &impl Serialize,
         out: &Path,
+        outputs: Needs,
         models: &'a Models,
     ) -> anyhow::Result<Chain<'a>> {
         let request = Request { engine: self.engine(&*models.build(&scenario)?)?, scenario };
-        Chain::create(
-            out,
-            request,
-            serde_json::to_value(purpose)?,
-            self.access.clone(),
-            self.report.clone(),
-            models,
-        )
+        let (purpose, Self { access, report, .. }) = (serde_json::to_value(purpose)?, self.clone());
+        Chain::create(out, outputs, request, purpose, access, report, models)
     }
 
     fn run_timed(
@@ -100,18 +97,26 @@ impl Launcher {
         let model = models.build(&scenario)?;
         let spec = model.spec();
         let request = Request { engine: self.engine(&*model)?, scenario };
-        let folder = Writer::create(out, &spec.tables).map_err(Exit::BadInput.mark())?;
-        request.save(&folder, models)?;
+        let needs = request.engine.add_needs(request.needs(models, &self.report)?);
+        let folder = Arc::new(Writer::create_for(out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?);
+        drop(needs);
+        request.save(&folder)?;
         let run =
             Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
         let reviewer = Reviewer { models, scenario: &run.scenario };
-        self.report.follow(&run, models, || {
+        let outcome = self.report.follow(&run, models, || {
             if self.sequential {
                 return sequential::run(&*model, reviewer, &folder, None, stopwatch);
             }
             drop(model);
-            distributed::run(&request, &spec, reviewer, folder, Start::Submit, &self.access, stopwatch)
-        })
+            distributed::run(&request, &spec, reviewer, &folder, Start::Submit, &self.access, stopwatch)
+        });
+        // The cluster has refused it, so the folder is free for another try.
+        if outcome.as_ref().err().and_then(Exit::of) == Some(Exit::BadInput) {
+            local_files::remove(&folder)?;
+            folder.abandon()?;
+        }
+        outcome
     }
 
     fn engine(&self, model: &dyn AnyModel) -> anyhow::Result<Engine> {

@@ -4,6 +4,7 @@ use tidewarp_client::{RunList, RunStatus};
 use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::options::{AgentsOptions, why_incomplete};
+use crate::progress::say;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,13 +23,13 @@ pub fn runs(options: &Options) -> anyhow::Result<()> {
         options.agents.reach(options.target.as_deref())?.runs().await.map_err(from_client)
     })?;
     if options.json {
-        println!("{}", serde_json::to_string_pretty(&runs)?);
+        say(serde_json::to_string_pretty(&runs)?)?;
     } else if runs.is_empty() && unheard.is_none() {
-        println!("The cluster has no runs.");
+        say("The cluster has no runs.")?;
     } else {
         for RunStatus { run, state, reason, catching_up, .. } in runs {
             let note = reason.unwrap_or_else(|| if catching_up { "catching up" } else { "" }.into());
-            println!("{}", format!("{run}  {state:8}  {note}").trim_end());
+            say(format!("{run}  {state:8}  {note}").trim_end())?;
         }
     }
     unheard.map_or(Ok(()), |hosts| Err(anyhow!(why_incomplete(&hosts))))

@@ -13,6 +13,7 @@ use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
+use super::report::AfterRun;
 use crate::Models;
 use crate::distributed::summarise;
 use crate::exit::Exit;
@@ -43,9 +44,13 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let manifest = &manifests[0];
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario)?;
-    let folder = Writer::create(&options.out, &spec.tables).map_err(Exit::BadInput.mark())?;
-    match scenario.clone() {
-        Some(scenario) => Request { engine: Engine::Salvaged, scenario }.save(&folder, models)?,
+    let request = scenario.clone().map(|scenario| Request { engine: Engine::Salvaged, scenario });
+    let needs = request.as_ref().map(|request| request.needs(models, &AfterRun { no_report: true }));
+    let mut needs = needs.transpose()?.unwrap_or_default();
+    needs.names.extend([AFTER_GAPS, Folder::TIMELINE].map(String::from));
+    let folder = Writer::create_for(&options.out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?;
+    match request {
+        Some(request) => request.save(&folder)?,
         None => {
             note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
         }
@@ -72,6 +77,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     if summary.state == State::Finished {
         folder.finish_tables(&spec.tables, &summary.digest)?;
     }
+    folder.sync_tables(&spec.tables)?;
     folder.write_timeline(&[])?;
     folder.write_summary(&summary)?;
     println!("{}", closing_report(&folder, spec, &summary));

@@ -1,7 +1,7 @@
 use indicatif::HumanCount;
 use serde_json::json;
 use tidewarp_checkpoint::Outcome;
-use tidewarp_client::Run;
+use tidewarp_client::{Error, Run, RunStatus};
 use tidewarp_results::Folder;
 
 use crate::Models;
@@ -9,7 +9,7 @@ use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target};
-use crate::progress::{Sample, share_done};
+use crate::progress::{Sample, say, share_done};
 use crate::request::Request;
 
 #[derive(clap::Args)]
@@ -22,18 +22,18 @@ pub struct Options {
 }
 
 pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (text, json) = block_on(async {
-        match options.target.find(Doubt::Tell).await? {
-            Place::Agents(run) => of_run(&run).await,
-            Place::Folder(folder) => of_folder(&folder, models),
-        }
-    })?;
-    println!("{}", if options.json { format!("{json:#}") } else { text });
-    Ok(())
+    let (text, json) = block_on(options.target.ask(Doubt::Tell, async |place| match place {
+        Place::Agents(run) => of_run(&run).await,
+        Place::Folder(folder) => of_folder(&folder, models),
+    }))?;
+    say(if options.json { format!("{json:#}") } else { text })
 }
 
 async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
-    let manifest = run.manifest().await.map_err(from_client)?;
+    let manifest = match run.manifest().await {
+        Err(Error::Stopped(_)) => return without_manifest(run.status().await.map_err(from_client)?),
+        manifest => manifest.map_err(from_client)?,
+    };
     let (spec, gvt) = (&manifest.spec, manifest.published_gvt());
     let (state, reason) = manifest.outcome.state_and_reason();
     let is_queued =
@@ -67,6 +67,14 @@ async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
     let run = run.id.to_string();
     let json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "catching_up": gvt.is_none(), "rows": rows, "overview": overview});
     Ok((lines.join("\n  "), json))
+}
+
+/// All that is known of a run whose manifest is lost.
+fn without_manifest(status: RunStatus) -> anyhow::Result<(String, serde_json::Value)> {
+    let mut lines = vec![format!("Run {} is {}", status.run, status.state)];
+    lines.extend(status.published_gvt.map(|gvt| format!("saved    up to time {gvt}")));
+    lines.extend(status.reason.as_ref().map(|reason| format!("because  {reason}")));
+    Ok((lines.join("\n  "), serde_json::to_value(status)?))
 }
 
 fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {

@@ -1,12 +1,12 @@
 use std::path::PathBuf;
 
 use indicatif::HumanCount;
-use tidewarp_results::{Folder, Verifier};
+use tidewarp_results::Verifier;
 
 use crate::Models;
 use crate::exit::Exit;
-use crate::progress::{Progress, Sample};
-use crate::request::Request;
+use crate::progress::{Progress, Sample, say};
+use crate::request::{Request, open_folder};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -15,7 +15,7 @@ pub struct Options {
 }
 
 pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
-    let folder = Folder::at(options.dir);
+    let folder = open_folder(&options.dir)?;
     let model = models.build(&Request::load(&folder)?.scenario)?;
     let spec = model.spec();
     let mut verifier = Verifier::new(&folder, &spec)?;
@@ -27,10 +27,9 @@ pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     }
     drop(progress);
     let rows = HumanCount(verifier.rows());
-    if verifier.is_finished_run() {
-        println!("All {rows} rows, both digests and the model's totals equal those of a sequential run.");
+    say(if verifier.is_finished_run() {
+        format!("All {rows} rows, both digests and the model's totals equal those of a sequential run.")
     } else {
-        println!("The run is not finished. Its {rows} rows equal the first rows of a sequential run.");
-    }
-    Ok(())
+        format!("The run is not finished. Its {rows} rows equal the first rows of a sequential run.")
+    })
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tidewarp_checkpoint::RunId;
-use tidewarp_client::{Agents, Run, Watch, collect};
+use tidewarp_client::{Agents, Error, Run, Watch, collect};
 use tidewarp_credentials::TOKEN_FILE;
 use tidewarp_results::{Summary, Writer};
 
 use super::follower::{Order, RunFollower};
 use super::local::LocalCluster;
 use super::{ClusterFile, Runtime, live_page};
-use crate::exit::Exit;
+use crate::exit::{Exit, from_client};
 use crate::interrupt::{self, Interrupt};
 use crate::options::Access;
 use crate::request::{Engine, Job};
@@ -65,7 +65,8 @@ impl Cluster {
     /// Starts or resumes a run, and stays with it to its end.
     pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
-        let follower = RunFollower { run, settings: &self.job.settings, order, advice: &self.advice };
+        let (settings, is_on_cluster) = (&self.job.settings, self.local.is_none());
+        let follower = RunFollower { run, settings, order, advice: &self.advice, is_on_cluster };
         self.work_on(id, follower.attend())
     }
 
@@ -80,7 +81,22 @@ impl Cluster {
         })
     }
 
-    pub fn delete(&self, id: RunId) -> Result<(), tidewarp_client::Error> {
+    /// Carries out the options of `resume` for a run whose results are all in its folder.
+    pub fn look_after(&self, recompute: bool, dead: &[String]) -> anyhow::Result<()> {
+        let run = Run { agents: self.agents.clone(), id: self.job.run };
+        self.runtime
+            .block_on(async {
+                match run.resume(&self.job.settings, recompute, dead).await {
+                    // The hosts are declared dead before the run is looked for.
+                    Err(Error::NotFound(_)) if !recompute => Ok(()),
+                    Ok(()) if recompute => Watch::start(&run).await?.end().await,
+                    other => other,
+                }
+            })
+            .map_err(from_client)
+    }
+
+    pub fn delete(&self, id: RunId) -> Result<(), Error> {
         self.runtime.block_on(Run { agents: self.agents.clone(), id }.delete())
     }
 

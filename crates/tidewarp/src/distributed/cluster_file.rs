@@ -1,7 +1,11 @@
 //! `cluster.json`: the processes of a local run, and how to reach them.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 use tidewarp_results::Folder;
+
+use crate::exit::Exit;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ClusterFile {
@@ -25,7 +29,17 @@ impl ClusterFile {
     pub const NAME: &str = "cluster.json";
 
     pub fn read(folder: &Folder) -> anyhow::Result<Option<Self>> {
-        Ok(folder.read_json(Self::NAME)?)
+        let file = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
+        let is_local = |url: &String| {
+            let address = url.strip_prefix("http://").and_then(|rest| rest.split('/').next()?.parse().ok());
+            address.is_some_and(|address: SocketAddr| address.ip().is_loopback())
+        };
+        match file.iter().flat_map(Self::run_urls).find(|url| !is_local(url)) {
+            Some(url) => {
+                Err(Exit::BadInput.because(format!("{}: {url:?} is not on this machine", Self::NAME)))
+            }
+            None => Ok(file),
+        }
     }
 
     pub fn run_urls(&self) -> Vec<String> {

@@ -1,24 +1,31 @@
 //! One command's part in a run: it gets the run going, shows it, and copies its results.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::Settings;
+use tidewarp_checkpoint::{Outcome, Settings};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
-use tidewarp_results::{Folder, Summary, Writer};
-use tokio::time::{sleep, timeout};
+use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
+use tokio::time::timeout;
 
 use super::monitor::Monitor;
 use super::summarise;
 use crate::exit::from_client;
-use crate::finish::{Stopwatch, own_cpu_s};
+use crate::finish::{Stopwatch, complete, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
 use crate::progress::note;
 
-/// How long Ctrl-C waits for the cluster to stop the run, and then again for each last question.
-const STOPPING_LIMIT: Duration = Duration::from_secs(5);
+/// How long after Ctrl-C a submission that is on its way is waited for, since a cancel could overtake it.
+const BEGINNING_LIMIT: Duration = Duration::from_secs(5);
+/// How long after Ctrl-C the cluster has to stop the run and hand over what is saved.
+const STOPPING_LIMIT: Duration = Duration::from_millis(8500);
+/// For each last question.
+const QUESTION_LIMIT: Duration = Duration::from_secs(5);
+const UNCONFIRMED: &str = "interrupted, but the cluster could not be told, so the run may still be going on; \
+                           `tidewarp cancel` stops it, and `tidewarp resume` attends to it again";
 /// How long the end of a run waits for the timeline's last rows, which are not worth more.
 const TIMELINE_LIMIT: Duration = Duration::from_millis(500);
 
@@ -51,33 +58,47 @@ pub struct RunFollower<'a> {
     pub order: Order<'a>,
     /// What to tell a user whose command has lost touch with the run.
     pub advice: &'a str,
+    /// Whether the run would go on without this command.
+    pub is_on_cluster: bool,
 }
 
 impl RunFollower<'_> {
     pub async fn attend(self) -> anyhow::Result<Summary> {
-        let begun = tokio::select! {
-            begun = self.begin() => begun,
-            interruption = self.cancel_when_interrupted() => Err(interruption),
+        let has_asked = Cell::new(false);
+        let give_up = async {
+            self.order.interrupt.raised().await;
+            if has_asked.get() && self.is_on_cluster {
+                self.order.interrupt.raised_for(BEGINNING_LIMIT).await;
+            }
         };
-        match begun {
-            Ok(watch) => self.follow_to_end(&watch, None).await,
-            Err(refusal @ Error::Refused(_)) => self.restore_folder().and(Err(from_client(refusal))),
-            Err(failure) => match timeout(STOPPING_LIMIT, Watch::start(&self.run)).await {
-                // It cannot go on, but what it had saved may still be there to copy.
-                Ok(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await,
-                watch => {
-                    let summary = self.earlier().cloned().unwrap_or_default().stopped(self.explain(failure));
-                    let is_manifest_lost = matches!(watch, Ok(Err(Error::Stopped(_))));
-                    Ok(if is_manifest_lost { self.with_recorded_gvt(summary).await } else { summary })
-                }
-            },
-        }
+        let begun = tokio::select! {
+            begun = self.begin(&has_asked) => begun,
+            () = give_up => Err(Error::Stopped(interrupt::REASON.into())),
+        };
+        let failure = match begun {
+            Ok(watch) => return self.follow_to_end(&watch, None).await,
+            Err(refusal @ Error::Refused(_)) => return self.restore_summary().and(Err(from_client(refusal))),
+            Err(failure) => failure,
+        };
+        let stopped = |failure| self.earlier().cloned().unwrap_or_default().stopped(self.explain(failure));
+        let failure = match &self.order.start {
+            _ if !self.order.interrupt.is_raised() => failure,
+            Start::Submit if !has_asked.get() => return Ok(stopped(failure)),
+            _ => self.cancel(has_asked.get()).await,
+        };
+        Ok(match self.last_question(Watch::start(&self.run)).await {
+            // It cannot go on, but what it had saved may still be there to copy.
+            Some(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await?,
+            Some(Err(Error::Stopped(_))) => self.with_recorded_gvt(stopped(failure)).await,
+            _ => stopped(failure),
+        })
     }
 
-    async fn begin(&self) -> Result<Watch, Error> {
+    async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
         let Self { run, settings, order: Order { scenario, .. }, .. } = self;
         // Learns of the other agents first, in case the one that was named is lost.
         run.agents.agent().await?;
+        has_asked.set(true);
         match &self.order.start {
             Start::Submit => run.submit(scenario, settings).await?,
             Start::Resume { recompute, dead, .. } => match run.resume(settings, *recompute, dead).await {
@@ -94,7 +115,7 @@ impl RunFollower<'_> {
 
     /// `cause` replaces the cluster's reason for a stop, which may be an older one.
     async fn follow_to_end(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
-        let mut monitor = Monitor::new(&self.run, watch, self.order.folder.timeline().unwrap_or_default());
+        let mut monitor = Monitor::new(&self.run, watch, self.earlier_timeline()?);
         let (mut saved_s, mut overview) = (None, None);
         let failure = {
             let mut show = pin!(async {
@@ -118,8 +139,7 @@ impl RunFollower<'_> {
             note(format_args!("The timeline is lost: {error}"));
         }
         if self.settings.trace
-            && let Err(error) =
-                async { anyhow::Ok(self.order.folder.write_trace(&self.run.trace().await?)?) }.await
+            && let Err(error) = self.copy_trace().await
         {
             note(format_args!("The trace is lost: {error}"));
         }
@@ -139,20 +159,25 @@ impl RunFollower<'_> {
 
     /// A manifest may be lost before this command has seen it, but after others have been told its GVT.
     async fn with_recorded_gvt(&self, mut summary: Summary) -> Summary {
-        if let Ok(Ok(status)) = timeout(STOPPING_LIMIT, self.run.status()).await
+        if let Some(Ok(status)) = self.last_question(self.run.status()).await
             && status.published_gvt > summary.published_gvt
         {
             summary.published_gvt = status.published_gvt;
-            summary.missing.push("the last manifest".into());
+            summary.missing.push(Summary::LAST_MANIFEST.into());
         }
         summary
     }
 
     async fn copy_results(&self, watch: &Watch) -> Result<(), Error> {
         let give_up = async {
-            let interruption = self.cancel_when_interrupted().await;
-            sleep(STOPPING_LIMIT).await;
-            interruption
+            self.order.interrupt.raised().await;
+            let interruption = self.cancel(true).await;
+            self.order.interrupt.raised_for(STOPPING_LIMIT).await;
+            if watch.manifest().outcome == Outcome::Running {
+                interruption
+            } else {
+                Error::Stopped(interrupt::REASON.into())
+            }
         };
         let copy = async {
             match self.order.tables {
@@ -166,10 +191,38 @@ impl RunFollower<'_> {
         }
     }
 
-    async fn cancel_when_interrupted(&self) -> Error {
-        self.order.interrupt.raised().await;
-        timeout(STOPPING_LIMIT, self.run.cancel(interrupt::REASON)).await.ok();
-        Error::Stopped(interrupt::REASON.into())
+    /// Returns why the command stops. While a request is on its way, a run that is unknown may yet begin.
+    async fn cancel(&self, has_asked: bool) -> Error {
+        let has_stopped = tokio::select! {
+            cancelled = self.run.cancel(interrupt::REASON) => match cancelled {
+                Err(Error::NotFound(_)) => !has_asked,
+                cancelled => cancelled.is_ok(),
+            },
+            () = self.order.interrupt.raised_for(STOPPING_LIMIT) => false,
+        };
+        Error::Stopped(
+            if has_stopped || !self.is_on_cluster { interrupt::REASON } else { UNCONFIRMED }.into(),
+        )
+    }
+
+    async fn last_question<T>(&self, question: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            answer = timeout(QUESTION_LIMIT, question) => answer.ok(),
+            () = self.order.interrupt.raised_for(STOPPING_LIMIT) => None,
+        }
+    }
+
+    async fn copy_trace(&self) -> anyhow::Result<()> {
+        tokio::select! {
+            trace = self.run.trace() => Ok(self.order.folder.write_trace(&trace?)?),
+            () = self.order.interrupt.raised_for(STOPPING_LIMIT) => anyhow::bail!("the cluster did not answer"),
+        }
+    }
+
+    /// One that cannot be read is kept, though not in its place.
+    fn earlier_timeline(&self) -> Result<Vec<TimelineRow>, tidewarp_results::Error> {
+        let folder = self.order.folder;
+        folder.timeline().or_else(|_| folder.set_aside(Folder::TIMELINE.as_ref()).map(|()| Vec::new()))
     }
 
     fn earlier(&self) -> Option<&Summary> {
@@ -181,17 +234,15 @@ impl RunFollower<'_> {
 
     fn had_saved_anything(&self) -> bool {
         let has_parts =
-            |table: &Table| self.order.folder.files(&table.name).is_ok_and(|files| !files.is_empty());
+            |table: &Table| self.order.folder.files(&table.name).map_or(true, |files| !files.is_empty());
         self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.order.spec.start))
             || self.order.spec.tables.iter().any(has_parts)
     }
 
-    /// After a refusal, the folder is free for another try, or else is the stopped run that it was.
-    fn restore_folder(&self) -> anyhow::Result<()> {
-        if matches!(self.order.start, Start::Submit) {
-            self.order.folder.remove(Folder::REQUEST)?;
-        }
-        Ok(self.earlier().map_or(Ok(()), |earlier| self.order.folder.write_summary(earlier))?)
+    /// After a refusal, the folder is the stopped run that it was.
+    fn restore_summary(&self) -> anyhow::Result<()> {
+        let Order { folder, spec, .. } = self.order;
+        self.earlier().map_or(Ok(()), |earlier| complete(folder, spec, earlier.clone()).map(drop))
     }
 
     fn explain(&self, failure: Error) -> String {

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use cluster::Cluster;
-use cluster_file::ClusterFile;
+pub use cluster_file::ClusterFile;
 pub use follower::{Order, Start, Tables};
 pub use local::LocalCluster;
+pub use local::files as local_files;
 pub use summary::summarise;
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{Summary, Writer};
@@ -30,12 +31,12 @@ pub fn run(
     request: &Request,
     spec: &ModelSpec,
     reviewer: Reviewer,
-    folder: Writer,
+    folder: &Arc<Writer>,
     start: Start,
     access: &Access,
     stopwatch: &Stopwatch,
 ) -> anyhow::Result<()> {
-    let (folder, interrupt) = (&Arc::new(folder), &Interrupt::watch()?);
+    let interrupt = &Interrupt::watch()?;
     let cluster = Cluster::reach(&request.engine, folder, access)?;
     let order = Order {
         scenario: &request.scenario,

@@ -11,7 +11,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
     let mut missing = Vec::new();
     for ((table, parts), tail) in tables.iter().zip(&manifest.parts).zip(&manifest.tails) {
         let names = (0..parts.len()).map(|index| format!("{}/{}", table.name, part_name(index)));
-        missing.extend(names.filter(|name| !folder.path().join(name).exists()));
+        missing.extend(names.filter(|name| !folder.place(name).exists()));
         if tail
             .as_ref()
             .is_some_and(|tail| !folder.has_rows_after(&table.name, parts.len(), tail.digest.rows))

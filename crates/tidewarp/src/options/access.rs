@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tidewarp_client::{Agents, Trust};
-use tidewarp_credentials::{ClientCredentials, Token};
+use tidewarp_credentials::{AUTHORITY_FILE, ClientCredentials, TOKEN_FILE, Token};
 
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
@@ -26,6 +26,9 @@ pub struct Access {
 impl Access {
     /// The credentials named now, or else those that the run was started with.
     pub fn credentials(&self, recorded: Option<&Path>) -> anyhow::Result<PathBuf> {
+        if let (None, Some(recorded)) = (&self.credentials, recorded) {
+            check_recorded(recorded)?;
+        }
         let folder = self.credentials.as_deref().or(recorded).ok_or_else(|| {
             Exit::BadInput.because(
                 "a cluster needs its credentials: give --credentials DIR, or set TIDEWARP_CREDENTIALS",
@@ -43,6 +46,23 @@ impl Access {
         let token = Token::parse(token).map_err(Exit::BadInput.mark())?;
         Agents::new(urls, Trust::Loopback(token), self.wait, tell_of_delay).map_err(from_client)
     }
+}
+
+/// A results folder may come from anyone. If it could pair its own authority with a link to the user's token, the token
+/// would go to whatever server that authority vouches for.
+fn check_recorded(folder: &Path) -> anyhow::Result<()> {
+    let real = |name| {
+        let path = folder.join(name);
+        path.canonicalize().map_err(|cause| Exit::BadInput.because(format!("{}: {cause}", path.display())))
+    };
+    if folder.is_absolute() && real(AUTHORITY_FILE)?.with_file_name(TOKEN_FILE) == real(TOKEN_FILE)? {
+        return Ok(());
+    }
+    Err(Exit::BadInput.because(format!(
+        "the folder names {} for its credentials, which is a relative path or has links to different places; if you \
+         trust them, name them with --credentials",
+        folder.display()
+    )))
 }
 
 fn tell_of_delay(failures: &str) {

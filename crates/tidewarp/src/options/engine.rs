@@ -9,6 +9,7 @@ use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_settings::{Metric, Placement};
 
 use super::duration;
+use crate::distributed::local_files::MOST_AGENTS;
 use crate::exit::Exit;
 use crate::models::AnyModel;
 
@@ -27,7 +28,7 @@ pub struct EngineOptions {
     workers: Option<u32>,
     /// Agents to start on this machine, each with a data folder of its own [default: as many as --copies]. On a cluster,
     /// how many of its machines run the workers [default: all, or an allotment if runs are waiting]
-    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=i64::from(MOST_AGENTS)))]
     machines: Option<u32>,
     /// On a cluster, the most runs of about its size that go on at once while it does, itself among them [default: the
     /// queue shares out the machines; 2 with --workers or --machines]
@@ -119,6 +120,21 @@ impl EngineOptions {
     /// On a cluster, `--machines` is a setting too.
     pub fn cluster_settings(&self, base: &Settings) -> anyhow::Result<Settings> {
         self.settings(&Settings { machines: self.machines.or(base.machines), ..base.clone() })
+    }
+
+    /// How many agents a local run is resumed with. Any data folder may have a piece's last copies, so each gets its agent,
+    /// and a smaller `--machines` limits only those that run the workers.
+    pub fn machines_again(
+        &self,
+        settings: &mut Settings,
+        before: u32,
+        with_data: u32,
+    ) -> anyhow::Result<u32> {
+        let wanted = self.machines(settings, before)?;
+        if self.machines.is_some() {
+            settings.machines = (wanted < with_data).then_some(wanted);
+        }
+        Ok(wanted.max(with_data))
     }
 
     /// How many agents a local run has.

@@ -6,7 +6,7 @@ mod target;
 
 pub use access::Access;
 pub use engine::EngineOptions;
-pub use target::{AgentsOptions, Doubt, Place, Target, run_in_url, why_incomplete};
+pub use target::{AgentsOptions, Doubt, FOLDER_INTERVAL, Place, Target, run_in_url, why_incomplete};
 
 use std::time::Duration;
 

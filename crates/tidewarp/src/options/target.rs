@@ -1,14 +1,19 @@
 //! Which agents a command is to ask, and which run `status`, `follow` and `cancel` mean.
 
+use std::time::Duration;
+
 use tidewarp_checkpoint::RunId;
 use tidewarp_client::{Agents, Run, RunList};
 use tidewarp_results::Folder;
+use tokio::time::sleep;
 
 use super::Access;
-use crate::distributed::LocalCluster;
+use crate::distributed::{ClusterFile, LocalCluster};
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
 use crate::request::{Engine, Request};
+
+pub const FOLDER_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -84,6 +89,41 @@ pub enum Doubt {
 }
 
 impl Target {
+    /// Does something with the run. A local run's agents end with it, and then it is done again with the folder.
+    pub async fn ask<T>(
+        &self,
+        doubt: Doubt,
+        work: impl AsyncFn(Place) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        loop {
+            let agents = self.local_agents();
+            let have_gone = async {
+                while self.local_agents() == agents {
+                    sleep(FOLDER_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                done = async { work(self.find(doubt).await?).await } => {
+                    if done.is_ok() || self.local_agents() == agents {
+                        return done;
+                    }
+                }
+                () = have_gone => {}
+            }
+        }
+    }
+
+    /// The token of the agents that the folder has now. Each command draws another.
+    fn local_agents(&self) -> Option<String> {
+        let folder = self.folder().filter(|folder| folder.is_in_use().unwrap_or(false))?;
+        Some(ClusterFile::read(&folder).ok()??.token)
+    }
+
+    /// Whether `--run` names another run than the folder's own.
+    pub fn names_another_run(&self, engine: &Engine) -> bool {
+        self.run.is_some_and(|run| engine.job().is_none_or(|job| job.run != run))
+    }
+
     pub async fn find(&self, doubt: Doubt) -> anyhow::Result<Place> {
         match self.folder() {
             Some(folder) => self.find_through(folder),
@@ -97,6 +137,9 @@ impl Target {
 
     fn find_through(&self, folder: Folder) -> anyhow::Result<Place> {
         let engine = Request::load(&folder)?.engine;
+        if let Some(id) = self.run.filter(|_| self.names_another_run(&engine)) {
+            return Ok(Place::Agents(Run { agents: self.agents.reach(self.target.as_deref())?, id }));
+        }
         if matches!(engine, Engine::Cluster { .. }) && is_finished(&folder)? {
             return Ok(Place::Folder(folder));
         }

@@ -4,9 +4,7 @@ mod engine;
 mod follower;
 mod page;
 
-use std::fs::Permissions;
-use std::io::{BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io::Write;
 use std::path::PathBuf;
 use std::thread::{self, ScopedJoinHandle};
 
@@ -76,7 +74,7 @@ pub fn write(
         // This thread also frees the model's sums, which takes longer than writing the page.
         let others = scope.spawn(|| own.map_or(Ok(Vec::new()), |own| own.write_files(&run.folder)));
         let html = page::html(run, options.baseline.as_ref(), section, warnings)?;
-        let page = replace(&run.folder, "report.html", |out| Ok(out.write_all(html.as_bytes())?))?;
+        let page = replace(&run.folder, Folder::REPORT, |out| Ok(out.write_all(html.as_bytes())?))?;
         Ok(std::iter::once(page).chain(join(others)?).collect())
     })
 }
@@ -86,21 +84,13 @@ pub fn join<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
     thread.join().map_err(|_| anyhow::anyhow!("a file is damaged"))?
 }
 
-/// Writes a file of the report, which appears all at once. It is not synced, since it can be made again, and the
-/// folder is not locked, since a run may still be writing to it.
+/// Writes a file of the report, which appears all at once. Its name should be among the model's `report_files`.
 pub fn replace(
     folder: &Folder,
     name: &str,
     fill: impl FnOnce(&mut dyn Write) -> Result<()>,
 ) -> Result<PathBuf> {
     let path = folder.path().join(name);
-    let write = || {
-        let mut draft = tempfile::Builder::new();
-        let draft = draft.prefix(Folder::DRAFT_PREFIX).permissions(Permissions::from_mode(0o666));
-        let mut out = BufWriter::new(draft.tempfile_in(folder.path())?);
-        fill(&mut out)?;
-        anyhow::Ok(out.into_inner()?.persist(&path)?)
-    };
-    write().with_context(|| path.display().to_string())?;
+    folder.replace(name, |out| fill(out).with_context(|| path.display().to_string()))?;
     Ok(path)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{CheckpointId, HistoryId, Manifest, Outcome, Part, PieceId, PieceKind, RunId};
-use tidewarp_client::{Agents, Run, Trust, Watch};
+use tidewarp_client::{Agents, Error, Run, Trust, Watch};
 use tidewarp_credentials::Token;
 use tidewarp_model::{ModelSpec, Table, Time};
 use tidewarp_rows::RowDigest;
@@ -45,6 +45,12 @@ pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
 
 /// Watches an agent that answers a request's first line so, or hangs up.
 pub async fn watch(answer: impl Fn(&str) -> Option<Vec<u8>> + Send + Sync + 'static) -> Watch {
+    try_to_watch(answer).await.unwrap()
+}
+
+pub async fn try_to_watch(
+    answer: impl Fn(&str) -> Option<Vec<u8>> + Send + Sync + 'static,
+) -> Result<Watch, Error> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = [listener.local_addr().unwrap().to_string()];
     tokio::spawn(async move {
@@ -61,5 +67,5 @@ pub async fn watch(answer: impl Fn(&str) -> Option<Vec<u8>> + Send + Sync + 'sta
     });
     let agents =
         Agents::new(&address, Trust::Loopback(Token::random()), Duration::from_secs(3), |_| {}).unwrap();
-    Watch::start(&Run { agents, id: HISTORY.run }).await.unwrap()
+    Watch::start(&Run { agents, id: HISTORY.run }).await
 }

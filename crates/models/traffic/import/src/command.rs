@@ -49,7 +49,9 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
     // The user's own tables may well have these names, and a scenario may have been edited by hand.
     let outputs = [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE].into_iter().chain(Labels::TABLES);
-    if let Some(taken) = outputs.map(|name| options.out.join(name)).find(|path| path.exists()) {
+    if let Some(taken) =
+        outputs.map(|name| options.out.join(name)).find(|path| path.symlink_metadata().is_ok())
+    {
         return Err(
             Place::whole(&taken).error("this file exists already", "remove it, or give another --out")
         );
@@ -93,15 +95,21 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
 
 fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str) -> io::Result<()> {
     fs::create_dir_all(folder)?;
-    fs::write(folder.join(COMPILED_FILE), &compiled)?;
+    // A name may have been taken while the import was at work.
+    let write = |name, bytes: &[u8]| {
+        let mut file = fs::File::create_new(folder.join(name))?;
+        io::Write::write_all(&mut file, bytes)?;
+        file.sync_all().and_then(|()| fs::File::open(folder)?.sync_all())
+    };
+    write(COMPILED_FILE, &compiled)?;
     let file = Compiled::open(compiled).map_err(io::Error::other)?;
     let labels = Labels::read(file).map_err(io::Error::other)?;
     let skipped = csv_table("reason,origin,destination,trips,person_id,leg", demand.skipped.iter());
     for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]) {
-        fs::write(folder.join(name), table)?;
+        write(name, &table)?;
     }
     // Last, so that a scenario never stands without its data.
-    fs::write(folder.join(SCENARIO_FILE), scenario)
+    write(SCENARIO_FILE, scenario.as_bytes())
 }
 
 fn scenario_settings(

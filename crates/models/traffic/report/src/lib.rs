@@ -23,6 +23,7 @@ use tidewarp_results::Folder;
 use tidewarp_traffic::Link;
 use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 
+pub const LAYER: &str = "links.fgb";
 const SCRIPTS: [&str; 3] = [
     include_str!("../assets/marks.js"),
     include_str!("../assets/map.js"),
@@ -97,7 +98,7 @@ impl ModelReport for TrafficReport {
     }
 
     fn write_files(self: Box<Self>, folder: &Folder) -> Result<Vec<PathBuf>> {
-        let write = || replace(folder, "links.fgb", |out| geometry::write(&self.tallies.subject, out));
+        let write = || replace(folder, LAYER, |out| geometry::write(&self.tallies.subject, out));
         self.writes_geometry.then(write).into_iter().collect()
     }
 }

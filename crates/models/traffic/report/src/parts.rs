@@ -15,7 +15,7 @@ use tidewarp_results::{Folder, part_name};
 const ROWS_IN_A_BATCH: usize = 16_384;
 
 pub struct Parts {
-    folder: PathBuf,
+    folder: Folder,
     columns: &'static [&'static str],
     /// How many parts, or `None` once the tail has been taken.
     taken: Mutex<Option<usize>>,
@@ -23,7 +23,7 @@ pub struct Parts {
 
 impl Parts {
     pub fn new(folder: &Folder, table: &str, columns: &'static [&'static str]) -> Self {
-        Self { folder: folder.path().join(table), columns, taken: Mutex::new(Some(0)) }
+        Self { folder: folder.within(table), columns, taken: Mutex::new(Some(0)) }
     }
 
     pub fn has_next(&self) -> bool {
@@ -33,7 +33,7 @@ impl Parts {
     /// Passes the next part's rows to `add`. Returns whether there was a next part.
     pub fn read_next(&self, add: impl FnMut(&RecordBatch) -> Result<()>) -> Result<bool> {
         let Some(path) = self.take() else { return Ok(false) };
-        self.read(&path, add).with_context(|| path.display().to_string())?;
+        self.read(&path, add).with_context(|| self.folder.path().join(&path).display().to_string())?;
         Ok(true)
     }
 
@@ -45,14 +45,18 @@ impl Parts {
     }
 
     fn next(&self, taken: Option<usize>) -> Option<PathBuf> {
-        let (part, tail) = (self.folder.join(part_name(taken?)), self.folder.join(Folder::TAIL));
+        let (part, tail) = (PathBuf::from(part_name(taken?)), PathBuf::from(Folder::TAIL));
+        // If that cannot be told, reading it says why.
+        let exists = |name: &PathBuf| self.folder.has(name).unwrap_or(true);
         // A tail is written after the parts before it, so it is looked for first.
-        let tail = Some(tail).filter(|tail| tail.exists());
-        Some(part).filter(|part| part.exists()).or(tail)
+        let tail = Some(tail).filter(exists);
+        Some(part).filter(exists).or(tail)
     }
 
     fn read(&self, path: &Path, mut add: impl FnMut(&RecordBatch) -> Result<()>) -> Result<()> {
-        let builder = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(std::fs::read(path)?))?;
+        let builder = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(
+            self.folder.read(path)?.context("it is gone")?,
+        ))?;
         let wanted = ProjectionMask::columns(builder.parquet_schema(), self.columns.iter().copied());
         builder
             .with_projection(wanted)

@@ -94,8 +94,10 @@ impl Counts {
         let links = self.counts.iter().flat_map(|count| &count.links);
         let mut bins: HashMap<u32, Vec<(Time, u64)>> = links.map(|&link| (link, Vec::new())).collect();
         let table = link_stats_table();
-        for part in loading.files(&table.name)? {
-            for row in tidewarp_rows::read_words(&table, std::fs::read(part)?.into())?.chunks(table.width()) {
+        for part in loading.file_names(&table.name)? {
+            for row in tidewarp_rows::read_words(&table, std::fs::read(loading.place(part))?.into())?
+                .chunks(table.width())
+            {
                 let &[end, _, link, volume, ..] = row else { unreachable!() };
                 bins.entry(link as u32).and_modify(|bins| bins.push((end, volume)));
             }

@@ -19,6 +19,7 @@ mod study;
 
 use anyhow::Result;
 pub use comparison::Comparison;
+use comparison::{BASE, ComparisonRecord, PROJECT};
 pub use counts::Counts;
 pub use names::roads_of;
 pub use project::Project;
@@ -35,6 +36,20 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// Every file and folder that it writes at the top of its own, so that none of the user's is in the way.
+    pub fn outputs(&self) -> Vec<String> {
+        let names = match self {
+            Self::Study(study) => {
+                let skims = if study.skim_period_ms.is_some() { &outputs::OF_SKIMS[..] } else { &[] };
+                [&[StudyRecord::NAME, study::FINAL], &outputs::OF_A_STUDY[..], skims].concat()
+            }
+            Self::Comparison(_) => {
+                [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..]].concat()
+            }
+        };
+        names.into_iter().map(String::from).collect()
+    }
+
     /// Starts the chain, or carries it on.
     pub fn carry_out(&self, chain: Chain) -> Result<()> {
         match self {

@@ -23,7 +23,7 @@ const GAP_PERIOD_MS: i64 = 900_000;
 
 pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
     let record = StudyRecord::of_finished(folder)?;
-    let last = models.open_run(&folder.path().join(FINAL))?;
+    let last = models.open_run(&folder.within(FINAL))?;
     let name = folder.path().join(Counts::NAME).display().to_string();
     let counts = folder.read(Counts::NAME)?.map(|text| Counts::read(&name, &text, &last.scenario));
     let counts = counts
@@ -41,7 +41,7 @@ pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
     let record = record.ok_or_else(|| {
         Exit::BadInput.because("the comparison has not finished; `tidewarp resume` carries it on")
     })?;
-    let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.path().join(case)));
+    let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.within(case)));
     let (project, base) = (project?, base?);
     let traffic = Summed::read(&project, Some(&base))?;
     let (effects, changed) =
@@ -55,13 +55,13 @@ fn write(folder: &Folder, traffic: &Summed, runs: &[&Run], mut data: Value) -> R
     let summaries = runs.iter().map(|run| Ok(json!({ "summary": run.folder.summary()? })));
     data["runs"] = summaries.collect::<Result<_>>()?;
     data["traffic"] = section.data;
-    data["name"] = folder.path().canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into();
+    data["name"] = folder.place("").canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into();
     let body = [include_str!("../assets/study.html"), section.html].concat();
     let scripts =
         [section.scripts, &[include_str!("../assets/counts.js"), include_str!("../assets/study.js")]]
             .concat();
     let html = tidewarp_web::page(&body, &data.to_string(), &scripts);
-    replace(folder, "report.html", |out| Ok(out.write_all(html.as_bytes())?))
+    replace(folder, Folder::REPORT, |out| Ok(out.write_all(html.as_bytes())?))
 }
 
 /// The middle of each period, and the gap of the sampled trips that left in it.

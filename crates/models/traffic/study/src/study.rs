@@ -123,6 +123,10 @@ impl Study {
     ) -> Result<StudyRecord> {
         let (last, provenance) = (history.last(), Provenance::of(runner.chain.scenario())?);
         let expansion = provenance.expansion();
+        let last_of_all = last.filter(|_| state == State::Finished);
+        let of_end = last_of_all.map(|last| {
+            [left_out(runner.chain.scenario()), self.warnings(last, history, expansion)].concat()
+        });
         let record = StudyRecord {
             state,
             reason,
@@ -137,14 +141,7 @@ impl Study {
             trips: last.map_or(0, |last| expanded(last.trips, expansion)),
             unfinished: last.map_or(0, |last| expanded(last.unfinished, expansion)),
             vehicle_hours: expansion * last.map_or(0.0, Iteration::vehicle_hours),
-            warnings: last.filter(|_| state == State::Finished).map_or(Vec::new(), |last| {
-                [
-                    provenance.warnings(),
-                    left_out(runner.chain.scenario()),
-                    self.warnings(last, history, expansion),
-                ]
-                .concat()
-            }),
+            warnings: [provenance.warnings(), of_end.unwrap_or_default()].concat(),
             wall_s: runner.chain.seconds(),
             history: history.into(),
         };

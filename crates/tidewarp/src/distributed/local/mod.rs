@@ -1,12 +1,13 @@
 //! A cluster within this machine: agents as child processes on loopback, each with a data folder.
 
 mod agent_process;
+pub mod files;
 
 use std::convert::Infallible;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File, Permissions};
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use crate::progress::note;
 use crate::request::Job;
 
 const CREDENTIALS: &str = "local/credentials";
+const LOGS: &str = "local/logs";
 const FILE_INTERVAL: Duration = Duration::from_millis(50);
 const AGENT_LIMIT: Duration = Duration::from_millis(500);
 /// How long agents get, at the end, to finish the streams that other clients are reading.
@@ -59,39 +61,40 @@ impl LocalCluster {
             .collect::<anyhow::Result<Vec<_>>>()?;
 
         // Each command has new credentials, so a token that got out is soon worth nothing.
-        let (credentials_folder, register) = (root.join(CREDENTIALS), root.join("local/register"));
         folder.remove(ClusterFile::NAME).ok();
-        fs::remove_dir_all(&credentials_folder).ok();
-        DirBuilder::new().recursive(true).mode(0o700).create(root.join("local"))?;
-        fs::create_dir_all(Self::logs(folder))?;
-        let token = Credentials::create(&credentials_folder, &[Ipv4Addr::LOCALHOST.to_string()])?
+        [files::MACHINES, LOGS].iter().try_for_each(|name| folder.make_folder(name))?;
+        fs::set_permissions(folder.place(files::SHARED), Permissions::from_mode(0o700))?;
+        folder.remove_all(CREDENTIALS)?;
+        let token = Credentials::create(&folder.place(CREDENTIALS), &[Ipv4Addr::LOCALHOST.to_string()])?
             .token()
             .reveal()
             .into();
 
         let _launch_lock =
-            File::options().read(true).write(true).open(credentials_folder.join(TOKEN_FILE))?;
+            File::options().read(true).write(true).open(folder.place(CREDENTIALS).join(TOKEN_FILE))?;
         _launch_lock.lock()?;
 
         let file = ClusterFile { token, machines: Vec::new() };
         let mut cluster =
             Self { folder: folder.clone(), file, agent_processes: Vec::new(), _launch_lock, ports };
-        let budget = agents_budget(&root);
+        let budget = agents_budget(&folder.place(""));
         for (index, name) in hosts.iter().enumerate() {
-            let data = root.join(format!("machines/{index}"));
+            let data = Path::new(files::MACHINES).join(index.to_string());
             let log = File::options()
                 .create(true)
                 .append(true)
-                .open(Self::logs(folder).join(format!("{index}.log")))?;
+                .open(folder.place(LOGS).join(format!("{index}.log")))?;
             let mut agent = Command::new(std::env::current_exe()?);
+            // With paths from there, it keeps to the folder if that is moved.
+            agent.current_dir(folder.place(""));
             agent.args(["agent", "--hosts", &hosts.join(","), "--address", name, "--listener-on-stdin"]);
             agent
                 .arg("--data")
                 .arg(&data)
                 .arg("--credentials")
-                .arg(&credentials_folder)
+                .arg(CREDENTIALS)
                 .arg("--local")
-                .arg(&register);
+                .arg(files::REGISTER);
             agent.args(["--memory", &budget.to_string()]);
             agent.args(["--parent", &std::process::id().to_string()]);
             agent.stdout(log.try_clone()?).stderr(log);
@@ -99,7 +102,7 @@ impl LocalCluster {
             let (agent_pid, run_url) = (agent_process.pid(), run_url(name, job.run));
             cluster.file.machines.push(Machine {
                 name: name.clone(),
-                data: data.to_string_lossy().into(),
+                data: root.join(data).to_string_lossy().into(),
                 agent_pid,
                 worker_pids: Vec::new(),
                 run_url,
@@ -121,7 +124,7 @@ impl LocalCluster {
     }
 
     pub fn logs(folder: &Folder) -> PathBuf {
-        folder.path().join("local/logs")
+        folder.path().join(LOGS)
     }
 
     pub fn run_urls(&self) -> Vec<String> {
@@ -174,7 +177,7 @@ impl Drop for LocalCluster {
         self.agent_processes.drain(..).for_each(AgentProcess::end);
         // Its process ids may soon be somebody else's.
         self.folder.remove(ClusterFile::NAME).ok();
-        fs::remove_dir_all(self.folder.path().join(CREDENTIALS)).ok();
+        self.folder.remove_all(CREDENTIALS).ok();
     }
 }
 

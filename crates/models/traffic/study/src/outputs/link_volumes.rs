@@ -17,7 +17,7 @@ pub fn link_confidence(seeds: usize) -> Confidence {
 }
 
 pub fn write_link_volumes(folder: &Writer, models: &Models, seeds: &[Seed]) -> Result<()> {
-    let roads = roads_of(&models.open_run(&folder.path().join(PROJECT))?.scenario)?;
+    let roads = roads_of(&models.open_run(&folder.within(PROJECT))?.scenario)?;
     let volume = |case: &Case, link: u32| case.volumes.get(link as usize).copied().unwrap_or(0);
     let is_used =
         |link: &u32| seeds.iter().any(|seed| volume(&seed.base, *link) + volume(&seed.project, *link) > 0);

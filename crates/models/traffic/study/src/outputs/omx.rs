@@ -19,7 +19,7 @@ pub struct OmxFile<'a> {
 
 impl<'a> OmxFile<'a> {
     pub fn create(folder: &'a Writer, zones: &[i32]) -> Result<Self> {
-        let draft = folder.path().join(format!("{}omx", Folder::DRAFT_PREFIX));
+        let draft = folder.place(format!("{}omx", Folder::DRAFT_PREFIX));
         let file = H5File::create(&draft)?;
         file.set_attr_typed(
             "OMX_VERSION",
@@ -45,7 +45,7 @@ impl<'a> OmxFile<'a> {
     pub fn publish(self, name: &str) -> Result<()> {
         drop(self.data);
         self.file.close()?;
-        Ok(std::fs::rename(self.draft, self.folder.path().join(name))?)
+        Ok(self.folder.publish_draft(&self.draft, name)?)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Skims: the time and distance of the fastest route between every two zones, leaving in the middle of each period.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 
 use anyhow::Result;
 use tidewarp::{Folder, Time};
@@ -65,9 +65,9 @@ pub fn write_skims(
             ])
         })
     });
-    let draft = folder.path().join(format!("{}skims", Folder::DRAFT_PREFIX));
-    encode(File::create(&draft)?, batches)?.sync_data()?;
-    fs::rename(draft, folder.path().join("skims.parquet"))?;
+    let draft = folder.place(format!("{}skims", Folder::DRAFT_PREFIX));
+    encode(File::create(&draft)?, batches)?;
+    folder.publish_draft(&draft, "skims.parquet")?;
     omx.publish("skims.omx")
 }
 

@@ -1,0 +1,116 @@
+//! What commands say of a run as it stops is true.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc::{Receiver, channel};
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::cluster::Machines;
+use crate::rig::{PHOLD, Rig, SLOWLY, poll};
+
+const ENDLESS: &str = "--set phold.end=1000000000000";
+
+#[test]
+fn ctrl_c_says_so_if_the_cluster_could_not_be_told() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let mut run =
+        rig.start(&format!("run {PHOLD} {SLOWLY} {ENDLESS} --trace {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    machines.agents.iter().for_each(|agent| agent.process().signal(Signal::STOP));
+    run.process().signal(Signal::INT);
+    run.exits_with(3).says("may still be going on");
+}
+
+/// Passes connections on to an agent, but holds back the end of any long request for a moment, and says when it does.
+fn slow_way_to(agent: String) -> (String, Receiver<()>) {
+    let (listener, (holding, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (Ok(mut agent), holding) = (TcpStream::connect(&agent), holding.clone()) else { continue };
+            let (mut answers, mut to_client) = (agent.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut answers, &mut to_client));
+            thread::spawn(move || {
+                if io::copy(&mut (&client).take(10_000), &mut agent)? == 10_000 {
+                    thread::sleep(Duration::from_millis(100));
+                    let mut end = [0; 10_000];
+                    let length = client.read(&mut end)?;
+                    holding.send(()).ok();
+                    thread::sleep(Duration::from_millis(500));
+                    agent.write_all(&end[..length])?;
+                    // Nor does the agent learn at once if the client has hung up.
+                    thread::sleep(Duration::from_secs(1));
+                }
+                io::copy(&mut client, &mut agent)
+            });
+        }
+    });
+    (address, held)
+}
+
+#[test]
+fn ctrl_c_stops_a_run_whose_submission_is_on_its_way() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&format!("run phold.toml --workers 2 {} --out first", machines.through(0)));
+    let scenario = fs::read_to_string(rig.path("phold.toml")).unwrap();
+    rig.write("long.toml", &format!("{scenario}\n# {}\n", "x".repeat(12_000)));
+    let (address, held) = slow_way_to(format!("{}:7400", machines.hosts[0]));
+    let mut run =
+        rig.start(&format!("run long.toml {ENDLESS} --cluster {address} --credentials keys --out out"));
+    // On a busy machine the command may have turned to another agent.
+    let list = format!("runs {}", machines.through(1));
+    run.wait_until("it is submitted", || {
+        held.try_recv().ok().or((rig.ok(&list).lines().count() > 1).then_some(()))
+    });
+    run.process().signal(Signal::INT);
+    if !run.exits_with(3).stderr.contains("may still be going on") {
+        assert_eq!(poll(|| rig.status("out")["state"].as_str().map(String::from)).unwrap(), "stopped");
+    }
+}
+
+#[test]
+fn status_and_cancel_turn_to_the_folder_when_its_agents_end() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
+    for command in ["status", "cancel"] {
+        // A command whose agents have just fallen silent.
+        let (lock, agent) = (File::open(rig.path("out")).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        fs::create_dir_all(rig.path("out/local/credentials")).unwrap();
+        rig.write("out/local/credentials/token", &"0".repeat(64));
+        let locks = [lock, File::open(rig.path("out/local/credentials/token")).unwrap()];
+        locks.iter().for_each(|lock| lock.lock().unwrap());
+        let run_url = format!("http://{}/runs/0000000000000001", agent.local_addr().unwrap());
+        let machine = json!({"name": "", "data": "", "agent_pid": 0, "worker_pids": [], "run_url": run_url});
+        let file = json!({"format": 1, "token": "0".repeat(64), "machines": [machine]});
+        rig.write("out/cluster.json", &file.to_string());
+        let mut asking = rig.start(&format!("{command} out --wait 20s"));
+        agent.set_nonblocking(true).unwrap();
+        asking.wait_until("the agent is asked", || agent.accept().ok());
+        fs::remove_file(rig.path("out/cluster.json")).unwrap();
+        drop(locks);
+        asking.exits_with(0);
+    }
+}
+
+#[test]
+fn verify_is_not_misled_by_a_run_that_is_resumed_meanwhile() {
+    let rig = Rig::new();
+    let mut run =
+        rig.start(&format!("run {PHOLD} --set phold.work_ns=100000 {ENDLESS} --sequential --out out"));
+    rig.wait_for_parts(&mut run, "out", 20);
+    run.interrupt();
+    let mut verify = rig.start("verify out");
+    // By then it has listed the files, and has far to go.
+    let process = verify.process();
+    poll(|| (process.cpu_time().as_millis() > 200).then_some(())).unwrap();
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    fs::remove_file(rig.path("out/events/tail.parquet")).unwrap();
+    verify.exits_with(0);
+}

@@ -1,0 +1,174 @@
+//! A command gives the whole, right answer, or says what is missing.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tidewarp_results::State;
+
+use crate::cluster::Machines;
+use crate::resuming::interrupted_run;
+use crate::rig::{PHOLD, Rig, SLOWLY};
+use crate::samples::files;
+use crate::users_files::{COMPARISON, town_with_study};
+
+const SAMPLED: &str = "town/scenario.toml --set network.sample=0.5";
+const CITY: &str = "small.toml --set city.intersections=900 --set demand.trips=6000";
+
+#[test]
+fn a_finished_folder_that_lacks_a_part_is_not_reported_on_and_is_mended() {
+    let rig = town_with_study();
+    rig.ok(&format!("{COMPARISON} --iterations 1 --out bridge"));
+    for (chain, run) in [("study", "study/final"), ("bridge", "bridge/base")] {
+        let (whole, parts) = (files(&rig.path(run).join("link_stats")), rig.parts(run, "link_stats"));
+        for part in [&parts[1], &parts[parts.len() - 1]] {
+            fs::remove_file(part).unwrap();
+            for folder in [chain, run] {
+                rig.start(&format!("report {folder}"))
+                    .exits_with(1)
+                    .says(part.file_name().unwrap().to_str().unwrap());
+            }
+            rig.ok(&format!("resume {chain}"));
+            assert!(files(&rig.path(run).join("link_stats")) == whole);
+        }
+        fs::copy(&parts[1], &parts[0]).unwrap();
+        rig.start(&format!("report {run}")).exits_with(1).says("not those that its summary describes");
+    }
+}
+
+#[test]
+fn follow_says_that_a_stopped_folder_lacks_a_part() {
+    let (rig, _) = interrupted_run(2);
+    fs::remove_file(&rig.parts("out", "events")[1]).unwrap();
+    rig.start("follow out").exits_with(3).says("part-000001.parquet is missing");
+}
+
+#[test]
+fn a_damaged_footer_is_found_by_verify_and_mended_by_resume() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    let part = &rig.parts("out", "events")[0];
+    let first: u64 = rig.ok("follow out").lines().nth(1).unwrap().split(',').next().unwrap().parse().unwrap();
+    let (right, mut wrong) = (fs::read(part).unwrap(), fs::read(part).unwrap());
+    // The part's least time, by which readers skip it.
+    wrong[right.windows(8).rposition(|bytes| bytes == first.to_le_bytes()).unwrap() + 3] ^= 0x40;
+    fs::write(part, wrong).unwrap();
+    rig.start("verify out").exits_with(4).says("part-000000.parquet");
+    rig.ok("resume out");
+    assert!(fs::read(part).unwrap() == right);
+}
+
+#[test]
+fn a_part_that_is_changed_is_noticed_though_its_time_is_put_back() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 3);
+    run.process().signal(Signal::STOP);
+    let [linked, changed, ..] = &rig.parts("out", "events")[..] else { unreachable!() };
+    // A backup does no harm.
+    fs::hard_link(linked, rig.path("backup")).unwrap();
+    let (mut bytes, modified) = (fs::read(changed).unwrap(), changed.metadata().unwrap().modified().unwrap());
+    bytes[200] ^= 1;
+    fs::write(changed, bytes).unwrap();
+    fs::File::open(changed).unwrap().set_modified(modified).unwrap();
+    run.process().signal(Signal::CONT);
+    run.exits_with(3).says("part-000001.parquet");
+}
+
+#[test]
+fn a_folder_is_finished_again_once_its_part_is_back() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
+    ["out/machines", "out/local"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
+    let part = &rig.parts("out", "events")[3];
+    fs::rename(part, rig.path("away")).unwrap();
+    rig.start("resume out").exits_with(3);
+    assert_eq!(rig.summary("out").missing, ["events/part-000003.parquet"]);
+    fs::rename(rig.path("away"), part).unwrap();
+    rig.ok("resume out");
+    assert_eq!(rig.summary("out").state, State::Finished);
+}
+
+#[test]
+fn what_was_made_from_part_of_the_rows_does_not_outlast_resume() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {CITY} --sequential --out out"));
+    // As if it had been killed half way.
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    rig.parts("out", "link_stats")[2..].iter().for_each(|part| fs::remove_file(part).unwrap());
+    rig.ok("report out --geometry");
+    rig.ok("resume out --no-report");
+    assert!(!rig.path("out/links.fgb").exists() && !rig.path("out/report.html").exists());
+}
+
+#[test]
+fn resume_makes_the_report_of_a_finished_run_again() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("run town/scenario.toml --sequential --out out");
+    let before = files(&rig.path("out"));
+    ["out/report.html", "out/links.fgb"].iter().for_each(|name| rig.write(name, ""));
+    rig.ok("resume out");
+    assert!(files(&rig.path("out")) == before);
+}
+
+#[test]
+fn an_unfinished_run_has_the_warnings_of_its_scenario() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok(&format!("run {SAMPLED} --workers 2 --no-report --out out"));
+    ["out/machines", "out/local"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    let has_warning = |name| fs::read_to_string(rig.path(name)).unwrap().contains("50% sample");
+    rig.ok("report out");
+    assert!(has_warning("out/report.html"));
+    rig.start("resume out").exits_with(3).says("50% sample");
+    assert!(has_warning("out/summary.json"));
+}
+
+#[test]
+fn a_refused_run_leaves_nothing_for_the_next_to_inherit() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok("example town");
+    rig.ok("credentials wrong");
+    fs::copy(rig.path("keys/ca.crt"), rig.path("wrong/ca.crt")).unwrap();
+    rig.start(&format!("run {SAMPLED} --out out --cluster {} --credentials wrong", machines.hosts[0]))
+        .exits_with(2);
+    assert_eq!(fs::read_dir(rig.path("out")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_local_run_is_resumed_on_fewer_machines() {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    let slowly = SLOWLY.replace("--workers 2", "--workers 6");
+    let mut run =
+        rig.start(&format!("run {PHOLD} {slowly} --set phold.work_ns=200000 --machines 6 --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
+    rig.ok("resume out --machines 2 --patience 5s");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
+fn options_and_names_are_taken_as_they_are_meant() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --sequential --out alone"));
+    rig.start("resume alone --dead alpha").exits_with(2).says("--dead");
+    rig.ok(&format!("run {PHOLD} --workers 2 {} --out 20270105", machines.through(0)));
+    rig.start("cancel 20270105 --run 00000000000000aa").exits_with(2).says("00000000000000aa");
+    rig.ok(&format!("delete 20270105 {}", machines.through(0)));
+    assert!(rig.ok(&format!("runs {}", machines.through(0))).contains("no runs"));
+}
+
+#[test]
+fn resume_of_a_finished_folder_declares_hosts_dead() {
+    let rig = Rig::new();
+    let mut machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
+    machines.agents.truncate(1);
+    rig.start(&format!("resume out --dead {} --wait 240s", machines.hosts[1..].join(","))).wait();
+    rig.ok(&format!("runs {} --wait 120s", machines.through(0)));
+    assert_eq!(rig.summary("out").state, State::Finished);
+}

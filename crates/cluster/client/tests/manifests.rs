@@ -1,0 +1,45 @@
+//! What a client makes of the tables and parts that a manifest names.
+
+mod fake;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fake::{END, manifest};
+use tidewarp_checkpoint::{Outcome, StopReason};
+use tidewarp_client::{Error, collect};
+use tidewarp_format::MANIFEST;
+use tidewarp_results::Writer;
+
+#[tokio::test]
+async fn a_table_that_is_not_the_runs_own_is_written_nowhere() {
+    for name in ["../old", "machines"] {
+        let mut offered = manifest(1, END + 1, &[1]);
+        let (own, around) = (offered.spec.tables.clone(), tempfile::tempdir().unwrap());
+        offered.spec.tables[0].name = name.into();
+        let folder = Arc::new(Writer::create(&around.path().join("out"), &own).unwrap());
+        let watch = fake::try_to_watch(move |request| {
+            Some(if request.contains("manifest") {
+                MANIFEST.encode(&offered)
+            } else {
+                1_u64.to_le_bytes().into()
+            })
+        });
+        let collected = async { collect(&watch.await?, &folder).await }.await;
+        assert!(matches!(collected, Err(Error::Refused(why)) if why.contains(name)));
+        assert!(!folder.path().join(name).exists());
+    }
+}
+
+/// The fake's patience is 3 s, and the first search takes 2.
+#[tokio::test]
+async fn a_stopped_runs_part_is_sought_with_full_patience_and_then_named() {
+    let mut stopped = manifest(1, 50, &[1]);
+    stopped.outcome = Outcome::Stopped { reason: StopReason::Cancelled("enough".into()) };
+    let watch =
+        fake::watch(move |request| request.contains("manifest").then(|| MANIFEST.encode(&stopped))).await;
+    let began = Instant::now();
+    let failure = watch.fetch(0, 0).await.err().unwrap().to_string();
+    assert!(failure.contains("enough") && failure.contains("events/part-000000.parquet"), "{failure}");
+    assert!(began.elapsed() >= Duration::from_secs(3));
+}

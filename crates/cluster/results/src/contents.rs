@@ -1,0 +1,102 @@
+//! Holds what a folder has of each table to what its summary says.
+
+use std::path::Path;
+
+use tidewarp_model::{ModelSpec, Table};
+use tidewarp_rows::{PartSizes, RowDigest, RowsError, count_rows_in, encode_part, read_words, run_digest};
+
+use crate::{Error, Folder, State, Summary, hex, part_name};
+
+/// Their names have six digits.
+const MOST_PARTS: usize = 1_000_000;
+
+impl Folder {
+    /// The parts and tails that the folder lacks, of those that a summary counts or that lie before a later part. Only
+    /// the files' footers are read.
+    pub fn lacks(&self, spec: &ModelSpec, summary: Option<&Summary>) -> Result<Vec<String>, Error> {
+        let mut missing = Vec::new();
+        for table in &spec.tables {
+            let (folder, sizes) = (Path::new(&table.name), PartSizes::of(spec, table));
+            let mut left = summary.and_then(|summary| summary.rows.get(&table.name).copied()).unwrap_or(0);
+            let is_complete = summary.is_some_and(|summary| summary.is_complete(spec));
+            // A listing may miss a part that is added meanwhile, so each is looked for by name.
+            let parts = self.part_numbers(&table.name)?.last().map_or(0, |last| last.saturating_add(1));
+            for index in 0..MOST_PARTS {
+                let name = folder.join(part_name(index));
+                let rows = self.rows_in(&name)?;
+                let is_counted = left > 0 && (is_complete || left >= sizes.rows_in(index));
+                missing.extend((rows.is_none() && (is_counted || index < parts)).then_some(name));
+                if rows.is_none() && !is_counted {
+                    break;
+                }
+                left = left.saturating_sub(rows.unwrap_or(sizes.rows_in(index)));
+            }
+            let tail = folder.join(Self::TAIL);
+            missing.extend((left > 0 && self.rows_in(&tail)? < Some(left)).then_some(tail));
+        }
+        Ok(missing.iter().map(|name| name.display().to_string()).collect())
+    }
+
+    /// Refuses a folder that has fewer rows than it says, or a finished one that has more.
+    pub fn check_rows(&self, spec: &ModelSpec) -> Result<(), Error> {
+        let summary = self.summary()?;
+        let is_admitted = |name: &String| summary.as_ref().is_some_and(|it| it.missing.contains(name));
+        let unadmitted = self.lacks(spec, summary.as_ref())?.into_iter().find(|name| !is_admitted(name));
+        let mut flaw = unadmitted.map(|name| format!("{name} is missing or damaged"));
+        for (table, &saved) in summary.iter().filter(|it| it.state == State::Finished).flat_map(|it| &it.rows)
+        {
+            if spec.tables.iter().any(|known| known.name == *table) {
+                let names = self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]);
+                let rows = names.map(|name| Ok(self.rows_in(&Path::new(table).join(name))?.unwrap_or(0)));
+                let rows = rows.sum::<Result<u64, Error>>()?;
+                flaw = flaw.or((rows != saved).then(|| format!("{table} has {rows} rows, and not {saved}")));
+            }
+        }
+        match flaw {
+            // A resumed run takes the summary away before it touches the tail.
+            Some(_) if self.summary()? != summary => self.check_rows(spec),
+            Some(flaw) => Err(Error::Flawed { folder: self.path().into(), flaw }),
+            None => Ok(()),
+        }
+    }
+
+    /// Reads every row of a finished folder, and refuses it unless they make up its digest.
+    pub fn check_digest(&self, spec: &ModelSpec) -> Result<(), Error> {
+        let Some(summary) = self.summary()?.filter(|it| it.state == State::Finished) else { return Ok(()) };
+        let flawed = |flaw| Error::Flawed { folder: self.path().into(), flaw };
+        let digest_of = |table: &Table| {
+            self.part_numbers(&table.name)?.into_iter().try_fold(RowDigest::default(), |digest, index| {
+                let words = read_words(table, self.read_part(&table.name, index)?.unwrap_or_default().into());
+                let words =
+                    words.map_err(|error| flawed(format!("{}/{}: {error}", table.name, part_name(index))))?;
+                Ok(digest.then(RowDigest::of_rows(table.width(), &words)))
+            })
+        };
+        let digests = spec.tables.iter().map(digest_of).collect::<Result<Vec<_>, Error>>()?;
+        match hex(run_digest(digests)) == summary.digest {
+            true => Ok(()),
+            false => Err(flawed("its rows are not those that its summary describes".into())),
+        }
+    }
+
+    /// Whether a part's bytes are those that its rows give. Damage to a footer leaves the rows as they are, and yet
+    /// misleads readers that skip by it.
+    pub(crate) fn is_as_written(&self, table: &Table, words: &[u64], bytes: &[u8]) -> bool {
+        // Builds from before there were marks may have laid the same rows out in another way.
+        let is_older = |length| length != bytes.len() && self.has_marks().is_ok_and(|has_marks| !has_marks);
+        encode_part(table, words).is_ok_and(|part| part.parquet == bytes || is_older(part.parquet.len()))
+    }
+
+    /// What a Parquet file's footer says, unless the file is missing or damaged. An unknown version is an error.
+    pub(crate) fn rows_in(&self, name: &Path) -> Result<Option<u64>, Error> {
+        if self.is_folder(name)? {
+            return Ok(None);
+        }
+        match self.open(name)?.map(count_rows_in) {
+            Some(Err(RowsError::UnknownVersion(problem))) => {
+                Err(Error::UnknownVersion { path: self.path().join(name), problem })
+            }
+            rows => Ok(rows.and_then(Result::ok)),
+        }
+    }
+}

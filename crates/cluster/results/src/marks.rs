@@ -1,0 +1,94 @@
+//! Which names in a folder are the program's own. Only those are ever replaced or removed.
+//!
+//! A name at the top of the folder is marked just before it is first used, by an empty file of the same name in `.made`.
+//! So a mark needs no lock, and `report` can add one while a run goes on.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use crate::folder::unless_absent;
+use crate::summary::EARLIER_SUMMARY;
+use crate::{Error, Folder};
+
+pub(crate) const MARKS: &str = ".made";
+/// Any of these shows that a folder holds a run, so they are never anyone else's.
+pub(crate) const RUN_FILES: [&str; 4] = [Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN, EARLIER_SUMMARY];
+
+impl Folder {
+    /// Earlier builds kept none. In their folders, every name that a command needs counts as its own.
+    pub fn has_marks(&self) -> Result<bool, Error> {
+        self.has(MARKS)
+    }
+
+    /// Whether the program made what has this name, or the folder at the top that it is in.
+    pub fn owns(&self, name: impl AsRef<Path>) -> Result<bool, Error> {
+        let top = top_of(name.as_ref());
+        Ok(is_run_file(top) || self.has(Path::new(MARKS).join(top))? || !self.has_marks()?)
+    }
+
+    /// Refuses a name that holds something of someone else's.
+    pub fn check_free(&self, name: &str) -> Result<(), Error> {
+        if self.owns(name)? || self.is_vacant(Path::new(name))? {
+            return Ok(());
+        }
+        Err(Error::Taken(self.path().join(name)))
+    }
+
+    /// Whether there is nothing to lose under this name.
+    pub fn is_vacant(&self, name: &Path) -> Result<bool, Error> {
+        match self.metadata(name)? {
+            Some(found) if found.is_dir() => self.list(name)?.iter().try_fold(true, |is_vacant, inner| {
+                Ok(is_vacant && self.is_folder(inner)? && self.is_vacant(inner)?)
+            }),
+            found => Ok(found.is_none_or(|file| file.is_file() && file.len() == 0)),
+        }
+    }
+
+    /// Refuses a symbolic link at or under this name. In a folder from elsewhere, one could lead anywhere.
+    pub fn check_no_links(&self, name: impl AsRef<Path>) -> Result<(), Error> {
+        match self.metadata(name.as_ref())? {
+            Some(found) if found.is_symlink() => Err(Error::Link(self.path().join(name))),
+            Some(found) if found.is_dir() => {
+                self.list(name)?.iter().try_for_each(|it| self.check_no_links(it))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn is_folder(&self, name: &Path) -> Result<bool, Error> {
+        Ok(self.metadata(name)?.is_some_and(|found| found.is_dir()))
+    }
+
+    pub(crate) fn marked(&self) -> Result<Vec<PathBuf>, Error> {
+        Ok(self.list(MARKS)?.iter().filter_map(|mark| Some(mark.file_name()?.into())).collect())
+    }
+
+    pub(crate) fn mark(&self, name: &Path) -> Result<(), Error> {
+        let mark = Path::new(MARKS).join(name);
+        if self.is_folder(MARKS.as_ref())? && !self.has(&mark)? {
+            match File::create_new(self.place(&mark)) {
+                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {}
+                made => made.and_then(|mark| mark.sync_all()).map_err(self.failed(mark))?,
+            }
+            self.sync_names(MARKS)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unmark(&self, name: &Path) -> Result<(), Error> {
+        let mark = Path::new(MARKS).join(name);
+        unless_absent(fs::remove_file(self.place(&mark))).map(drop).map_err(self.failed(mark))
+    }
+
+    fn metadata(&self, name: &Path) -> Result<Option<fs::Metadata>, Error> {
+        unless_absent(self.place(name).symlink_metadata()).map_err(self.failed(name))
+    }
+}
+
+pub(crate) fn is_run_file(name: &Path) -> bool {
+    RUN_FILES.iter().any(|file| name == Path::new(file))
+}
+
+pub(crate) fn top_of(name: &Path) -> &Path {
+    name.iter().next().map_or(name, Path::new)
+}

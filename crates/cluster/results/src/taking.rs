@@ -1,0 +1,234 @@
+//! How a command takes a folder: it locks it, and makes sure of every name that it needs before it changes anything.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tidewarp_model::Table;
+
+use crate::folder::is_granted;
+use crate::marks::{MARKS, RUN_FILES, is_run_file};
+use crate::summary::EARLIER_SUMMARY;
+use crate::{Error, Folder, Writer, is_plain_name};
+
+const LOCK_PATIENCE: Duration = Duration::from_millis(400);
+
+/// What a command puts at the top of its folder, besides tables.
+#[derive(Clone, Debug, Default)]
+pub struct Needs {
+    /// The files and folders that it may write as it goes.
+    pub names: Vec<String>,
+    /// Files that it writes first of all. One that is there already, with just these contents, is left as it is.
+    pub files: Vec<(String, Vec<u8>)>,
+    /// Files that are made from the tables, by this command or another, and must not outlast a change in them.
+    pub derived: Vec<String>,
+}
+
+impl Writer {
+    /// Takes a folder for the tables of a new run. It may hold other files, such as the scenario.
+    pub fn create(path: &Path, tables: &[Table]) -> Result<Self, Error> {
+        Self::create_for(path, tables, &Needs::default())
+    }
+
+    /// The same, but only if all that the command needs is free.
+    pub fn create_for(path: &Path, tables: &[Table], needs: &Needs) -> Result<Self, Error> {
+        check_table_names(tables, needs)?;
+        make_path(path).map_err(Error::at(path))?;
+        let mut writer = Self::reopen(path)?;
+        let is_taken =
+            |table: &Table| Ok(writer.has(&table.name)? && !writer.is_folder(table.name.as_ref())?);
+        if let Some(table) = find(tables, is_taken)? {
+            return Err(Error::Taken(path.join(&table.name)));
+        }
+        if find(&[Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN], |name| writer.has(name))?.is_some()
+            || find(tables, |table| Ok(!writer.files(&table.name)?.is_empty()))?.is_some()
+        {
+            return Err(Error::Occupied(path.into()));
+        }
+        writer.check_no_links(MARKS)?;
+        writer.check_no_links(Folder::SET_ASIDE)?;
+        // Marks with no run are those of a command that was killed as it began, or else of a run that someone removed.
+        let marked = writer.marked()?;
+        let leftovers = if marked.iter().any(|name| is_run_file(name)) { &[][..] } else { &marked };
+        let is_taken =
+            |name: &&str| Ok(leftovers.iter().all(|it| it != *name) && !writer.is_vacant(name.as_ref())?);
+        if let Some(name) = find(&writer.wanted(needs)?, is_taken)? {
+            return Err(Error::Taken(path.join(name)));
+        }
+        leftovers.iter().try_for_each(|name| writer.remove_unless_full(name))?;
+        marked.iter().try_for_each(|name| writer.unmark(name))?;
+        writer.remove(EARLIER_SUMMARY)?;
+        writer.make_folders(MARKS.as_ref())?;
+        for Table { name, .. } in tables {
+            // Any other files in it are set aside in the end.
+            writer.mark(name.as_ref())?;
+            writer.make_folders(name.as_ref())?;
+        }
+        writer.settle_in(tables, needs)?;
+        Ok(writer)
+    }
+
+    /// Takes a folder as it is, and changes nothing. [`Writer::reserve`] must come before any change.
+    pub fn reopen(path: &Path) -> Result<Self, Error> {
+        Self::lock(&Folder::at(path))
+    }
+
+    /// Takes a results folder within this one, and makes it if need be. It too is yet to be reserved.
+    pub fn reopen_within(&self, name: &str) -> Result<Self, Error> {
+        self.make_folder(name)?;
+        let inner = Self::lock(&self.within(name))?;
+        if self.is_vacant(name.as_ref())? {
+            inner.make_folders(MARKS.as_ref())?;
+        }
+        Ok(inner)
+    }
+
+    /// Empties a folder within this one, for tables alone.
+    pub fn scratch_within(&self, name: &Path, tables: &[Table]) -> Result<Self, Error> {
+        self.remove_all(name)?;
+        self.make_folder(name)?;
+        let mut inner = Self::lock(&self.within(name))?;
+        inner.reserve(tables, &Needs::default())?;
+        Ok(inner)
+    }
+
+    /// Refuses a folder in which anything that the command needs is someone else's, is a link, or is of an unknown
+    /// version. Then clears away what a killed command left half written.
+    pub fn reserve(&mut self, tables: &[Table], needs: &Needs) -> Result<(), Error> {
+        check_table_names(tables, needs)?;
+        [MARKS, Folder::SET_ASIDE].iter().try_for_each(|name| self.check_no_links(name))?;
+        for name in self.wanted(needs)?.into_iter().chain(tables.iter().map(|table| &*table.name)) {
+            self.check_free(name)?;
+            self.check_no_links(name)?;
+            self.check_versions(name.as_ref())?;
+        }
+        self.settle_in(tables, needs)
+    }
+
+    /// Leaves a folder in which nothing was started free for another command.
+    pub fn abandon(&self) -> Result<(), Error> {
+        RUN_FILES.iter().try_for_each(|name| self.unmark(name.as_ref()).and_then(|()| self.remove(name)))?;
+        for name in self.marked()? {
+            self.remove_unless_full(&name)?;
+            self.unmark(&name)?;
+        }
+        self.remove_if_empty(MARKS.as_ref())
+    }
+
+    fn lock(folder: &Folder) -> Result<Self, Error> {
+        let (folder, path) = (folder.pinned()?, folder.path());
+        let lock = File::open(folder.place("")).map_err(Error::at(path))?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while !is_granted(lock.try_lock()).map_err(Error::at(path))? {
+            if Instant::now() > deadline {
+                return Err(Error::InUse(path.into()));
+            }
+            std::thread::sleep(LOCK_PATIENCE / 20);
+        }
+        RUN_FILES.iter().try_for_each(|name| folder.version_of(name).map(drop))?;
+        Ok(Self::new(folder, lock))
+    }
+
+    /// The names that a command may have to replace.
+    fn wanted<'a>(&self, needs: &'a Needs) -> Result<Vec<&'a str>, Error> {
+        let mut names: Vec<&str> = needs.names.iter().map(String::as_str).collect();
+        for (name, contents) in &needs.files {
+            if !self.holds(name, contents)? {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    fn holds(&self, name: &str, contents: &[u8]) -> Result<bool, Error> {
+        Ok(self.place(name).is_file() && self.read(name)?.as_deref() == Some(contents))
+    }
+
+    fn check_versions(&self, name: &Path) -> Result<(), Error> {
+        match name.extension().and_then(|extension| extension.to_str()) {
+            Some("json") if !name.ends_with(Folder::TRACE) => {
+                self.version_of(&name.to_string_lossy()).map(drop)
+            }
+            Some("parquet") => self.rows_in(name).map(drop),
+            // Agents look after their own files.
+            _ if self.is_folder(name)? && !name.ends_with("saved") => {
+                self.list(name)?.iter().try_for_each(|inner| self.check_versions(inner))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn settle_in(&mut self, tables: &[Table], needs: &Needs) -> Result<(), Error> {
+        self.table_names = tables.iter().map(|table| table.name.clone()).collect();
+        self.derived.clone_from(&needs.derived);
+        let is_draft = |name: &&Path| name.to_string_lossy().starts_with(Folder::DRAFT_PREFIX);
+        self.list("")?.iter().map(Path::new).filter(is_draft).try_for_each(|draft| self.unlink(draft))?;
+        for (name, contents) in &needs.files {
+            if !self.holds(name, contents)? {
+                // Even one of its own may have been edited.
+                if self.has(name)? {
+                    self.set_aside(name.as_ref())?;
+                }
+                self.write(name, contents)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_unless_full(&self, name: &Path) -> Result<(), Error> {
+        if self.is_folder(name)? { self.remove_if_empty(name) } else { self.unlink(name) }
+    }
+}
+
+fn check_table_names(tables: &[Table], needs: &Needs) -> Result<(), Error> {
+    for Table { name, .. } in tables {
+        if !is_plain_name(name) {
+            return Err(Error::TableName(name.clone()));
+        } else if name == Folder::SET_ASIDE || needs.names.contains(name) {
+            return Err(Error::TableNameNeeded(name.clone()));
+        }
+    }
+    Ok(())
+}
+
+fn find<T>(items: &[T], is_it: impl Fn(&T) -> Result<bool, Error>) -> Result<Option<&T>, Error> {
+    items.iter().find_map(|item| is_it(item).map(|is_it| is_it.then_some(item)).transpose()).transpose()
+}
+
+/// Makes a folder and those above it, so that they outlast a power cut.
+fn make_path(path: &Path) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let new: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
+    fs::create_dir_all(&path)?;
+    // A drop box can be written to, and not opened.
+    let parents = new.iter().filter_map(|folder| File::open(folder.parent()?).ok());
+    parents.into_iter().try_for_each(|parent| parent.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_cannot_have_a_name_that_the_folder_needs() {
+        let (out, needs) =
+            (tempfile::tempdir().unwrap(), Needs { names: vec!["machines".into()], ..Needs::default() });
+        for name in ["machines", Folder::SET_ASIDE] {
+            let refusal = Writer::create_for(out.path(), &[Table::new(name, &[])], &needs);
+            assert!(matches!(refusal, Err(Error::TableNameNeeded(_))));
+        }
+    }
+
+    #[test]
+    fn a_command_that_was_killed_as_it_began_leaves_the_folder_free_but_a_run_that_was_removed_does_not() {
+        let out = tempfile::tempdir().unwrap();
+        let create = |label: &[u8]| {
+            let files = vec![("links.csv".into(), label.into())];
+            Writer::create_for(out.path(), &[], &Needs { files, ..Needs::default() })
+        };
+        create(b"first").unwrap();
+        create(b"second").unwrap().write_json(Folder::REQUEST, &()).unwrap();
+        fs::remove_file(out.path().join(Folder::REQUEST)).unwrap();
+        assert!(matches!(create(b"third"), Err(Error::Taken(_))));
+    }
+}

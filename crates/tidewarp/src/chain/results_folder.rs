@@ -1,0 +1,109 @@
+//! The runs of a chain that get an ordinary results folder of their own.
+
+use std::sync::Arc;
+
+use tidewarp_model::Scenario;
+use tidewarp_results::{Error, Folder, State, Summary};
+use tidewarp_web::report::Run;
+
+use super::record::{Entry, Place};
+use super::{Chain, ChainedRun};
+use crate::distributed::Tables;
+use crate::exit::Exit;
+use crate::finish::{Stopwatch, complete, unless_stopped};
+use crate::hooks::Reviewer;
+use crate::progress::note;
+use crate::request::Request;
+use crate::sequential;
+
+impl Chain<'_> {
+    /// Like [`Chain::run`], but into an ordinary results folder of this name. That gets its own copy of the inputs, so it
+    /// can be verified, reported on and mended alone. No later run can read its tables.
+    pub fn run_into(
+        &mut self,
+        name: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<ChainedRun> {
+        let (id, stopwatch) = (self.id(name), Stopwatch::start());
+        let finished = self.finished(id)?;
+        let saved = self.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
+        let request = match saved.filter(|_| finished.is_some()) {
+            Some(saved) => saved,
+            None => {
+                inputs.iter().try_for_each(|input| self.keep(input))?;
+                let scenario = self.with_attachments(scenario.clone(), inputs, |_| true)?;
+                Request { engine: self.request.engine.for_run(id), scenario }
+            }
+        };
+        let model = self.models.build(&request.scenario)?;
+        let (spec, mut folder) = (model.spec(), self.folder.reopen_within(name)?);
+        folder
+            .reserve(&spec.tables, &request.needs(self.models, &self.report)?)
+            .map_err(Exit::BadInput.mark())?;
+        let earlier = folder.last_summary().map_err(Exit::BadInput.mark())?;
+        let folder = Arc::new(folder);
+        if let Some((run, summary)) = finished.as_ref().zip(earlier.as_ref())
+            && summary.state == State::Finished
+            && summary.digest == run.digest
+            && folder.append_finished_parts(&spec.tables, summary)?
+        {
+            return unless_stopped(complete(&folder, &spec, summary.clone())?).map(|_| run.clone());
+        }
+        self.begin_work()?;
+        request.save(&folder)?;
+        folder.withdraw_summary()?;
+        let summary = if finished.is_none() && request.engine.job().is_some() {
+            let scenario =
+                self.with_attachments(scenario, inputs, |place| matches!(place, Place::Folder(_)))?;
+            self.attend(id, &scenario, &spec, &folder, Tables::Copied)?
+        } else {
+            // The agents may have let go of a run that had finished.
+            finished.iter().for_each(|_| note(format_args!("Mending {}.", folder.path().display())));
+            sequential::simulate(&*model, &folder, earlier.as_ref(), &stopwatch, &self.interrupt)?
+        };
+        let reviewer = Reviewer { models: self.models, scenario: &request.scenario };
+        let summary = reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary });
+        let summary = unless_stopped(complete(&folder, &spec, summary)?)?;
+        self.report.write_quietly(
+            &Run { folder: Folder::clone(&folder), scenario: request.scenario, spec },
+            self.models,
+        );
+        let run = ChainedRun::of(id.to_string(), summary);
+        match finished {
+            Some(finished) if finished.digest == run.digest => Ok(finished),
+            Some(_) => Err(Exit::Stopped.because(sequential::DIFFERS)),
+            None => {
+                let place = Place::Discarded;
+                self.enter(Entry { name: name.into(), run: run.clone(), tables: Vec::new(), place }, None)?;
+                Ok(run)
+            }
+        }
+    }
+
+    /// What an earlier command asked for in that folder. Anyone else's run there is refused.
+    fn request_in(
+        &self,
+        name: &str,
+        scenario: &Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Option<Request>> {
+        self.folder.check_no_links(name)?;
+        self.folder.check_free(name)?;
+        let folder = self.folder.within(name);
+        let taken = || Error::Taken(folder.path().into()).into();
+        if !folder.has(Folder::REQUEST)? && !Self::is_in(&folder) {
+            let is_own =
+                folder.has_marks()? || !self.folder.has_marks()? || self.folder.is_vacant(name.as_ref())?;
+            return if is_own { Ok(None) } else { Err(taken()) };
+        }
+        let saved = Request::load(&folder)?;
+        // Its inputs' ids are this chain's alone, though they change with `--recompute`.
+        let is_ours = |id: &str| inputs.contains(&id) || self.record.forgotten.iter().any(|it| it == id);
+        let is_own = match inputs {
+            [] => saved.scenario == *scenario,
+            _ => saved.scenario.files.keys().filter_map(|key| key.split_once('/')).any(|(id, _)| is_ours(id)),
+        };
+        if is_own { Ok(Some(saved)) } else { Err(taken()) }
+    }
+}

@@ -1,0 +1,7 @@
+# `delete` took a folder's name for a run's id
+
+A name such as `20270105` was tried as an id first. In the same way, `cancel DIR --run OTHER` dropped `--run`, and cancelled the
+folder's run.
+
+A name that is a folder is now taken for that, and one that could be either is refused. `--run` now names the run on the folder's
+agents. The test is `options_and_names_are_taken_as_they_are_meant`.

@@ -1,0 +1,7 @@
+# A map layer of an unfinished run outlasted `resume`
+
+A `links.fgb` that was made half way stayed beside the finished results, and Python's `links()` gave its totals.
+
+A model now names the files that its report writes. They and the page are removed when `resume` takes the summary away, and again
+when a new summary is written. `report` makes a layer that is there again, and starts over if the run ended meanwhile. Python
+makes it again while there is no summary. The test is `what_was_made_from_part_of_the_rows_does_not_outlast_resume`.

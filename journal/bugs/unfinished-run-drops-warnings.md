@@ -1,0 +1,6 @@
+# An unfinished run had no word of made-up demand
+
+All of a model's warnings were asked for only at the end, though those of the import follow from the scenario alone.
+
+Those now come from a hook of their own, `caveats`, which every summary and report has, and so does an unfinished `study.json`.
+The test is `an_unfinished_run_has_the_warnings_of_its_scenario`.

@@ -1,0 +1,47 @@
+"""What is read from a folder is the whole of a table, and nothing else."""
+
+import shutil
+from pathlib import Path
+
+import pyarrow.parquet
+import pytest
+
+import tidewarp
+
+SMALL = Path(__file__).resolve().parents[2] / "scenarios/small.toml"
+
+
+@pytest.mark.parametrize("lost", [1, -1])
+def test_a_table_that_lacks_a_part_is_refused(town, lost):
+    run = tidewarp.run(town, out="out", sequential=True)
+    sorted(Path("out/link_stats").iterdir())[lost].unlink()
+    with pytest.raises(tidewarp.TidewarpError, match="link_stats"):
+        run.table("link_stats")
+    assert tidewarp.resume("out").table("link_stats").num_rows == run.summary["rows"]["link_stats"]
+
+
+def test_the_users_files_are_not_taken_for_the_runs(town):
+    Path("out").mkdir()
+    Path("out/demand.json").write_text('{"expansion": 10}')
+    shutil.copy(town.path / "links.csv", "out")
+    run = tidewarp.run(SMALL, out="out", sequential=True, set={"city.intersections": 900, "demand.trips": 2000})
+    pyarrow.parquet.write_table(run.table("trips"), "out/trips.parquet")
+    assert run.table("trips").num_rows == run.summary["rows"]["trips"]
+    assert run.expansion == 1 and run.links().total_volume.sum() == run.summary["model"]["traversals"]
+
+
+def test_links_without_coordinates_have_rows_too(town):
+    shutil.copytree(town.path / "network", "network")
+    header, first, *rest = Path("network/node.csv").read_text().splitlines()
+    cells = ["" if name.endswith("_coord") else cell for name, cell in zip(header.split(","), first.split(","))]
+    Path("network/node.csv").write_text("\n".join([header, ",".join(cells), *rest]))
+    network = tidewarp.import_network("gmns", "network", out="unplaced")
+    run = tidewarp.run(network, out="out", sequential=True)
+    links = run.links()
+    assert list(links.link_id) == list(network.links().link_id) and links.geometry.isna().any()
+    assert links.total_volume.sum() == run.summary["model"]["traversals"]
+
+
+def test_a_report_cannot_reach_the_notebook_that_shows_it(town):
+    frame = tidewarp.run(town, out="out", sequential=True).show()._repr_html_()
+    assert frame.startswith('<iframe sandbox="allow-scripts" ')
