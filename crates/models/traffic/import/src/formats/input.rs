@@ -10,6 +10,8 @@ use crate::notes::{Notes, file_name};
 use crate::problem::{InputError, Located, Place, Result};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+/// A small gzipped file can hold a line that fills any memory.
+const LONGEST_LINE_BYTES: u64 = 512 << 20;
 
 /// The files of the folder being imported.
 pub struct Folder {
@@ -134,8 +136,10 @@ impl Input {
         let mut bytes = std::mem::take(&mut self.text).into_bytes();
         bytes.clear();
         self.consumed = 0;
-        if self.source.read_until(b'\n', &mut bytes)? > 0 {
-            self.line += 1;
+        let length = self.source.by_ref().take(LONGEST_LINE_BYTES).read_until(b'\n', &mut bytes)?;
+        self.line += u64::from(length > 0);
+        if length as u64 == LONGEST_LINE_BYTES {
+            return Err(io::Error::other(format!("this line is {} MiB or longer", LONGEST_LINE_BYTES >> 20)));
         }
         // Text that is not UTF-8 is nearly always Latin-1, from an old tool or a spreadsheet.
         self.text = String::from_utf8(bytes)

@@ -12,12 +12,14 @@ pub use trees::Trees;
 
 use crate::demand::{Demand, Journey, Reason, Target};
 use crate::progress::Progress;
-use crate::roads::{Curve, Link, Roads};
+use crate::roads::{Curve, Link, Node, Roads};
 
 /// A tree grows over this many links in the time that a hierarchy takes to find one trip its routes, spread over
 /// the rounds, and in the time that it takes to contract one link.
 const TREE_LINKS_FOR_A_TRIP: usize = 500;
 const TREE_LINKS_FOR_A_LINK: usize = 500;
+/// Contracting a node tries a short cut for each turn through it, which takes minutes with thousands of links.
+const MOST_TURNS_TO_CONTRACT: usize = 10_000;
 /// With fewer, the volumes would swing from round to round.
 const ORIGINS_IN_A_ROUND: u64 = 300;
 
@@ -31,7 +33,7 @@ enum Method {
 impl Method {
     fn cheapest(roads: &Roads, origins: usize, trips: usize) -> Self {
         let links = roads.links.len();
-        if origins * links < TREE_LINKS_FOR_A_TRIP * trips + TREE_LINKS_FOR_A_LINK * links {
+        if origins * links < TREE_LINKS_FOR_A_TRIP * trips + TREE_LINKS_FOR_A_LINK * links || has_hub(roads) {
             return Self::Trees;
         }
         Self::Hierarchy(Router::free_flow(roads).order())
@@ -45,6 +47,18 @@ impl Method {
             Self::Hierarchy(order) => Router::new(roads, seconds, Some(order)).routes(journeys),
         }
     }
+}
+
+fn has_hub(roads: &Roads) -> bool {
+    let mut degrees = vec![[0; 2]; roads.nodes.len()];
+    for link in &roads.links {
+        degrees[link.to][0] += 1;
+        degrees[link.from][1] += 1;
+    }
+    let is_hub = |(node, [entering, leaving]): (&Node, [usize; 2])| {
+        !node.centroid && entering * leaving > MOST_TURNS_TO_CONTRACT
+    };
+    roads.nodes.iter().zip(degrees).any(is_hub)
 }
 
 /// Routes every trip that has no route, and moves those that cannot have one to the skipped list.
@@ -143,7 +157,6 @@ fn skip_unrouted(roads: &Roads, demand: &mut Demand) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::roads::Node;
 
     /// With loops, parallel links, centroids, and nodes that cannot be reached.
     fn random_roads(nodes: usize, links: u64) -> Roads {
@@ -158,6 +171,16 @@ mod tests {
         };
         (roads.nodes, roads.links) = ((0..nodes).map(node).collect(), (0..links).map(link).collect());
         roads
+    }
+
+    #[test]
+    fn a_node_with_very_many_turns_is_never_contracted() {
+        let mut roads = random_roads(300, 600);
+        assert!(matches!(Method::cheapest(&roads, 1000, 1), Method::Hierarchy(_)));
+        for (link, spoke) in roads.links.iter_mut().zip(0..) {
+            (link.from, link.to) = if spoke < 300 { (spoke, 1) } else { (1, spoke - 300) };
+        }
+        assert!(matches!(Method::cheapest(&roads, 1000, 1), Method::Trees));
     }
 
     #[test]

@@ -134,3 +134,13 @@ fn mangled_files_are_refused_or_give_a_scenario_that_runs() {
     }
     assert!((400..3600).contains(&accepted), "both outcomes should be common, but {accepted} were accepted");
 }
+
+#[test]
+fn a_line_is_not_read_without_end() {
+    let gzipped = |bytes: &[u8]| {
+        crate::rig::Files::new("gmns").with("part", bytes).gzipped().contents("part.gz").to_vec()
+    };
+    let file = [gzipped(b"node_id\n"), gzipped(&vec![b'a'; 1 << 20]).repeat(513)].concat();
+    let error = town().with("node.csv", file).try_import(&[]).err().unwrap();
+    assert!(error.problem.contains("512 MiB") && error.place.line == Some(2), "{}", error.place);
+}
