@@ -1,5 +1,6 @@
 """A table's Parquet files, held to what its folder's record says of them."""
 
+import os
 import re
 from pathlib import Path
 
@@ -19,6 +20,9 @@ def checked(folder: Path, rows: int | None, is_finished: bool) -> tuple[list[Pat
     """The files before the first flaw, and what that is. An unfinished run may have saved more than `rows` since."""
     files, found = listed(folder), 0
     for index, file in enumerate(files):
+        # A run that goes on may have added a part, or taken its tail away, during the listing.
+        if (file.name != part_name(index) and (folder / part_name(index)).exists()) or not os.path.lexists(file):
+            return checked(folder, rows, is_finished)
         if file.name not in (TAIL, part_name(index)):
             return files[:index], f"{folder / part_name(index)} is missing"
         try:

@@ -42,7 +42,7 @@ fn slow_way_to(agent: String) -> (String, Receiver<()>) {
                     let mut end = [0; 10_000];
                     let length = client.read(&mut end)?;
                     holding.send(()).ok();
-                    thread::sleep(Duration::from_millis(500));
+                    thread::sleep(Duration::from_secs(1));
                     agent.write_all(&end[..length])?;
                     // Nor does the agent learn at once if the client has hung up.
                     thread::sleep(Duration::from_secs(1));
@@ -62,13 +62,10 @@ fn ctrl_c_stops_a_run_whose_submission_is_on_its_way() {
     let scenario = fs::read_to_string(rig.path("phold.toml")).unwrap();
     rig.write("long.toml", &format!("{scenario}\n# {}\n", "x".repeat(12_000)));
     let (address, held) = slow_way_to(format!("{}:7400", machines.hosts[0]));
-    let mut run =
-        rig.start(&format!("run long.toml {ENDLESS} --cluster {address} --credentials keys --out out"));
-    // On a busy machine the command may have turned to another agent.
-    let list = format!("runs {}", machines.through(1));
-    run.wait_until("it is submitted", || {
-        held.try_recv().ok().or((rig.ok(&list).lines().count() > 1).then_some(()))
-    });
+    let mut run = rig
+        .start(&format!("run long.toml {SLOWLY} {ENDLESS} --cluster {address} --credentials keys --out out"));
+    // On a busy machine the command may have turned to another agent, and then nothing is held back.
+    held.recv_timeout(Duration::from_secs(60)).ok();
     run.process().signal(Signal::INT);
     if !run.exits_with(3).stderr.contains("may still be going on") {
         assert_eq!(poll(|| rig.status("out")["state"].as_str().map(String::from)).unwrap(), "stopped");

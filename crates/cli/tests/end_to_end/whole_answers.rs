@@ -1,6 +1,7 @@
 //! A command gives the whole, right answer, or says what is missing.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 use tidewarp_results::State;
@@ -171,4 +172,28 @@ fn resume_of_a_finished_folder_declares_hosts_dead() {
     rig.start(&format!("resume out --dead {} --wait 240s", machines.hosts[1..].join(","))).wait();
     rig.ok(&format!("runs {} --wait 120s", machines.through(0)));
     assert_eq!(rig.summary("out").state, State::Finished);
+}
+
+#[test]
+fn resume_keeps_tracing() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --trace --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
+    fs::remove_file(rig.path("out/trace.json")).ok();
+    rig.ok("resume out");
+    assert!(rig.path("out/trace.json").exists());
+}
+
+#[test]
+fn a_reader_that_has_seen_enough_is_no_failure() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
+    for line in ["status out", "verify out", "report out", "salvage out/machines/0 --out salvaged"] {
+        let (reader, closed) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewarp"));
+        let ended = command.args(line.split(' ')).current_dir(rig.path("")).stdout(closed).output().unwrap();
+        assert!(ended.status.success(), "`{line}`: {ended:?}");
+    }
 }

@@ -119,8 +119,12 @@ struct SavedTable<'a> {
 impl<'a> SavedTable<'a> {
     fn new(folder: &'a Folder, table: &'a Table, with_tail: bool) -> Result<Self, Error> {
         let tail = if with_tail { folder.read(Path::new(&table.name).join(Folder::TAIL))? } else { None };
+        // A listing may miss a part that is added meanwhile, and have the next. A second one has all up to there.
+        let last = folder.file_names(&table.name)?.into_iter().rfind(|file| !file.ends_with(Folder::TAIL));
         let mut unread = VecDeque::from(folder.file_names(&table.name)?);
-        unread.retain(|file| tail.is_some() || !file.ends_with(Folder::TAIL));
+        unread.retain(|file| {
+            if file.ends_with(Folder::TAIL) { tail.is_some() } else { Some(file) <= last.as_ref() }
+        });
         let (part, words, checked) = Default::default();
         Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
     }

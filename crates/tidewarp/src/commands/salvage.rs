@@ -19,7 +19,7 @@ use crate::distributed::summarise;
 use crate::exit::Exit;
 use crate::finish::closing_report;
 use crate::hooks::Reviewer;
-use crate::progress::note;
+use crate::progress::{note, say};
 use crate::request::{Engine, Request};
 
 /// Where parts go that follow a missing one, so that a table's own folder never has a gap.
@@ -80,17 +80,14 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     folder.sync_tables(&spec.tables)?;
     folder.write_timeline(&[])?;
     folder.write_summary(&summary)?;
-    println!("{}", closing_report(&folder, spec, &summary));
+    say(closing_report(&folder, spec, &summary))?;
     match summary.reason {
         Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),
-        _ => {
-            println!(
-                "Nothing is missing from the furthest checkpoint of run {} on these disks. \
+        _ => say(format_args!(
+            "Nothing is missing from the furthest checkpoint of run {} on these disks. \
                  They cannot show whether it was published.",
-                manifest.run()
-            );
-            Ok(())
-        }
+            manifest.run()
+        )),
     }
 }
 

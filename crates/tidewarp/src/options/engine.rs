@@ -97,7 +97,7 @@ impl EngineOptions {
             lead: self.lead.or(base.lead),
             churn: self.churn.unwrap_or(base.churn),
             churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
-            trace: self.trace,
+            trace: self.trace || base.trace,
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         Ok(settings)
