@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{Disk, PieceStore, TOMBSTONES_FILE, Tombstones};
+use tidewarp_model::hash::mix;
 
 use crate::rng::Rng;
 
@@ -17,7 +18,7 @@ struct File {
     is_damaged: bool,
     /// See [`Disk::last_check`].
     last_check: Option<bool>,
-    /// The cluster's epoch when it came to be here.
+    /// The cluster's epoch when it came to be here, or when a read of it last failed.
     since: u64,
 }
 
@@ -25,6 +26,15 @@ struct File {
 const UNNOTICED: u64 = u64::MAX;
 
 type Files = BTreeMap<String, File>;
+
+/// Which reads fail, though the files are intact.
+#[derive(Clone, Copy, Default)]
+pub struct ReadErrors {
+    /// One name in this many, as the salt chooses.
+    pub one_in: u64,
+    pub salt: u64,
+    pub of_listings: bool,
+}
 
 #[derive(Default)]
 pub struct FakeDisk(RefCell<State>);
@@ -36,6 +46,7 @@ struct State {
     half_removed: Files,
     backup: Files,
     is_full: bool,
+    read_errors: Option<ReadErrors>,
     epoch: u64,
     /// How many more changes go through before the process dies.
     changes_until_crash: Option<usize>,
@@ -96,6 +107,10 @@ impl FakeDisk {
 
     pub fn set_full(&mut self, is_full: bool) {
         self.0.get_mut().is_full = is_full;
+    }
+
+    pub fn set_read_errors(&self, errors: Option<ReadErrors>) {
+        self.0.borrow_mut().read_errors = errors;
     }
 
     pub fn crash_after(&mut self, changes: Option<usize>) {
@@ -159,12 +174,7 @@ impl FakeDisk {
         }
         files.insert(
             name.into(),
-            File {
-                bytes: bytes.into(),
-                is_damaged: true,
-                last_check: file.last_check.and(Some(false)),
-                ..file
-            },
+            File { bytes: bytes.into(), is_damaged: true, last_check: Some(false), ..file },
         );
         self.replace(files, epoch);
     }
@@ -264,7 +274,14 @@ impl Disk for FakeDisk {
     }
 
     fn read(&self, name: &str) -> io::Result<Bytes> {
-        Ok(self.0.borrow().files.get(name).ok_or(io::ErrorKind::NotFound)?.bytes.clone())
+        let State { files, read_errors, epoch, .. } = &mut *self.0.borrow_mut();
+        let file = files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
+        let hash = |salt| name.bytes().fold(salt, |hash, byte| mix(hash ^ u64::from(byte)));
+        if read_errors.is_some_and(|errors| hash(errors.salt).is_multiple_of(errors.one_in)) {
+            file.since = *epoch;
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(file.bytes.clone())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -290,6 +307,10 @@ impl Disk for FakeDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.borrow().files.keys().cloned().collect())
+        let State { files, read_errors, .. } = &*self.0.borrow();
+        if read_errors.is_some_and(|errors| errors.of_listings) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(files.keys().cloned().collect())
     }
 }

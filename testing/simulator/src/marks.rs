@@ -108,6 +108,13 @@ pub enum Mark {
     WentBack,
     Recomputing,
     CancelConfirmed,
+    LateCommandRefused,
+    /// A listed host took note of a run that only unlisted machines were to hold.
+    HostReferred,
+    /// Such a run had to wait, since none could.
+    NoHostInReach,
+    /// A run was found finished on fewer machines than it has copies.
+    FinishedOnTooFew,
     OtherRunSaved,
     OtherRunFinished,
     Queued,
@@ -146,6 +153,7 @@ pub enum Stop {
     Cancelled,
     ModelFault,
     TooFewMachines,
+    NoHost,
     MissingPieces,
     OtherBuild,
     NoRoom,
@@ -154,7 +162,8 @@ pub enum Stop {
 }
 
 /// The words in a log line that show a path was taken.
-const PHRASES: [(&str, Mark); 17] = [
+const PHRASES: [(&str, Mark); 18] = [
+    ("no listed host", Mark::NoHostInReach),
     ("fell silent", Mark::MachineFellSilent),
     ("no copy is left", Mark::PiecesOutOfReach),
     ("copies are needed", Mark::MachinesLacking),

@@ -146,6 +146,16 @@ pub enum Fault {
     DyingZones,
     /// An agent is killed every few seconds.
     RestartingAgent,
+    /// Reads of some or all of a disk's files fail, and perhaps its listings too. Nothing is lost.
+    ReadErrors,
+    /// The same on every disk.
+    ReadErrorsOnAll,
+    /// A cancel or a resumption arrives once more, after a later one has been acknowledged.
+    LateCommand,
+    /// Every worker of a run that a machine starts dies, though its trials pass.
+    DoomedWorkers,
+    /// Nothing reaches a machine's relay, though its agent can be reached.
+    FilteredRelay,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -226,7 +236,30 @@ impl Plan {
                 plan.fill_queue(rng);
             }
         }
+        if rng.one_in(6) {
+            let planned = draw_fault(rng, &[Fault::ReadErrors, Fault::ReadErrorsOnAll]);
+            plan.faults.insert(rng.below(plan.faults.len() + 1), planned);
+        }
+        if rng.one_in(12) {
+            plan.add_commands(rng);
+        }
+        if rng.one_in(12) {
+            let planned = draw_fault(rng, &[Fault::DoomedWorkers, Fault::FilteredRelay]);
+            plan.faults.insert(rng.below(plan.faults.len().min(2) + 1), planned);
+        }
         plan
+    }
+
+    /// Cancels and resumptions in turn, among the other faults, and then a late copy of one.
+    fn add_commands(&mut self, rng: &mut Rng) {
+        let commands = [Fault::Cancel, Fault::Resume].into_iter().cycle().take(rng.within(2..=5) as usize);
+        let mut place = 0;
+        for fault in commands.chain([Fault::LateCommand]) {
+            place += rng.below((self.faults.len() - place).min(2) + 1);
+            let delay = rng.millis(0..3000);
+            self.faults.insert(place, PlannedFault { after: None, delay, fault, may_follow_finish: true });
+            place += 1;
+        }
     }
 
     /// A burst of runs that leave it to the queue, on machines enough for several allotments.

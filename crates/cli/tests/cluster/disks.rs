@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use tidewarp_api::Submission;
 use tidewarp_checkpoint::{Manifest, Outcome, PieceId, PieceStore, Settings};
+use tidewarp_format::SUBMISSION;
+use tidewarp_model::Scenario;
 use tidewarp_node::RealDisk;
 use tidewarp_results::Folder;
 
@@ -227,4 +230,34 @@ fn a_run_that_only_unlisted_machines_hold_is_read_through_every_host() {
     eventually("another coordinator", || (cluster.coordinator() != coordinator).then_some(()));
     cluster.boot(coordinator);
     read_through(&cluster, coordinator);
+}
+
+#[test]
+fn a_finished_run_is_read_after_a_power_cut_from_fewer_machines_than_it_has_copies() {
+    let mut cluster = Cluster::start(3);
+    let mut job = Job::submit(&cluster, &[], &Settings { copies: 3, ..settings() });
+    let before = job.finish(&cluster);
+    (0..3).for_each(|machine| cluster.signal_machine(machine, Signal::KILL));
+    (0..3).for_each(|machine| cluster.kill(machine));
+    (0..2).for_each(|machine| cluster.boot(machine));
+    let after = job.wait_for_end(&cluster);
+    assert_eq!((after.published_gvt(), after.outcome), (Some(before.gvt), Outcome::Finished));
+}
+
+#[test]
+fn a_submission_that_is_refused_leaves_no_files() {
+    let cluster = Cluster::with_operators_etcd(2);
+    let little_room = Rlimit { current: Some(1 << 20), maximum: Some(1 << 20) };
+    prlimit(Some(cluster.agent_pid(cluster.follower())), Resource::Fsize, little_room).unwrap();
+    let scenario =
+        Scenario::new("test.toml", &format!("{SCENARIO}\n#{}", "x".repeat(2 << 20)), &[""; 0]).unwrap();
+    let body = SUBMISSION.encode(&Submission { scenario, settings: settings() });
+    let refusal = eventually("an answer", || {
+        let request = cluster.api.request(Method::PUT, 0, "/runs/7").timeout(Duration::from_secs(80));
+        request.body(body.clone()).send().ok().filter(|answer| answer.status() != 503)
+    });
+    assert_eq!(refusal.status(), 410);
+    let is_scenario = |file: PathBuf| file.extension().is_some_and(|it| it == "scenario");
+    let is_left = || (0..2).flat_map(|machine| saved_files(&cluster.data(machine))).any(is_scenario);
+    eventually("the scenario to go", || (!is_left()).then_some(()));
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use reqwest::Method;
 use rustix::process::{Pid, Signal};
 use tidewarp_checkpoint::{Outcome, Settings};
 
-use crate::job::{Job, SLOW, on_every_machine, settings};
+use crate::job::{ENDLESS, Job, SLOW, command, on_every_machine, settings};
 use crate::rig::{Cluster, eventually, signal};
 
 fn is_dead(pid: Pid) -> bool {
@@ -134,7 +135,41 @@ fn every_machine_is_killed_at_once() {
     (0..3).for_each(|machine| cluster.kill(machine));
     (0..3).for_each(|machine| cluster.boot(machine));
     assert!(job.manifest(&cluster).gvt >= hold.manifest.gvt);
-    job.finish_recovered(&cluster, &hold);
+    assert!(
+        job.finish_recovered(&cluster, &hold).statistics.recoveries > hold.manifest.statistics.recoveries
+    );
+}
+
+#[test]
+fn an_agent_whose_coordinator_has_no_successor_is_not_healthy() {
+    let mut cluster = Cluster::start(3);
+    let survivor = cluster.follower();
+    (0..3).filter(|&machine| machine != survivor).for_each(|machine| cluster.kill(machine));
+    eventually("503", || {
+        let answer = cluster.api.without_token(Method::GET, survivor, "/health").send().ok()?;
+        (answer.status() == 503).then_some(())
+    });
+}
+
+#[test]
+fn a_command_that_is_held_up_undoes_no_later_one() {
+    let cluster = Cluster::start(3);
+    let job = Job::submit(&cluster, &[ENDLESS], &settings());
+    let dated = |verb: &str| {
+        let seen = eventually("the cancels", || cluster.api.get(0, &format!("{}/cancels", job.path)));
+        format!("{}/{verb}?after={}", job.path, String::from_utf8(seen).unwrap())
+    };
+    let is_refused = |path: &str| {
+        let answer = || cluster.api.request(Method::POST, cluster.follower(), path).send().ok();
+        eventually("an answer", || answer().filter(|it| it.status() != 503)).status() == 409
+    };
+    let cancel = dated("cancel");
+    (0..2).for_each(|_| command(&cluster, Method::POST, &cancel, Vec::new()));
+    let resume = dated("resume");
+    (0..2).for_each(|_| command(&cluster, Method::POST, &resume, Vec::new()));
+    assert!(is_refused(&cancel) && job.manifest(&cluster).outcome == Outcome::Running);
+    job.order(&cluster, "cancel", serde_json::json!({}));
+    assert!(is_refused(&resume) && job.manifest(&cluster).outcome != Outcome::Running);
 }
 
 #[test]

@@ -7,5 +7,5 @@ pub use answers::{
     AgentStatus, CLUSTER_HEADER, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, PartsKept,
     RunDetails, RunStatus, TableStatus,
 };
-pub use requests::{Cancellation, Resumption, Submission};
+pub use requests::{Cancellation, Declaration, Resumption, Submission};
 pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};

@@ -31,3 +31,11 @@ pub struct Resumption {
     /// Hosts whose etcd members are gone for good.
     pub dead: Vec<String>,
 }
+
+/// `POST /dead`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Declaration {
+    /// See [`Resumption::dead`].
+    pub dead: Vec<String>,
+}

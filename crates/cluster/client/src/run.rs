@@ -7,10 +7,10 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
-    AgentStatus, Cancellation, INCOMPLETE_HEADER, Overview, PartsKept, Resumption, RunStatus, Submission,
-    TimelineRow, Trace,
+    AgentStatus, Cancellation, Declaration, INCOMPLETE_HEADER, Overview, PartsKept, Resumption, RunStatus,
+    Submission, TimelineRow, Trace,
 };
-use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
+use tidewarp_checkpoint::{CancelsSeen, CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
 use tidewarp_model::Scenario;
 use tidewarp_results::is_plain_name;
@@ -80,6 +80,17 @@ impl Run {
 
     /// `dead` names hosts whose etcd members are gone for good.
     pub async fn resume(&self, settings: &Settings, recompute: bool, dead: &[String]) -> Result<(), Error> {
+        if !dead.is_empty() {
+            let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
+            let body = Some(("application/json", body.into()));
+            let question = Question {
+                method: Method::POST,
+                body,
+                needs: COMMAND_NEEDS,
+                ..Question::get("/dead".into())
+            };
+            self.ask_if_known(&question).await?;
+        }
         self.post("/resume", &Resumption { settings: Some(settings.clone()), recompute, dead: dead.into() })
             .await
     }
@@ -153,9 +164,24 @@ impl Run {
         Question::get(format!("/runs/{}{path}", self.id))
     }
 
+    /// Every try names the cancels that came before the first, so that one which is held up undoes no later command.
     async fn post(&self, path: &str, body: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_vec(body).map_err(Error::local)?;
-        self.command(Method::POST, path, "application/json", body.into()).await
+        let seen = self.ask_if_known(&self.get("/cancels")).await?;
+        let seen = seen
+            .map(|text| String::from_utf8_lossy(&text).parse::<CancelsSeen>())
+            .transpose()
+            .map_err(garbled)?;
+        let query = seen.map_or(String::new(), |seen| format!("?after={seen}"));
+        self.command(Method::POST, &format!("{path}{query}"), "application/json", body.into()).await
+    }
+
+    /// For a request that the agents of an earlier build do not have.
+    async fn ask_if_known(&self, question: &Question<'_>) -> Result<Option<Bytes>, Error> {
+        match self.agents.ask(question, self.agents.patience()).await {
+            Err(Error::NotFound(_)) => Ok(None),
+            answer => answer.map(Some),
+        }
     }
 
     async fn command(

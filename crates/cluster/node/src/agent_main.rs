@@ -65,7 +65,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         Some(url) => Arc::new(Bucket::open(url).context("--store")?.of_agent(&identity.address)),
         None => Arc::new(RealDisk::inside(&options.data)),
     };
-    PieceStore(&*disk).remove_leftovers().context("cannot list what this agent has saved")?;
+    PieceStore(&*disk).remove_leftovers().context("cannot read what this agent has saved")?;
     // A local run's disks never leave it, and its ports differ at each launch.
     let former_cluster = match options.local {
         Some(_) => None,

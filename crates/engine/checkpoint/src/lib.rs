@@ -3,29 +3,33 @@
 //! A checkpoint is a [`Manifest`] and the immutable pieces that it lists. Every file carries or is named by its
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
+mod cancels;
 mod disk;
 mod holdups;
 mod id;
 mod manifest;
 mod outcome;
 mod piece;
+mod referral;
 mod share;
 mod statistics;
 mod storage;
 mod store;
 mod tombstone;
 
+pub use cancels::{Cancels, CancelsSeen};
 pub use disk::Disk;
 pub use holdups::{ByCause, Cause, Holdups, MachineHoldup};
 pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
 pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use piece::{CutId, PieceId, PieceKind};
+pub use referral::Referral;
 pub use share::{CopysetId, FileId, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
 pub use store::{
-    Completeness, Contents, DiskSummary, PieceStore, StoreError, TOMBSTONES_FILE, manifest_name,
+    Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE, manifest_name,
 };
 pub use tidewarp_settings::{Pacing, Settings};
 pub use tombstone::{Tombstone, TombstoneDigest, Tombstones};

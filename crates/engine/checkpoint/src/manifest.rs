@@ -6,7 +6,8 @@ use tidewarp_model::{ModelSpec, TileId, Time};
 use tidewarp_rows::RowDigest;
 
 use crate::{
-    Address, CheckpointId, EpochId, HistoryId, Outcome, PieceId, RunId, Settings, Statistics, StopReason,
+    Address, Cancels, CheckpointId, EpochId, HistoryId, Outcome, PieceId, RunId, Settings, Statistics,
+    StopReason,
 };
 
 /// It is saved with its fields' names. A new field needs `#[serde(default)]`, so that earlier manifests can be read.
@@ -28,6 +29,9 @@ pub struct Manifest {
     /// The user's words, if the last thing asked of the run was to cancel it. That holds even if a finish comes to be lost.
     #[serde(default)]
     pub cancellation: Option<String>,
+    /// One that is in force overrules any decision to go on.
+    #[serde(default)]
+    pub cancels: Cancels,
     /// Every row and event before this time is saved. It is `end + 1` once the closing rows are.
     pub gvt: Time,
     /// Whether a record that is gone may have published a later GVT, so that this one must not be given out as the run's.
@@ -82,6 +86,7 @@ impl Manifest {
             outcome: self.outcome.clone(),
             decision: self.decision(),
             decided_in: self.decided_in,
+            cancels: self.cancels.clone(),
             demand: Demand::of(&self.spec, &self.settings),
         }
     }
@@ -161,6 +166,7 @@ pub struct ManifestSummary {
     /// It is never [`Outcome::Finished`], which one manifest cannot prove.
     pub decision: Outcome,
     pub decided_in: EpochId,
+    pub cancels: Cancels,
     pub demand: Demand,
 }
 

@@ -8,6 +8,7 @@ use crate::Address;
 
 /// A reason names at most this many machines.
 const NAMED_MACHINES: usize = 16;
+const CUT: &str = "...";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -62,9 +63,43 @@ pub enum StopReason {
         "no room: {copies} copies are needed, and only {present} disks take writes{absent}. Delete some runs"
     )]
     DisksFull { present: u32, copies: u32, absent: Absent },
+    /// It only refuses a submission, and so is never saved.
+    #[error(
+        "no listed host can take note of the run, so it would be forgotten if etcd were lost{absent}. \
+         Bring one back, or list another machine among the hosts"
+    )]
+    NoHost { absent: Absent },
 }
 
 impl StopReason {
+    /// In bytes. A model's own words may be of any length, and they go into the cluster's record.
+    pub const LONGEST_TEXT: usize = 2000;
+
+    /// Cuts its text down to about this many bytes. If that is less than the longest, its lists of machines go too.
+    #[must_use]
+    pub fn abridged(mut self, bytes: usize) -> Self {
+        let (text, lists) = match &mut self {
+            Self::Cancelled(text) | Self::BadScenario(text) | Self::ModelFault(text) | Self::NoRoom(text) => {
+                (Some(text), vec![])
+            }
+            Self::MissingPieces { what, holders, absent } => (Some(what), vec![holders, &mut absent.0]),
+            Self::RepeatedFailures { last, absent } => (Some(last), vec![&mut absent.0]),
+            Self::TooFewMachines { absent, .. }
+            | Self::MissingManifest { absent }
+            | Self::DisksFull { absent, .. }
+            | Self::NoHost { absent } => (None, vec![&mut absent.0]),
+            Self::OtherBuild | Self::RecomputationDiffers | Self::CoordinatorsLost(_) => (None, vec![]),
+        };
+        if let Some(text) = text.filter(|text| text.len() > bytes) {
+            text.truncate(text.floor_char_boundary(bytes - CUT.len()));
+            text.push_str(CUT);
+        }
+        for list in lists.into_iter().filter(|_| bytes < Self::LONGEST_TEXT) {
+            list.others += std::mem::take(&mut list.named).len() as u32;
+        }
+        self
+    }
+
     /// Whether something that was saved is out of reach.
     pub fn is_loss(&self) -> bool {
         matches!(self, Self::MissingPieces { .. } | Self::MissingManifest { .. })
@@ -88,7 +123,11 @@ impl FromIterator<Address> for Machines {
 impl fmt::Display for Machines {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(&self.named.join(", "))?;
-        if self.others > 0 { write!(formatter, " and {} more", self.others) } else { Ok(()) }
+        match self.others {
+            0 => Ok(()),
+            all if self.named.is_empty() => write!(formatter, "{all} machines"),
+            others => write!(formatter, " and {others} more"),
+        }
     }
 }
 
@@ -99,5 +138,16 @@ pub struct Absent(pub Machines);
 impl fmt::Display for Absent {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         if self.0.named.is_empty() { Ok(()) } else { write!(formatter, "; machines missing: {}", self.0) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_text_is_cut_between_letters() {
+        let cut = |text: &str| StopReason::ModelFault(text.into()).abridged(8).to_string();
+        assert_eq!([cut("éééé"), cut("ééééé")], ["éééé", "éé..."]);
     }
 }

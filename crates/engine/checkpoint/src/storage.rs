@@ -22,7 +22,7 @@ pub trait Storage {
 
     /// Remembers whether a file was intact, for as long as this process lives, since a later one may have an older disk.
     fn note_check(&self, _name: &str, _is_intact: bool) {}
-    /// What was last noted of a file. Writing to it turns that to `false`, but decay does not.
+    /// What was last noted of a file. Writing to one that has been listed or checked gives `false`, but decay does not.
     fn last_check(&self, _name: &str) -> Option<bool> {
         None
     }

@@ -9,7 +9,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::storage::DRAFT;
 use crate::{
-    Address, CheckpointId, EpochId, FileId, Manifest, PieceId, RunId, Share, Storage, Tombstone, Tombstones,
+    Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, PieceId, PieceKind, Referral, RunId, Share,
+    Storage, Tombstone, Tombstones,
 };
 
 pub const TOMBSTONES_FILE: &str = "tombstones";
@@ -28,12 +29,20 @@ pub enum StoreError {
     Unreadable(#[from] Unreadable),
 }
 
+impl StoreError {
+    /// Whether the read itself failed, so that the file may well be intact.
+    pub fn leaves_doubt(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::NotFound)
+    }
+}
+
 /// What a disk's file names say that it holds. Only the versions of manifests have been read.
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
     pub epoch: EpochId,
     pub manifests: BTreeSet<(RunId, CheckpointId)>,
     pub pieces: BTreeSet<PieceId>,
+    pub referrals: Vec<Referral>,
     /// Runs with a manifest whose version this build does not read. None of their files is listed above.
     pub unreadable: BTreeMap<RunId, Unreadable>,
 }
@@ -45,6 +54,9 @@ pub struct DiskSummary {
     pub epoch: EpochId,
     pub shares: Vec<Share>,
     pub latest: Option<Manifest>,
+    /// The manifests whose reads failed.
+    pub in_doubt: Vec<FileId>,
+    pub referrals: Vec<Referral>,
     pub tombstones: Tombstones,
     /// The runs that are in a format which this build does not read.
     pub unreadable: Vec<RunId>,
@@ -54,8 +66,27 @@ pub struct DiskSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Completeness {
     Complete,
+    /// It is complete, but the run has been further on, or may have been. That checkpoint may list an old tail.
+    Behind,
     /// Some pieces have no copy within reach, so it can replace no other checkpoint.
     Incomplete,
+}
+
+/// The files that a reading could not vouch for.
+#[derive(Clone, Debug, Default)]
+pub struct Flaws {
+    /// Missing or damaged.
+    pub bad: Vec<FileId>,
+    /// See [`StoreError::leaves_doubt`].
+    pub in_doubt: Vec<FileId>,
+}
+
+impl Flaws {
+    /// Passes on what was read, or else takes note of the file.
+    pub fn sift<T>(&mut self, file: FileId, read: Result<T, StoreError>) -> Option<T> {
+        read.map_err(|error| if error.leaves_doubt() { &mut self.in_doubt } else { &mut self.bad }.push(file))
+            .ok()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +94,15 @@ pub struct PieceStore<'a>(pub &'a dyn Storage);
 
 impl PieceStore<'_> {
     pub fn contents(self) -> io::Result<Contents> {
-        let mut names = self.0.list()?;
+        Ok(self.contents_among(self.0.list()?))
+    }
+
+    /// It looks into no other run's manifests, of which there may be thousands.
+    pub fn contents_of(self, run: RunId) -> io::Result<Contents> {
+        Ok(self.contents_among(self.0.list()?.into_iter().filter(|name| run_of(name) == Some(run)).collect()))
+    }
+
+    fn contents_among(self, mut names: Vec<String>) -> Contents {
         let unreadable = names.iter().filter_map(|name| Some((run_of(name)?, self.unknown_version(name)?)));
         let mut contents = Contents { unreadable: unreadable.collect(), ..Contents::default() };
         names.retain(|name| !run_of(name).is_some_and(|run| contents.unreadable.contains_key(&run)));
@@ -71,14 +110,20 @@ impl PieceStore<'_> {
             contents.epoch = contents.epoch.max(epoch_of(&name).unwrap_or_default());
             contents.manifests.extend(manifest_of(&name));
             contents.pieces.extend(PieceId::parse(&name));
+            contents.referrals.extend(Referral::parse(&name));
         }
-        Ok(contents)
+        contents
     }
 
     /// A file of them that is missing or damaged counts as empty, since other disks will fill it again.
     pub fn tombstones(self) -> io::Result<Tombstones> {
-        let saved = self.read_checked(TOMBSTONES_FILE).ok().map(|body| TOMBSTONES.unpack::<Vec<_>>(&body));
-        let saved = saved.transpose().map_err(io::Error::other)?.unwrap_or_default();
+        let saved = match self.read_checked(TOMBSTONES_FILE) {
+            Ok(body) => TOMBSTONES.unpack(&body).map_err(io::Error::other)?,
+            Err(error) if error.leaves_doubt() => {
+                return Err(io::Error::other(format!("cannot read the file `{TOMBSTONES_FILE}`: {error}")));
+            }
+            Err(_) => Vec::new(),
+        };
         Ok(self.0.list()?.iter().filter_map(|name| Tombstone::parse(name)).chain(saved).collect())
     }
 
@@ -87,23 +132,31 @@ impl PieceStore<'_> {
         Ok(TOMBSTONES.unpack::<Vec<_>>(&self.read_checked(name)?)?.into_iter().collect())
     }
 
-    /// Reads every manifest, and leaves out those that cannot be read or are of deleted runs.
+    /// Reads every manifest, and leaves out those that are damaged or are of deleted runs.
     pub fn summary(self, machine: &Address) -> io::Result<DiskSummary> {
-        let (Contents { epoch, mut manifests, unreadable, .. }, tombstones) =
+        let (Contents { epoch, mut manifests, mut referrals, unreadable, .. }, tombstones) =
             (self.contents()?, self.tombstones()?);
         manifests.retain(|&(run, _)| !tombstones.contains(run));
-        let (mut shares, mut latest) = (Vec::new(), None);
-        for manifest in manifests.into_iter().filter_map(|(run, id)| self.manifest(run, id).ok()) {
+        referrals.retain(|referral| !tombstones.contains(referral.run));
+        let (mut shares, mut latest, mut flaws) = (Vec::new(), None, Flaws::default());
+        let read = |(run, id)| flaws.sift(FileId::Manifest(run, id), self.manifest(run, id));
+        for manifest in manifests.into_iter().filter_map(read) {
             shares.push(Share::of(&manifest, machine));
             latest = latest.into_iter().chain([manifest]).max_by_key(|manifest: &Manifest| manifest.id);
         }
-        Ok(DiskSummary { epoch, shares, latest, tombstones, unreadable: unreadable.into_keys().collect() })
+        let (in_doubt, unreadable) = (flaws.in_doubt, unreadable.into_keys().collect());
+        Ok(DiskSummary { epoch, shares, latest, in_doubt, referrals, tombstones, unreadable })
     }
 
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.
     pub fn keep_epoch(self, epoch: EpochId) -> io::Result<()> {
         self.0.put(&format!("{}-{}{EPOCH}", epoch.number, epoch.lineage), &[])?;
-        self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch))
+        // The older ones do no harm, and the inventory that follows will tell if the disk cannot be listed.
+        self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch)).or(Ok(()))
+    }
+
+    pub fn keep_referral(self, referral: &Referral) -> io::Result<()> {
+        self.0.put(&referral.to_string(), &[])
     }
 
     pub fn keep_piece(self, id: PieceId, bytes: &[u8]) -> io::Result<()> {
@@ -119,24 +172,25 @@ impl PieceStore<'_> {
         if self.0.last_check(&id.to_string()) == Some(true) { Ok(()) } else { self.piece(id).map(drop) }
     }
 
-    /// Gives the files that are missing or damaged. Of `files` it reads only those that are not listed or have been
-    /// written to. It takes about so many bytes of `unread`, and reads them all.
-    pub fn scrub(self, files: &[FileId], unread: &mut Vec<FileId>, mut bytes: usize) -> Vec<FileId> {
-        let mut bad = Vec::new();
+    /// Of `files` it reads only those that are not listed or have been written to. It takes about so many bytes of
+    /// `unread`, and reads them all.
+    pub fn scrub(self, files: &[FileId], unread: &mut Vec<FileId>, mut bytes: usize) -> Flaws {
+        let mut flaws = Flaws::default();
         while let Some(file) = unread.pop_if(|_| bytes > 0) {
-            match self.verify(file) {
-                Ok(size) => bytes = bytes.saturating_sub(size.max(LEAST_READ)),
-                Err(_) => bad.push(file),
-            }
+            let size = flaws.sift(file, self.verify(file)).unwrap_or(0);
+            bytes = bytes.saturating_sub(size.max(LEAST_READ));
         }
+        // If the listing fails, each file is read.
         let listed = BTreeSet::from_iter(self.0.list().unwrap_or_default());
         let is_suspect = |name: String| !listed.contains(&name) || self.0.last_check(&name) == Some(false);
-        bad.extend(files.iter().filter(|&&file| is_suspect(file.to_string()) && self.verify(file).is_err()));
-        bad
+        for &file in files.iter().filter(|file| is_suspect(file.to_string())) {
+            flaws.sift(file, self.verify(file));
+        }
+        flaws
     }
 
     /// Gives the file's size.
-    fn verify(self, file: FileId) -> Result<usize, StoreError> {
+    pub fn verify(self, file: FileId) -> Result<usize, StoreError> {
         let is_intact = |bytes: &[u8]| match file {
             FileId::Piece(piece) => piece.matches(bytes),
             FileId::Manifest(..) => has_checksum(bytes),
@@ -162,61 +216,84 @@ impl PieceStore<'_> {
     /// Deletes what a checkpoint that has just been saved replaces, and names the manifests among it.
     ///
     /// A checkpoint replaces only those of its own history that are no further on, and only if it is complete. One that
-    /// is further on stays, however old its epoch. Parts are never deleted: every history of the run has the same.
+    /// is further on stays with all that it lists, however old its epoch. Parts are never deleted: every history of the
+    /// run has the same.
     pub fn tidy(self, saved: &Manifest, completeness: Completeness) -> io::Result<Vec<CheckpointId>> {
         // A run with a manifest of an unknown version is not among the contents, since that may list any of its pieces.
-        let Contents { manifests, pieces, .. } = self.contents()?;
+        let Contents { manifests, mut pieces, .. } = self.contents_of(saved.run())?;
         let pieces_of =
             |manifest: &Manifest| manifest.pieces().map(|piece| piece.id).collect::<BTreeSet<_>>();
         let listed = pieces_of(saved);
         let is_replaced = |old: &Manifest| {
             let is_covered = match completeness {
-                Completeness::Complete => old.history() == saved.history() && old.gvt <= saved.gvt,
                 Completeness::Incomplete => old.gvt == saved.gvt && pieces_of(old) == listed,
+                _ => old.history() == saved.history() && old.gvt <= saved.gvt,
             };
-            is_covered && old.decided_in <= saved.decided_in
+            is_covered && old.decided_in <= saved.decided_in && saved.cancels.includes(&old.cancels)
         };
         let mut removed = Vec::new();
-        for (run, id) in manifests.into_iter().filter(|&(run, id)| run == saved.run() && id < saved.id) {
+        for (run, id) in manifests.into_iter().filter(|&(_, id)| id != saved.id) {
             let is_needless = match self.manifest(run, id) {
-                Ok(old) => is_replaced(&old),
-                Err(error) => matches!(error, StoreError::Damaged(_)),
+                Ok(other) if other.gvt > saved.gvt => {
+                    other.pieces().for_each(|piece| _ = pieces.remove(&piece.id));
+                    false
+                }
+                Ok(other) => is_replaced(&other),
+                // Within an epoch each checkpoint is further on than the last.
+                Err(_) if id.epoch == saved.id.epoch => true,
+                Err(StoreError::Damaged(_)) => true,
+                Err(_) => {
+                    pieces.retain(|piece| piece.kind.cut().is_some_and(|cut| cut.epoch > id.epoch.number));
+                    false
+                }
             };
             // A file that stays costs only space, and the next tidying tries again.
-            removed.extend((is_needless && self.0.delete(&manifest_name(run, id)).is_ok()).then_some(id));
+            let is_removed = is_needless && id < saved.id && self.0.delete(&manifest_name(run, id)).is_ok();
+            removed.extend(is_removed.then_some(id));
         }
-        if completeness == Completeness::Complete {
-            for piece in pieces.difference(&listed).filter(|piece| piece.history == saved.history()) {
-                // A later epoch may be saving an earlier time, if it had to go further back.
-                if piece
-                    .kind
-                    .cut()
-                    .is_some_and(|cut| cut.time <= saved.gvt && cut.epoch <= saved.id.epoch.number)
-                {
-                    self.0.delete(&piece.to_string()).ok();
-                }
-            }
+        let own_epoch = saved.id.epoch.number;
+        let is_passed = |piece: &&PieceId| match (piece.kind, completeness) {
+            (_, Completeness::Incomplete) => false,
+            // A tail keeps the name of the cut that last added to it, however many cuts list it afterwards.
+            (PieceKind::Tail(cut), Completeness::Behind) if cut.epoch != own_epoch => false,
+            // A later epoch may be saving an earlier time, if it had to go further back.
+            (kind, _) => kind.cut().is_some_and(|cut| cut.time <= saved.gvt && cut.epoch <= own_epoch),
+        };
+        for piece in pieces.difference(&listed).filter(|it| it.history == saved.history()).filter(is_passed) {
+            self.0.delete(&piece.to_string()).ok();
         }
         Ok(removed)
     }
 
-    /// Deletes runs at the user's word, given all the tombstones that the disk is to have. The runs' files go even if the
-    /// disk is too full for those until they have.
-    pub fn delete_runs(self, tombstones: &Tombstones) -> io::Result<()> {
-        let bytes = with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter())));
-        let first_try = self.keep(TOMBSTONES_FILE, &bytes);
-        self.remove_runs(tombstones)?;
-        first_try.or_else(|_| self.keep(TOMBSTONES_FILE, &bytes))?;
+    /// Removes what a submission left that was refused before it had a manifest. If some manifest is here, all stays.
+    pub fn discard(self, history: HistoryId) -> io::Result<()> {
+        let Contents { manifests, pieces, referrals, .. } = self.contents_of(history.run)?;
+        let is_its_scenario = |piece: &PieceId| (piece.history, piece.kind) == (history, PieceKind::Scenario);
+        if manifests.is_empty() && pieces.iter().all(is_its_scenario) {
+            pieces.iter().try_for_each(|piece| self.0.delete(&piece.to_string()))?;
+            referrals.iter().try_for_each(|referral| self.0.delete(&referral.to_string()))?;
+        }
+        Ok(())
+    }
+
+    /// Takes all the tombstones that the disk is to have.
+    pub fn keep_tombstones(self, tombstones: &Tombstones) -> io::Result<()> {
+        self.keep(TOMBSTONES_FILE, &with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter()))))?;
         self.remove_where(|name| Tombstone::parse(name).is_some_and(|it| tombstones.contains(it.run)))
     }
 
-    /// A run with a manifest of an unknown version is left to the build that wrote it.
+    /// Deletes runs at the user's word. One with a manifest of an unknown version is left to the build that wrote it.
     pub fn remove_runs(self, tombstones: &Tombstones) -> io::Result<()> {
-        let unreadable = self.contents()?.unreadable;
-        let is_deleted = |run| tombstones.contains(run) && !unreadable.contains_key(&run);
         // A draft belongs to a write that is under way, whose failure would be taken for the disk's.
         let is_spared = |name: &str| name.ends_with(DRAFT) || Tombstone::parse(name).is_some();
-        self.remove_where(|name| run_of(name).is_some_and(is_deleted) && !is_spared(name))
+        let mut names = self.0.list()?;
+        names.retain(|name| run_of(name).is_some_and(|run| tombstones.contains(run)) && !is_spared(name));
+        let unreadable = self.contents_among(names.clone()).unreadable;
+        for name in names.iter().filter(|name| run_of(name).is_some_and(|run| !unreadable.contains_key(&run)))
+        {
+            self.0.delete(name).ok();
+        }
+        Ok(())
     }
 
     /// Deletes half-written files, and finishes deletions that were cut short. Nothing else may be writing.
@@ -225,9 +302,9 @@ impl PieceStore<'_> {
         self.remove_runs(&self.tombstones()?)
     }
 
-    /// Finds out whether this many bytes can be written.
+    /// Finds out whether the disk can be listed, and this many bytes written.
     pub fn try_space(self, bytes: usize) -> io::Result<()> {
-        self.0.try_space(bytes)
+        self.0.list().and_then(|_| self.0.try_space(bytes))
     }
 
     fn keep(self, name: &str, bytes: &[u8]) -> io::Result<()> {

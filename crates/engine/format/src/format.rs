@@ -62,6 +62,11 @@ impl Format {
         Self { version: self.oldest, ..self }
     }
 
+    /// As a build would have it that knew only this version.
+    pub const fn only(self, version: u32) -> Self {
+        Self { oldest: version, version, ..self }
+    }
+
     pub fn check(self, found: u32) -> Result<(), Unreadable> {
         if found > self.version {
             Err(self.refuse(Problem::TooNew { found, newest: self.version }))

@@ -19,7 +19,7 @@ pub const PART: Format = Format::new("part", 0..=1);
 pub const RESULTS: Format = Format::new("results", 0..=1);
 
 /// Raise it whenever [`MANIFEST`] is raised, so that no build takes a published manifest that it cannot read for lost.
-pub const RECORD: Format = Format::new("record", 1..=2);
+pub const RECORD: Format = Format::new("record", 1..=3);
 /// Which hosts run a supervised etcd, as each host saves it.
 pub const VOTERS: Format = Format::new("voters", 0..=1);
 /// Follows [`VOTERS`] and [`SUPERVISOR_REPORT`], where earlier builds do not look.

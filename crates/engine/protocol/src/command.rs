@@ -1,7 +1,7 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{Address, CancelsSeen, HistoryId, Lineage, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
 /// Each is answered once its effect is in the record and on the disks, and each may safely be repeated.
@@ -26,15 +26,17 @@ pub enum Command {
         recompute: bool,
         /// Machines that are gone for good, with whatever runs they held.
         dead: Vec<Address>,
+        /// It is refused if there has been another cancel since.
+        after: CancelsSeen,
     },
     Cancel {
         run: RunId,
         reason: String,
+        /// If there has been another cancel since, this is taken for a repeat of it.
+        after: CancelsSeen,
     },
     /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
-    Delete {
-        run: RunId,
-    },
+    Delete { run: RunId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -53,6 +55,8 @@ pub enum Refusal {
     OtherScenario(RunId),
     #[error("run {0} exists already, in a format that this build does not read")]
     OtherFormat(RunId),
+    #[error("a later command has overtaken this one, and run {0} is left as that one wanted it")]
+    Overtaken(RunId),
     #[error("the cluster's record has no room for another run; delete some")]
     RecordFull,
     #[error("the cluster knows of no run {0}")]

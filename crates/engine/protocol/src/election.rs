@@ -29,6 +29,8 @@ pub struct Election {
     config: AgentConfig,
     term: u64,
     leader: Option<Address>,
+    /// When it last heard a coordinator. The record may name one that is long dead.
+    led_at: Option<Duration>,
     incumbent: Incumbent,
     role: Role,
     pub reach: Reach,
@@ -94,6 +96,7 @@ impl Election {
             config,
             term: 0,
             leader: None,
+            led_at: None,
             incumbent: Incumbent::default(),
             role,
             reach: Reach::default(),
@@ -110,6 +113,12 @@ impl Election {
     /// The agent that is taken to coordinate, and its term.
     pub fn leader(&self) -> Option<(&Address, u64)> {
         self.leader.as_ref().map(|leader| (leader, self.term))
+    }
+
+    pub fn is_led(&self, now: Duration) -> bool {
+        let has_heard =
+            self.leader.is_some() && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS);
+        has_heard || self.coordinator().is_some()
     }
 
     pub fn coordinator(&self) -> Option<&Coordinator> {
@@ -214,7 +223,7 @@ impl Election {
         };
         if is_credible {
             self.resign(outbox);
-            (self.leader, self.term) = (Some(from.clone()), term);
+            (self.leader, self.term, self.led_at) = (Some(from.clone()), term, Some(now));
             self.incumbent.hear(now, from, heartbeat.sent.incarnation);
             self.role = Role::Follower { heard_at: Some(now) };
             (self.patience, self.deferring_since) = (heartbeat.patience, None);

@@ -1,6 +1,6 @@
 //! Manifests, entries and a disk for the tests. Each run lasts from 0 to [`END`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 
@@ -11,7 +11,7 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_model::{ModelSpec, Time};
 
-use crate::{AgentConfig, Entry, Standing, Turn};
+use crate::{AgentConfig, AgentHeartbeat, Entry, Standing, Turn};
 
 pub const END: Time = 100;
 pub const FINAL: Time = END + 1;
@@ -52,6 +52,7 @@ pub fn manifest(epoch_number: u32, gvt: Time) -> Manifest {
         gvt,
         is_catching_up: false,
         cancellation: None,
+        cancels: Default::default(),
         state: Vec::from_iter((!is_final).then_some(state)),
         parts: vec![Vec::from_iter(is_final.then_some(part))],
         tails: vec![None],
@@ -75,6 +76,7 @@ pub fn entry(manifest: &Manifest, standing: Standing) -> Entry {
         settled: id,
         demand: manifest.summary().demand,
         turn: Turn::Queued,
+        cancels: manifest.cancels.clone(),
     }
 }
 
@@ -93,17 +95,41 @@ pub fn config() -> AgentConfig {
     }
 }
 
+pub fn heartbeat() -> AgentHeartbeat {
+    AgentHeartbeat {
+        memory_bytes: 0,
+        incarnation: 1,
+        cores: 1,
+        zone: None,
+        highest_epoch: epoch(0),
+        epochs: Vec::new(),
+        disk_fault: None,
+        ailment: None,
+        tombstones_written: Default::default(),
+        echo: Default::default(),
+    }
+}
+
 #[derive(Default)]
-pub struct Files(RefCell<BTreeMap<String, Bytes>>);
+pub struct Files {
+    files: RefCell<BTreeMap<String, Bytes>>,
+    /// Reads of the names that end so fail.
+    pub failing: Cell<Option<&'static str>>,
+    pub reads: Cell<usize>,
+}
 
 impl Storage for Files {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.0.borrow_mut().insert(name.into(), Bytes::copy_from_slice(bytes));
+        self.files.borrow_mut().insert(name.into(), Bytes::copy_from_slice(bytes));
         Ok(())
     }
 
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        Ok(self.0.borrow().get(name).ok_or(io::ErrorKind::NotFound)?.clone())
+        self.reads.set(self.reads.get() + 1);
+        if self.failing.get().is_some_and(|ending| name.ends_with(ending)) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(self.files.borrow().get(name).ok_or(io::ErrorKind::NotFound)?.clone())
     }
 
     fn get_start(&self, name: &str, _: usize) -> io::Result<Bytes> {
@@ -111,11 +137,11 @@ impl Storage for Files {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.borrow().keys().cloned().collect())
+        Ok(self.files.borrow().keys().cloned().collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        self.0.borrow_mut().remove(name);
+        self.files.borrow_mut().remove(name);
         Ok(())
     }
 }

@@ -45,7 +45,9 @@ pub use model_info::{ModelInfo, ModelOrder};
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
-pub use relay::{OVERDUE_BATCH, Origin, Packet, Rank, Relay, RelayGreeting, Transmit, is_batch_ready};
+pub use relay::{
+    OVERDUE_BATCH, Origin, Packet, Rank, Relay, RelayFailure, RelayGreeting, Transmit, is_batch_ready,
+};
 pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow, Trace};

@@ -81,13 +81,31 @@ pub struct AgentHeartbeat {
     pub highest_epoch: EpochId,
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
     /// so it cannot be lost.
-    pub epochs: Vec<(EpochId, Option<String>)>,
+    pub epochs: Vec<(EpochId, Option<Trouble>)>,
     /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
     pub tombstones_written: TombstoneDigest,
     /// From the last heartbeat that it had of the coordinator, and so proof that this one is no older.
     pub echo: Stamp,
+}
+
+/// Why a member cannot go on in an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trouble {
+    pub reason: String,
+    pub source: TroubleSource,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TroubleSource {
+    /// A link between two agents, which probes will look into.
+    Link,
+    /// The channel between its relay and this machine's, which no probe tries.
+    Channel(Address),
+    WorkerDeath,
+    /// Anything else on the machine itself.
+    Machine,
 }
 
 /// A time on the clock of one agent's process.
@@ -135,9 +153,10 @@ pub struct HoldingsUpdate {
     pub since: u64,
     pub version: u64,
     pub runs: Vec<(RunId, RunHoldings)>,
-    /// The runs of the manifests that its disk has been given and has not yet taken. These may appear there at any time.
+    /// The runs of the manifests that its disk has not yet taken, or has failed to read. These may appear there at any time.
     pub writing: Vec<RunId>,
-    /// Those that saved its latest manifest, so that a new record waits for them too. Only a first update names them.
+    /// Those that saved its latest manifest, and those that it has been referred to, so that a new record waits for them
+    /// too. Only a first update names them.
     pub members: Vec<Address>,
     pub tombstones: TombstoneReport,
 }
@@ -145,7 +164,7 @@ pub struct HoldingsUpdate {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunHoldings {
     pub manifests: Vec<HeldManifest>,
-    /// How many of its files have been found missing or damaged, so that each find is news.
+    /// How many of its files have been found bad, or good after all, so that each find is news.
     pub losses: u32,
     /// Whether it has files of a format that this build does not read, and so can keep no more.
     pub is_unreadable: bool,
@@ -181,6 +200,10 @@ pub enum ToAgent {
     Report(Report),
     /// The receiver has been holding up the rounds, and is to find out whether that is its own fault.
     Examine,
+    /// For a listed host that is no member: these are, and a new record is to wait for them.
+    Refer(Vec<Address>),
+    /// The submission was refused before any manifest was sent, so its scenario can go.
+    Discard,
     SendManifest(CheckpointId),
     SendScenario(PieceId),
     /// Send a piece from the disk to another machine, to keep.
@@ -306,6 +329,8 @@ pub enum ToCoordinator {
 pub struct Inventory {
     pub manifests: Vec<ManifestSummary>,
     pub pieces: Vec<PieceId>,
+    /// See [`ToAgent::Refer`].
+    pub referrals: Vec<Address>,
     pub disk_fault: Option<DiskFault>,
 }
 
@@ -319,17 +344,18 @@ pub struct MachineCut {
     pub took: Duration,
 }
 
-/// Why a machine's disk takes no writes.
+/// Why a machine's disk can keep no copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskFault {
     Refused(String),
+    Unlistable(String),
     Hung,
 }
 
 impl std::fmt::Display for DiskFault {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str(match self {
-            Self::Refused(reason) => reason,
+            Self::Refused(reason) | Self::Unlistable(reason) => reason,
             Self::Hung => "a write never finished",
         })
     }

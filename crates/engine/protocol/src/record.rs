@@ -5,11 +5,19 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, Demand, EpochId, HistoryId, Lineage, Machines, Manifest, Outcome,
-    RunId, StopReason, Tombstone,
+    Address, Cancels, CancelsSeen, CheckpointId, Completeness, Demand, EpochId, HistoryId, Lineage, Machines,
+    Manifest, ManifestSummary, Outcome, RunId, StopReason, Tombstone,
 };
 use tidewarp_format::{RECORD, Unreadable};
 use tidewarp_model::Time;
+
+/// etcd takes values of 1.5 MiB. The rest is for the reasons, the attempts and the machines that are unheard.
+const ROOM_FOR_RUNS: usize = 1 << 20;
+const ROOM_FOR_REASONS: usize = 256 << 10;
+/// Once that is used up, the reasons of the oldest runs are cut down to this.
+const BRIEF_REASON: usize = 24;
+/// What an entry may come to need later: such a reason, a cancel, and larger numbers.
+const ROOM_TO_GROW: usize = BRIEF_REASON + 36;
 
 /// It is packed without the names of its fields, so any change to them needs a new version of [`RECORD`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +42,9 @@ pub struct Record {
     /// How many other deletions there have been. It is all that version 2 adds, so version 1 is written until there is one.
     #[serde(skip)]
     pub tombstones_on_disks: u64,
+    /// Whether most hosts run another build, which may not read version 3. The runs' cancels are then left to the disks.
+    #[serde(skip)]
+    pub is_for_other_builds: bool,
 }
 
 /// A coordinator has taken up a run, which has saved nothing since. If the run ends that process, this is the only trace.
@@ -72,6 +83,9 @@ pub struct Entry {
     pub demand: Demand,
     /// It matters only while the outcome is [`Outcome::Running`].
     pub turn: Turn,
+    /// They are all that version 3 adds.
+    #[serde(skip)]
+    pub cancels: Cancels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +113,8 @@ pub enum NoAnswer {
     #[error("the cluster's record is new, and the runs on the disks are still being entered")]
     CensusUnderWay,
     #[error(
-        "the cluster's record is new, and the run may be on {0}, which it has not heard from. \
-         Bring them back, or declare them dead"
+        "the cluster's record is new, and the run may be on {0}, which it has not heard from, or which \
+         cannot read all that they hold. Bring them back, or declare them dead"
     )]
     HostsUnheard(Machines),
     #[error("this agent's disk is ahead of the cluster's record")]
@@ -126,8 +140,16 @@ impl Record {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {
-        let with_count = |(record, tombstones_on_disks)| Self { tombstones_on_disks, ..record };
-        match RECORD.oldest().unpack::<Self>(bytes).or_else(|_| RECORD.unpack(bytes).map(with_count)) {
+        let restore = |(mut record, tombstones_on_disks, cancels): (Self, _, BTreeMap<usize, Cancels>)| {
+            for (position, cancels) in cancels {
+                record.runs.get_mut(position).into_iter().for_each(|entry| entry.cancels = cancels.clone());
+            }
+            Self { tombstones_on_disks, ..record }
+        };
+        let parts = (RECORD.oldest().unpack(bytes).map(|record| (record, 0, BTreeMap::new())))
+            .or_else(|_| RECORD.only(2).unpack(bytes).map(|(record, count)| (record, count, BTreeMap::new())))
+            .or_else(|_| RECORD.unpack(bytes));
+        match parts.map(restore) {
             // A swap names the old value by encoding it again.
             Ok(record) if record.encode() == bytes => Ok(record),
             Ok(_) => Err(UnusableRecord(RECORD.undecodable("it has other fields"))),
@@ -138,10 +160,15 @@ impl Record {
         }
     }
 
+    /// In the oldest version that can say it all.
     pub fn encode(&self) -> Bytes {
-        match self.tombstones_on_disks {
-            0 => RECORD.oldest().pack(self).into(),
-            count => RECORD.pack(&(self, count)).into(),
+        let cancels = self.runs.iter().map(|entry| &entry.cancels).enumerate();
+        let cancels: BTreeMap<_, _> =
+            cancels.filter(|(_, it)| !self.is_for_other_builds && **it != Cancels::default()).collect();
+        match (self.tombstones_on_disks, cancels.is_empty()) {
+            (0, true) => RECORD.oldest().pack(self).into(),
+            (count, true) => RECORD.only(2).pack(&(self, count)).into(),
+            (count, false) => RECORD.pack(&(self, count, cancels)).into(),
         }
     }
 
@@ -151,6 +178,13 @@ impl Record {
 
     pub fn entry(&self, run: RunId) -> Option<&Entry> {
         self.runs.iter().rfind(|entry| entry.run() == run)
+    }
+
+    /// What a client quotes with every try of a cancel or a resumption.
+    pub fn cancels_seen(&self, run: RunId) -> CancelsSeen {
+        self.entry(run)
+            .map_or(&Cancels::default(), |entry| &entry.cancels)
+            .seen_at(self.lineage(), self.revision)
     }
 
     /// Why a run has no entry.
@@ -182,10 +216,30 @@ impl Record {
     }
 
     pub(crate) fn enter(&mut self, entry: Entry) {
+        let has_reason = matches!(entry.outcome, Outcome::Stopped { .. });
         self.change();
         match self.runs.iter_mut().rfind(|old| old.run() == entry.run()) {
             Some(old) => *old = entry,
             None => self.runs.push(entry),
+        }
+        if has_reason {
+            self.make_room_for_reasons();
+        }
+    }
+
+    pub(crate) fn has_room_for_a_run(&self) -> bool {
+        self.encode().len() + self.runs.len() * ROOM_TO_GROW < ROOM_FOR_RUNS
+    }
+
+    fn make_room_for_reasons(&mut self) {
+        let mut room = ROOM_FOR_REASONS;
+        for entry in self.runs.iter_mut().rev() {
+            let Outcome::Stopped { reason } = &mut entry.outcome else { continue };
+            let bytes = postcard::experimental::serialized_size(reason).expect("plain data always encodes");
+            room = room.saturating_sub(bytes.saturating_sub(BRIEF_REASON));
+            if room == 0 && bytes > BRIEF_REASON {
+                *reason = reason.clone().abridged(BRIEF_REASON);
+            }
         }
     }
 
@@ -209,9 +263,19 @@ impl Entry {
         (self.standing != Standing::CatchingUp).then_some(self.gvt)
     }
 
+    /// Whether a manifest is news to it. Then either that is about to be published, or etcd has lost writes.
+    pub(crate) fn is_behind(&self, manifest: &ManifestSummary) -> bool {
+        let is_accounted_for =
+            manifest.id.epoch.lineage == self.settled.epoch.lineage && manifest.id <= self.settled;
+        let is_further = manifest.history == self.history && manifest.gvt > self.gvt;
+        self.standing != Standing::CatchingUp && is_further && !is_accounted_for
+    }
+
     /// Whether its checkpoint is the run's last, and no epoch has yet looked for all the pieces.
     pub fn awaits_proof_of(&self, manifest: &Manifest) -> bool {
         match self.outcome {
+            // They have been looked for, and some are being made again.
+            _ if self.standing == Standing::Recomputing => false,
             Outcome::Running => manifest.is_final(),
             Outcome::Stopped { reason: StopReason::Cancelled(_) } => manifest.outcome == Outcome::Finished,
             _ => false,
@@ -234,6 +298,8 @@ impl Entry {
             Standing::Current | Standing::Recomputing => kept.is_none(),
         };
         let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
+        let mut cancels = manifest.cancels.clone();
+        old.into_iter().for_each(|old| cancels.merge(&old.cancels, manifest.id.epoch.lineage));
         Self {
             history: manifest.history(),
             outcome: manifest.outcome.clone(),
@@ -244,6 +310,7 @@ impl Entry {
             settled: manifest.id,
             demand: manifest.summary().demand,
             turn: old.map_or(Turn::Queued, |old| old.turn),
+            cancels,
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CutId, EpochId, FileId, HistoryId, Manifest, PieceId, PieceKind,
-    PieceStore, RunId, StopReason, Storage, TombstoneDigest, Tombstones,
+    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, HistoryId, Manifest, PieceId,
+    PieceKind, PieceStore, Referral, RunId, StopReason, Storage, TombstoneDigest, Tombstones,
 };
 use tidewarp_format::{SCENARIO, STATE};
 use tidewarp_kernel::Catalog;
@@ -14,6 +14,7 @@ use tidewarp_model::{Scenario, TileId};
 
 use crate::agent::Merge;
 use crate::coordinator::planning::{Plan, PlanRequest};
+use crate::message::DiskFault;
 use crate::model_info::{ModelInfo, ModelOrder};
 use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
 
@@ -41,7 +42,10 @@ pub(crate) enum Task {
         files: Vec<FileId>,
         unread: Vec<FileId>,
         bytes: usize,
+        /// Files to try again.
+        in_doubt: Vec<FileId>,
     },
+    Refer(Referral),
     TakeInventory(HistoryId),
     Plan(PlanRequest),
     BuildModel(ModelOrder),
@@ -77,24 +81,32 @@ pub(crate) enum Task {
         manifest: Arc<Manifest>,
         completeness: Completeness,
     },
+    Discard(HistoryId),
     TrySpace {
         bytes: usize,
     },
-    Delete(Tombstones),
+    KeepTombstones(Tombstones),
+    RemoveDeleted(Tombstones),
 }
 
 #[derive(Clone)]
 pub(crate) enum TaskOutput {
     Nothing,
     Scrubbed {
-        bad: Vec<FileId>,
+        flaws: Flaws,
         unread: Vec<FileId>,
-        tombstones: TombstoneDigest,
+        /// Of the files that were in doubt, those that are intact.
+        pieces: Vec<PieceId>,
+        manifests: Vec<Manifest>,
+        /// `None` if their read failed.
+        tombstones: Option<TombstoneDigest>,
     },
+    Referred(Referral),
     EpochKept(Result<(), String>),
     Inventory {
         inventory: Inventory,
-        manifests: Vec<Manifest>,
+        /// `None` if the disk could not be listed.
+        reading: Option<(Vec<Manifest>, Flaws)>,
     },
     Plan(Plan),
     ModelInfo(Result<ModelInfo, StopReason>),
@@ -118,7 +130,9 @@ pub(crate) enum TaskOutput {
     },
     SpaceFound,
     /// Of the tombstones that are now on the disk, unless it failed.
-    Deleted(Option<TombstoneDigest>),
+    TombstonesKept(Option<TombstoneDigest>),
+    /// Whether their runs' files could be listed.
+    DeletedRemoved(bool),
     Trouble(String),
 }
 
@@ -140,6 +154,7 @@ impl TaskOutput {
         match self {
             Self::ForCoordinator(ToCoordinator::Kept(piece)) => Some(piece.history.run),
             Self::ManifestKept(manifest) => Some(manifest.run()),
+            Self::Referred(referral) => Some(referral.run),
             _ => None,
         }
     }
@@ -161,12 +176,17 @@ impl BlockingTask {
         if let Task::BuildModel(order) = &self.task { Some((self.epoch, order)) } else { None }
     }
 
-    /// Roughly. `None` if it does not change the disk.
+    pub fn changes_disk(&self) -> bool {
+        self.bytes_to_write().is_some() || matches!(self.task, Task::RemoveDeleted(_))
+    }
+
+    /// Roughly. `None` if it writes nothing, so that how long it takes shows nothing of the disk's health.
     pub fn bytes_to_write(&self) -> Option<usize> {
         match &self.task {
             Task::Keep { bytes, .. } => Some(bytes.len()),
             Task::TrySpace { bytes } => Some(2 * bytes),
-            Task::KeepEpoch | Task::KeepManifest(_) | Task::Tidy { .. } | Task::Delete(_) => Some(0),
+            Task::KeepEpoch | Task::Refer(_) | Task::KeepManifest(_) | Task::KeepTombstones(_) => Some(0),
+            Task::Tidy { .. } | Task::Discard(_) => Some(0),
             _ => None,
         }
     }
@@ -197,9 +217,9 @@ fn perform(
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
         Task::TakeInventory(history) => take_inventory(store, history),
-        Task::Scrub { files, mut unread, bytes } => {
-            let tombstones = store.tombstones().unwrap_or_default().digest();
-            TaskOutput::Scrubbed { bad: store.scrub(&files, &mut unread, bytes), unread, tombstones }
+        Task::Scrub { files, unread, bytes, in_doubt } => scrub(store, &files, unread, bytes, in_doubt),
+        Task::Refer(referral) => {
+            store.keep_referral(&referral).map_or(TaskOutput::Nothing, |()| TaskOutput::Referred(referral))
         }
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel(ModelOrder { scenario, budget_bytes, .. }) => {
@@ -250,9 +270,14 @@ fn perform(
             run: manifest.run(),
             removed: store.tidy(&manifest, completeness).unwrap_or_default(),
         },
-        Task::Delete(tombstones) => {
-            TaskOutput::Deleted(store.delete_runs(&tombstones).ok().map(|()| tombstones.digest()))
+        Task::Discard(history) => {
+            store.discard(history).ok();
+            TaskOutput::Tidied { run: history.run, removed: Vec::new() }
         }
+        Task::KeepTombstones(tombstones) => {
+            TaskOutput::TombstonesKept(store.keep_tombstones(&tombstones).ok().map(|()| tombstones.digest()))
+        }
+        Task::RemoveDeleted(tombstones) => TaskOutput::DeletedRemoved(store.remove_runs(&tombstones).is_ok()),
         Task::TrySpace { bytes } => {
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
         }
@@ -267,19 +292,50 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
     result.map_or_else(|error| TaskOutput::DiskFault { reason: error.to_string(), bytes }, |()| success)
 }
 
-/// Reads the run's manifests, and any of its pieces that are in doubt. A damaged file is left out, so that the coordinator has it copied again.
+fn scrub(
+    store: PieceStore,
+    files: &[FileId],
+    mut unread: Vec<FileId>,
+    bytes: usize,
+    in_doubt: Vec<FileId>,
+) -> TaskOutput {
+    let tombstones = store.tombstones().ok().map(|tombstones| tombstones.digest());
+    let (mut flaws, mut pieces, mut manifests) =
+        (store.scrub(files, &mut unread, bytes), Vec::new(), Vec::new());
+    for file in in_doubt {
+        match file {
+            FileId::Piece(piece) => pieces.extend(flaws.sift(file, store.vouch_for(piece)).and(Some(piece))),
+            FileId::Manifest(run, id) => manifests.extend(flaws.sift(file, store.manifest(run, id))),
+        }
+    }
+    TaskOutput::Scrubbed { flaws, unread, pieces, manifests, tombstones }
+}
+
+/// Reads the run's manifests, and any of its pieces that are unchecked. A file that cannot be read is left out, so that the
+/// coordinator has it copied again.
 fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
-    let mut inventory = Inventory::default();
-    let contents = store.contents().unwrap_or_else(|error| {
-        inventory.disk_fault = Some(crate::message::DiskFault::Refused(error.to_string()));
-        Default::default()
-    });
-    let ids = contents.manifests.into_iter().filter(|&(run, _)| run == history.run);
-    let manifests: Vec<_> = ids.filter_map(|(run, id)| store.manifest(run, id).ok()).collect();
-    inventory.manifests = manifests.iter().map(Manifest::summary).collect();
+    let contents = match store.contents_of(history.run) {
+        Ok(contents) => contents,
+        Err(error) => {
+            let disk_fault = Some(DiskFault::Unlistable(error.to_string()));
+            return TaskOutput::Inventory {
+                inventory: Inventory { disk_fault, ..Inventory::default() },
+                reading: None,
+            };
+        }
+    };
+    let mut flaws = Flaws::default();
+    let ids = contents.manifests.into_iter();
+    let manifests: Vec<_> =
+        ids.filter_map(|(run, id)| flaws.sift(FileId::Manifest(run, id), store.manifest(run, id))).collect();
     let pieces = contents.pieces.into_iter().filter(|piece| piece.history == history);
-    inventory.pieces = pieces.filter(|&piece| store.vouch_for(piece).is_ok()).collect();
-    TaskOutput::Inventory { inventory, manifests }
+    let inventory = Inventory {
+        manifests: manifests.iter().map(Manifest::summary).collect(),
+        pieces: pieces.filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_for(it)).is_some()).collect(),
+        referrals: contents.referrals.into_iter().map(|referral| referral.holder).collect(),
+        disk_fault: None,
+    };
+    TaskOutput::Inventory { inventory, reading: Some((manifests, flaws)) }
 }
 
 #[cfg(test)]

@@ -33,6 +33,8 @@ pub const RESIGNATION: Duration = ms(6000);
 pub const SUCCESSION: Duration = ms(9000);
 /// How long hosts have to show which build they run.
 pub const ROLL_CALL: Duration = ms(1000);
+/// An agent that has heard no coordinator for this long says that it knows none.
+pub const LEADERLESS: Duration = ms(3000);
 pub const REGISTER_RETRY: Duration = ms(100);
 
 // Membership.
@@ -56,6 +58,8 @@ pub const TAKEOVER_GRACE: Duration = ms(200);
 pub const BRIEF_GRACE: Duration = ms(1000);
 /// The same, if they may have something to add to a new record or to a new run.
 pub const LONG_GRACE: Duration = ms(6000);
+/// Each machine that comes begins those waits again, but for no longer than this in all.
+pub const LONGEST_GRACE: Duration = ms(15_000);
 
 // Lost packets, for which the whole run waits.
 
@@ -113,6 +117,8 @@ pub const FURTHER_TRIES: Duration = ms(15_000);
 pub const DISK_RETRY: Duration = ms(5000);
 /// How long a command waits for enough disks to show it, before the client is told to ask again.
 pub const CONFIRMATION: Duration = ms(4000);
+/// How long the acknowledgement of a deletion waits for the run's files to go.
+pub const BRIEF_REMOVAL: Duration = ms(2000);
 
 // Copies.
 

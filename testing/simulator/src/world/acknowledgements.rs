@@ -1,6 +1,8 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
-use tidewarp_checkpoint::{Address, Lineage, Manifest, Outcome, RunId, manifest_name};
+use tidewarp_checkpoint::{
+    Address, Contents, Lineage, Manifest, Outcome, PieceStore, Referral, RunId, manifest_name,
+};
 use tidewarp_protocol::{Census, Command, NoAnswer, Record, Refusal, RunList};
 
 use super::machine::{Machine, MachineId, machine_at};
@@ -22,6 +24,10 @@ impl World<'_> {
             Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
             Command::Delete { .. } => unreachable!("a deletion is checked apart"),
         };
+        // A submission that is called off before anything is saved leaves no run.
+        if matches!(command, Command::Cancel { .. }) && self.checker.manifests_of(run).next().is_none() {
+            return;
+        }
         let opened = self.checker.manifests_of(run).map(|it| self.checker.epochs_up_to(it.id.epoch));
         let inventory = opened.max().unwrap_or(0);
         let shows_command = |machine: &&Machine| {
@@ -38,6 +44,9 @@ impl World<'_> {
             copies >= self.plan.settings.copies as usize,
             "a command was confirmed, but is on {copies} disks"
         );
+        if matches!(command, Command::Submit { .. }) && !self.checker.acknowledged.contains(&run) {
+            self.check_a_host_knows(run);
+        }
         if matches!(command, Command::Cancel { run: RUN, .. }) {
             self.note_acknowledged_cancel();
         }
@@ -45,6 +54,18 @@ impl World<'_> {
         if !self.checker.acknowledged.contains(&run) {
             self.checker.acknowledged.push(run);
         }
+    }
+
+    /// A new record may hear nobody but the listed hosts, and those whom they name.
+    fn check_a_host_knows(&mut self, run: RunId) {
+        let mut names: Vec<_> = self.checker.manifests_of(run).map(|it| manifest_name(run, it.id)).collect();
+        let manifests = names.len();
+        names.extend(self.machines.iter().map(|it| Referral { run, holder: it.address.clone() }.to_string()));
+        let hosts = &self.machines[..self.plan.cluster.machines];
+        let has_had =
+            |name: &String| hosts.iter().any(|host| host.disk.holds(name) || host.disk.has_lost(name, 0));
+        let position = names.iter().position(has_had).expect("a run was taken that no listed host knows of");
+        self.mark_times(Mark::HostReferred, (position >= manifests).into());
     }
 
     /// A run that no record has entered may be refused outright only if it has left nothing that could be taken up. A
@@ -78,7 +99,14 @@ impl World<'_> {
             let had = all.filter(|it| host.disk.holds(&name(it)) || host.disk.has_lost(&name(it), 0));
             let latest = had.max_by_key(|it| it.id).filter(|it| host.disk.holds(&name(it)));
             let members = latest.into_iter().flat_map(|manifest| &manifest.scenario.holders);
-            self.checker.named.extend(members.map(|member| (record.lineage(), machine_at(member))));
+            let Contents { manifests, referrals, .. } =
+                PieceStore(&host.disk).contents().expect("it can be listed");
+            let referrals = referrals.iter().filter(|it| manifests.iter().all(|&(run, _)| run != it.run));
+            let referrals = referrals.filter(|it| {
+                !self.deletions.asked.contains(&it.run) && self.checker.acknowledged.contains(&it.run)
+            });
+            let named = members.chain(referrals.map(|referral| &referral.holder));
+            self.checker.named.extend(named.map(|machine| (record.lineage(), machine_at(machine))));
         }
     }
 

@@ -8,6 +8,7 @@ use tidewarp_protocol::{AgentInput, AgentOutput, BlockingTask, Broadcast, Messag
 use super::checker::is_new_checkpoint;
 use super::deadly_run::DEADLY_RUN;
 use super::machine::{Life, MachineId, machine_at};
+use super::operator::LATE_REQUEST;
 use super::register::Operation;
 use super::{Event, RUN, World};
 use crate::{Mark, logs};
@@ -21,7 +22,9 @@ impl World<'_> {
 
     pub(super) fn input(&mut self, life: Life, input: AgentInput) {
         let now = self.now;
-        if let AgentInput::Command { command, .. } = &input {
+        if let AgentInput::Command { request, command } = &input
+            && *request != LATE_REQUEST
+        {
             self.note_wish(command);
         }
         let Some(agent) = self.agent(life) else { return };
@@ -44,7 +47,7 @@ impl World<'_> {
         let choice = self.rng.word() as usize;
         let hang = self.machines[life.machine].writes_hang_until.saturating_sub(self.now);
         let Some(agent) = self.agent(life) else { return };
-        let can_run = |&position: &usize| hang.is_zero() || agent.tasks[position].bytes_to_write().is_none();
+        let can_run = |&position: &usize| hang.is_zero() || !agent.tasks[position].changes_disk();
         let ready: Vec<_> = (0..agent.tasks.len()).filter(can_run).collect();
         if ready.is_empty() {
             return self.after(hang, Event::BlockingTask(life));
@@ -63,7 +66,7 @@ impl World<'_> {
         machine.disk.set_full(self.now < machine.full_until);
         machine.disk.set_epoch(self.checker.epochs());
         let tombstones = machine.disk.tombstones();
-        let result = task.run(&machine.disk, &self.catalog);
+        let result = machine.with_its_disk(self.now, |disk| task.run(disk, &self.catalog));
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
         self.machines[id].tidied.extend(removed);

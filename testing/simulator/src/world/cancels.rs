@@ -23,7 +23,9 @@ impl World<'_> {
             (Command::Cancel { run: RUN, .. }, Wish::Go) => {
                 self.checker.wish = Wish::Stop { shown_by: BTreeSet::new() }
             }
-            (Command::Resume { run: RUN, .. }, _) => self.checker.wish = Wish::Go,
+            (Command::Resume { run: RUN, .. }, _) => {
+                (self.checker.wish, self.checker.may_be_resumed) = (Wish::Go, true)
+            }
             (Command::Submit { history, .. }, _) if history.run == RUN && self.register.entry().is_none() => {
                 self.checker.wish = Wish::Go
             }
@@ -36,6 +38,14 @@ impl World<'_> {
             shown_by.extend(self.register.entry().map(|entry| entry.settled));
             self.mark(Mark::CancelConfirmed);
         }
+    }
+
+    /// The operator gives one command at a time, so none can overtake the latest. It can only seem so if the record has been
+    /// lost since the command was dated.
+    pub(super) fn check_overtaken(&self, command: &Command) {
+        let (Command::Cancel { after, .. } | Command::Resume { after, .. }) = command else { unreachable!() };
+        let is_same_record = self.register.record.as_ref().is_some_and(|it| it.lineage() == after.lineage);
+        assert!(!is_same_record || self.has_rival_command(), "the latest command was refused as overtaken");
     }
 
     /// Called as an epoch begins. If a member shows the cancel, it may only repair the run, and must pass the cancel on.

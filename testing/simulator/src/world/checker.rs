@@ -46,6 +46,8 @@ pub struct Checker {
     /// Each record, with each machine that the hosts' disks named when its census began.
     pub named: BTreeSet<(Lineage, MachineId)>,
     pub wish: Wish,
+    /// Whether a resumption has reached an agent since the run was last seen to go.
+    pub may_be_resumed: bool,
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,
@@ -155,6 +157,8 @@ impl World<'_> {
         assert!(entry.outcome != Outcome::Finished || manifest.is_final(), "finished early");
         self.check_prefix(&manifest);
         self.check_stop(entry, record);
+        old.iter().for_each(|old| self.check_stop_is_final(old, entry, record));
+        self.check_finish_on_too_few(old.as_ref(), entry, &manifest);
         if entry.outcome == Outcome::Finished {
             self.story.finished_at.get_or_insert(self.now);
         }
@@ -206,7 +210,11 @@ impl World<'_> {
             _ => return,
         };
         let is_held = |name: String| holders.iter().any(|&it| self.machines[it].disk.has_held(&name, since));
-        for further in self.checker.manifests.values().filter(|other| other.gvt > saved.gvt) {
+        // What this record left unpublished when the run stopped must wait for a resumption: see `check_stop_is_final`.
+        let is_final =
+            matches!(saved.outcome, Outcome::Stopped { .. }) && self.checker.complete.contains(&saved.id);
+        let must_wait = |further: &Manifest| is_final && further.id.epoch.lineage == saved.id.epoch.lineage;
+        for further in self.checker.manifests.values().filter(|it| it.gvt > saved.gvt && !must_wait(it)) {
             let is_readable = further.build == saved.build || further.state.is_empty();
             assert!(
                 !(is_readable && is_whole(further, is_held)),
@@ -217,13 +225,53 @@ impl World<'_> {
         }
     }
 
+    /// A reader who is told of a stop has all the rows that there are. Only a resumption, the loss of the checkpoint or the
+    /// finding of an earlier record's can change that.
+    fn check_stop_is_final(&mut self, old: &Entry, new: &Entry, record: &Record) {
+        if new.outcome == Outcome::Running && !self.is_resuming() {
+            self.checker.may_be_resumed = false;
+        }
+        let is_stopped = matches!(old.outcome, Outcome::Stopped { .. }) && !self.checker.may_be_resumed;
+        if !is_stopped || new.gvt <= old.gvt || new.manifest.epoch.lineage != record.lineage() {
+            return;
+        }
+        let since = self.checker.epochs_up_to(new.manifest.epoch);
+        let members = &self.checker.members[&new.manifest.epoch];
+        let is_held = |name: String| members.iter().any(|&it| self.machines[it].disk.has_held(&name, since));
+        let is_earlier = |it: &Manifest| it.gvt == new.gvt && it.id.epoch.lineage != record.lineage();
+        let was_found = self.checker.manifests_of(RUN).any(is_earlier);
+        assert!(
+            was_found || !is_whole(&self.checker.manifests[&old.manifest], is_held),
+            "a stopped run has gained rows"
+        );
+    }
+
+    /// A run is called finished with no GVT only if it was found so, and no two sound machines show its last manifest.
+    fn check_finish_on_too_few(&mut self, old: Option<&Entry>, new: &Entry, last: &Manifest) {
+        let is_news = old.is_none_or(|old| old.outcome != Outcome::Finished);
+        if is_news && new.outcome == Outcome::Finished && new.published_gvt().is_none() {
+            let name = manifest_name(RUN, last.id);
+            let holders = self.sound_machines().filter(|machine| machine.disk.holds(&name)).count();
+            let is_cut_off = !self.is_calm() || self.now < self.injector.calm_at + super::stops::SETTLING;
+            assert!(
+                self.register.has_forgotten && (holders < 2 || is_cut_off),
+                "a finished run names no GVT"
+            );
+            let was_held = |name: String| {
+                self.machines.iter().any(|it| it.disk.holds(&name) || it.disk.has_lost(&name, 0))
+            };
+            assert!(is_whole(last, was_held), "a run was called finished with a piece missing");
+            self.mark(Mark::FinishedOnTooFew);
+        }
+    }
+
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
-        self.check_nothing_further(&saved);
         assert_eq!(saved.settings.copies, self.plan.settings.copies, "the run has lost its settings");
         if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
             self.checker.complete.insert(saved.id);
         }
+        self.check_nothing_further(&saved);
         let is_adopted =
             saved.id.sequence == 0 && self.checker.saved.as_ref().is_some_and(|last| last.gvt < saved.gvt);
         self.mark_times(Mark::UnpublishedManifestAdopted, is_adopted.into());

@@ -6,6 +6,7 @@ use tidewarp_checkpoint::{Disk, EpochId, Outcome};
 
 use super::machine::{MachineId, machine_at};
 use super::{Event, World};
+use crate::disk::ReadErrors;
 use crate::{Aim, Disks, Fault, Mark};
 
 /// A fault waits no longer than this for its moment.
@@ -66,7 +67,9 @@ impl World<'_> {
             Fault::DyingWorkers | Fault::HungDisk | Fault::StarvedWorker | Fault::StarvedMachine => {
                 &[(300, 4000), (2000, 20_000), (45_000, 70_000)]
             }
-            Fault::DyingZones | Fault::RestartingAgent => &[(2000, 20_000), (45_000, 70_000)],
+            Fault::DyingZones | Fault::RestartingAgent | Fault::DoomedWorkers | Fault::FilteredRelay => {
+                &[(2000, 20_000), (45_000, 70_000)]
+            }
             _ => &[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)],
         });
         let (length, victim) = (self.rng.millis(lengths.0..lengths.1), self.choose_victim());
@@ -178,6 +181,11 @@ impl World<'_> {
                 }
                 worker.into_iter().for_each(|pid| self.kill_worker(pid));
             }
+            Fault::DoomedWorkers => {
+                extend(&mut machine.workers_doomed_until, until);
+                worker.into_iter().for_each(|pid| self.kill_worker(pid));
+            }
+            Fault::FilteredRelay => extend(&mut machine.relay_filtered_until, until),
             Fault::DyingZones => return self.kill_workers_elsewhere(victim, until),
             Fault::RestartingAgent => self.restart_again_and_again(victim, until),
             Fault::VanishedFiles => self.remove_files(victim),
@@ -235,6 +243,19 @@ impl World<'_> {
                 return Vec::new();
             }
             Fault::Blackout(disks) => return self.black_out(disks, until),
+            Fault::ReadErrors | Fault::ReadErrorsOnAll => {
+                let victims = if fault == Fault::ReadErrors { vec![victim] } else { everyone };
+                let (one_in, salt) = (self.rng.pick(&[1, 1, 3]), self.rng.word());
+                let errors = ReadErrors { one_in, salt, of_listings: self.rng.one_in(3) };
+                for &id in &victims {
+                    self.machines[id].read_errors = (errors, until.max(self.machines[id].read_errors.1));
+                }
+                return victims;
+            }
+            Fault::LateCommand => {
+                self.repeat_an_old_command();
+                return Vec::new();
+            }
             Fault::ReusedId => {
                 self.reuse_id();
                 return Vec::new();

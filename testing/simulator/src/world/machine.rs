@@ -12,7 +12,7 @@ use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask, MEMBER_SIL
 use super::relays::RelayId;
 use super::workers::Pid;
 use super::{Event, World};
-use crate::disk::FakeDisk;
+use crate::disk::{FakeDisk, ReadErrors};
 use crate::{Mark, Recording};
 
 const VOTERS: usize = 5;
@@ -38,12 +38,16 @@ pub struct Machine {
     pub is_destroyed: bool,
     pub down_until: Duration,
     pub workers_crash_until: Duration,
+    pub workers_doomed_until: Duration,
+    pub relay_filtered_until: Duration,
     pub restarts_until: Duration,
     pub starved_until: Duration,
     pub writes_hang_until: Duration,
     pub other_build: u64,
     pub other_build_until: Duration,
     pub full_until: Duration,
+    /// The failures that its reads meet, and until when.
+    pub read_errors: (ReadErrors, Duration),
     pub slow_disk_until: Duration,
     pub cut_from_register_until: Duration,
     /// When the last fault that touched it ends.
@@ -73,6 +77,14 @@ pub struct AgentProcess {
 }
 
 impl Machine {
+    /// Only the agent's reads can fail. The checker's never do.
+    pub fn with_its_disk<T>(&self, now: Duration, work: impl FnOnce(&FakeDisk) -> T) -> T {
+        self.disk.set_read_errors(Some(self.read_errors.0).filter(|_| now < self.read_errors.1));
+        let result = work(&self.disk);
+        self.disk.set_read_errors(None);
+        result
+    }
+
     pub fn life(&self) -> Option<Life> {
         self.agent.as_ref().map(|agent| agent.life)
     }
@@ -102,11 +114,13 @@ impl World<'_> {
             return;
         }
         machine.disk.forget_checks(self.checker.epochs());
-        let store = PieceStore(&machine.disk);
-        let contents = store
-            .remove_leftovers()
-            .and_then(|()| store.summary(&machine.address))
-            .expect("the disk can be listed");
+        let read = |disk: &FakeDisk| {
+            PieceStore(disk).remove_leftovers().and_then(|()| PieceStore(disk).summary(&machine.address))
+        };
+        let Ok(contents) = machine.with_its_disk(self.now, read) else {
+            // The agent ends, and is started again.
+            return self.calendar.add(machine.read_errors.1, Event::Boot(id));
+        };
         let build = machine.installed_build(self.now);
         let config = AgentConfig {
             address: machine.address.clone(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
+    Cancels, CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
 use tidewarp_protocol::{AgentInput, Command, Refusal};
 
@@ -26,6 +26,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(40);
 /// The numbers of requests whose answers the operator does not wait for.
 const OTHER_RUN_REQUEST: u64 = 1 << 63;
 const REUSED_ID_REQUEST: u64 = OTHER_RUN_REQUEST - 1;
+pub const LATE_REQUEST: u64 = DEADLY_REQUEST - 1;
 
 pub struct Operator {
     /// The commands that come before the faults begin. The last submits the run.
@@ -35,8 +36,11 @@ pub struct Operator {
     pub has_cancelled: bool,
     /// What the settings of each resumption have said of how many runs may go at once.
     pub limits_given: Vec<Option<u32>>,
+    has_given_one_up: bool,
     /// It is sent until it is carried out or refused.
     command: Option<Command>,
+    /// The cancels and resumptions of the run that have been acknowledged, in order.
+    done: Vec<Command>,
     /// The numbers of the requests that carried it.
     requests: std::ops::Range<u64>,
     next_send: Duration,
@@ -52,15 +56,16 @@ pub struct Operator {
 impl Operator {
     pub fn new(plan: &Plan) -> Self {
         let earlier = (1..=plan.earlier_runs).map(RunId);
-        let earlier = earlier
-            .flat_map(|run| [submission(plan, run), Command::Cancel { run, reason: CANCELLED.into() }]);
+        let earlier = earlier.flat_map(|run| [submission(plan, run), cancellation(run)]);
         let ahead = (1..=plan.runs_ahead).map(|place| submission(plan, RunId(plan.earlier_runs + place)));
         Self {
             errands: earlier.chain(ahead).chain([submission(plan, RUN)]).collect(),
             resumed_by: None,
             has_cancelled: false,
             limits_given: Vec::new(),
+            has_given_one_up: false,
             command: None,
+            done: Vec::new(),
             requests: 0..0,
             next_send: Duration::ZERO,
             first_lineage: None,
@@ -74,6 +79,16 @@ impl Operator {
 fn submission(plan: &Plan, run: RunId) -> Command {
     let (scenario, settings) = (plan.subject.scenario.clone(), settings_of(plan, run));
     Command::Submit { history: HistoryId::of(run, &scenario), scenario, settings, first_tried_under: None }
+}
+
+/// This and the next are dated when they are first sent.
+fn cancellation(run: RunId) -> Command {
+    Command::Cancel { run, reason: CANCELLED.into(), after: Cancels::default().seen_at(Lineage::UNKNOWN, 0) }
+}
+
+fn resumption(settings: Option<Settings>, recompute: bool) -> Command {
+    let after = Cancels::default().seen_at(Lineage::UNKNOWN, 0);
+    Command::Resume { run: RUN, settings, recompute, dead: Vec::new(), after }
 }
 
 impl World<'_> {
@@ -90,7 +105,7 @@ impl World<'_> {
 
     pub(super) fn cancel(&mut self) {
         self.operator.has_cancelled = true;
-        self.give(Command::Cancel { run: RUN, reason: CANCELLED.into() });
+        self.give(cancellation(RUN));
     }
 
     /// It is tried only once.
@@ -133,7 +148,16 @@ impl World<'_> {
         let workers = self.rng.pick(&[None, Some(1), Some(2), Some(5), Some(11)]);
         let settings = (!self.rng.one_in(3)).then(|| Settings { workers, ..self.plan.settings.clone() });
         let recompute = self.rng.one_in(2);
-        self.give(Command::Resume { run: RUN, settings, recompute, dead: Vec::new() });
+        self.give(resumption(settings, recompute));
+    }
+
+    /// An agent that was cut off passes on its copy of a command that has been carried out, and followed by another.
+    pub(super) fn repeat_an_old_command(&mut self) {
+        let (done, life) = (self.operator.done.clone(), self.find_coordinator());
+        let old = self.rng.pick_any(done.split_last().into_iter().flat_map(|(_, earlier)| earlier));
+        if let Some((command, life)) = old.cloned().zip(life) {
+            self.tell(Duration::ZERO, life, AgentInput::Command { request: LATE_REQUEST, command });
+        }
     }
 
     fn give(&mut self, command: Command) {
@@ -142,6 +166,7 @@ impl World<'_> {
             operator.limits_given.push(settings.most_runs_at_once());
         }
         self.checker.logged.clear();
+        operator.has_given_one_up |= operator.command.is_some();
         (operator.command, operator.next_send) = (Some(command), self.now);
         operator.requests.start = operator.requests.end;
         self.send_command();
@@ -152,6 +177,13 @@ impl World<'_> {
         if let Some(Command::Submit { first_tried_under: unasked @ None, .. }) = &mut self.operator.command {
             let Some(record) = &self.register.record else { return };
             *unasked = Some(*self.operator.first_lineage.get_or_insert(record.lineage()));
+        }
+        if let Some(Command::Cancel { run, after, .. } | Command::Resume { run, after, .. }) =
+            &mut self.operator.command
+            && after.lineage == Lineage::UNKNOWN
+        {
+            let Some(record) = &self.register.record else { return };
+            *after = record.cancels_seen(*run);
         }
         let Some(command) = self.operator.command.clone().filter(|_| self.now >= self.operator.next_send)
         else {
@@ -181,6 +213,7 @@ impl World<'_> {
             (OTHER_RUN_REQUEST.., Ok(())) => {
                 self.check_acknowledgement(&submission(&self.plan, RunId(request)))
             }
+            (LATE_REQUEST, Err(Refusal::Overtaken(_))) => self.mark(Mark::LateCommandRefused),
             (DEADLY_REQUEST, _) => self.hear_of_deadly_run(&result),
             (DELETION_REQUEST..REUSED_ID_REQUEST, _) => self.hear_of_deletion(request, &result),
             (OTHER_RUN_REQUEST.., Err(refusal)) => self.check_refusal(coordinator, RunId(request), refusal),
@@ -213,9 +246,14 @@ impl World<'_> {
                 let Some(command) = self.operator.command.take() else { return };
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
+                    let is_of_run =
+                        matches!(command, Command::Cancel { run: RUN, .. } | Command::Resume { .. });
+                    self.operator.done.extend(is_of_run.then(|| command.clone()));
                     let is_resumed = matches!(command, Command::Resume { .. }) && self.is_running();
                     self.operator.resumed_by =
                         self.checker.saved.as_ref().filter(|_| is_resumed).map(|it| it.id);
+                } else if matches!(result, Err(Refusal::Overtaken(_))) {
+                    self.check_overtaken(&command);
                 } else if self.is_settled() && matches!(command, Command::Resume { .. }) {
                     self.operator.refusals += 1;
                 }
@@ -239,6 +277,15 @@ impl World<'_> {
             }
             _ => {}
         }
+    }
+
+    /// Whether some command was given up for the next while it might still be on its way.
+    pub(super) fn has_rival_command(&self) -> bool {
+        self.operator.has_given_one_up
+    }
+
+    pub(super) fn is_resuming(&self) -> bool {
+        matches!(self.operator.command, Some(Command::Resume { .. })) || self.has_rival_command()
     }
 
     fn is_running(&self) -> bool {
@@ -316,6 +363,15 @@ impl World<'_> {
 
     /// Says whether there were too few.
     fn replace_machines(&mut self) -> bool {
+        // As the refusal of a new run or of a deletion advises, if every listed host is gone.
+        let needs_a_host =
+            self.register.entry().is_none() && self.checker.published.is_none() || self.deletions.has_begun();
+        if needs_a_host && self.survivors().first().is_none_or(|&first| first >= self.plan.cluster.machines) {
+            (self.machines[0].is_destroyed, self.machines[0].disk_changed_at) = (false, self.now);
+            self.injector.calm_at = self.now;
+            self.boot(0);
+            return true;
+        }
         let wanted = (self.plan.settings.copies as usize).saturating_sub(self.survivors().len());
         (0..wanted).for_each(|_| self.add_machine());
         if wanted > 0 {
@@ -333,12 +389,7 @@ impl World<'_> {
             let Plan { settings, subject, .. } = &self.plan;
             let all_tiles = subject.tile_bytes * u64::from(subject.truth.spec.tiles());
             let settings = Some(Settings { memory: settings.memory + 2 * all_tiles, ..settings.clone() });
-            return self.give(Command::Resume {
-                run: RUN,
-                settings,
-                recompute: self.operator.refusals > 0,
-                dead: Vec::new(),
-            });
+            return self.give(resumption(settings, self.operator.refusals > 0));
         }
         let lineage = self.register.record.as_ref().map(|record| record.lineage());
         let can_recompute = self
@@ -362,6 +413,7 @@ impl World<'_> {
             is_repaired &= holders.count() >= manifest.settings.copies as usize;
         }
         if is_repaired
+            && self.register.entry().is_some_and(|entry| entry.published_gvt().is_some())
             && self.are_all_runs_listed()
             && self.clients.iter().all(|client| client.gvt == manifest.gvt)
         {

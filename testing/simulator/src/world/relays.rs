@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::EpochId;
 use tidewarp_protocol::{
-    AgentInput, Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayGreeting, Transmit,
-    is_batch_ready,
+    AgentInput, Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayFailure, RelayGreeting,
+    Transmit, is_batch_ready,
 };
 
 use super::machine::{Life, MachineId, machine_at};
@@ -19,6 +19,9 @@ use super::{Event, World};
 use crate::Mark;
 use crate::rng::Rng;
 use crate::streams::Streams;
+
+/// A real relay gives up a channel that no dial of its opens after about this long.
+const LONGEST_DIALLING: Duration = Duration::from_secs(8);
 
 /// Never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -132,14 +135,14 @@ impl World<'_> {
         }
     }
 
-    fn fail_relay(&mut self, id: RelayId, reason: String) {
-        assert!(reason.ends_with("broke"), "a relay failed: {reason}");
+    fn fail_relay(&mut self, id: RelayId, failure: RelayFailure) {
+        assert!(matches!(failure, RelayFailure::ChannelBroke(_)), "a relay failed: {failure:?}");
         let RelayThread { agent, epoch, first_worker: worker, .. } = self.relays[id];
-        self.end_relay(id, true);
+        self.relays[id].state = None;
         self.tell(
             Duration::ZERO,
             agent,
-            AgentInput::Notice { epoch, worker, notice: Notice::Trouble(reason) },
+            AgentInput::Notice { epoch, worker, notice: Notice::RelayFailed(failure) },
         );
     }
 
@@ -233,8 +236,12 @@ impl World<'_> {
             return drop(self.relays.channels.pop(channel));
         };
         let listener = self.listener(channel, from);
-        if self.is_cut(agent.machine, channel.machine) {
-            if self.now < due + self.relays.patience {
+        let is_filtered = self.now < self.machines[channel.machine].relay_filtered_until;
+        // A relay that has failed keeps its channels open until it is stopped.
+        let far_end = self.machines[channel.machine].relays.get(&self.relays[channel.from].epoch);
+        let is_ignored = far_end.is_some_and(|&id| self.relays[id].state.is_none());
+        if is_filtered || self.is_cut(agent.machine, channel.machine) {
+            if self.now < due + if is_filtered { LONGEST_DIALLING } else { self.relays.patience } {
                 let delay = self.rng.up_to(2 * RETRANSMISSION);
                 return self.after(delay, Event::Channel(channel));
             }
@@ -250,7 +257,7 @@ impl World<'_> {
                 self.relays[channel.from].channels.entry(channel).and_modify(|unsent| *unsent -= bytes.len());
                 self.take_batch(id, from, &bytes);
             }
-            (Some(Some(_)), None) => self.break_channel(channel),
+            (Some(Some(_)), None) if !is_ignored => self.break_channel(channel),
             (Some(None), Some(id)) => self.lose_link(id, from),
             _ => {}
         }

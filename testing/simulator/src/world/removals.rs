@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Manifest, PieceId, RunId, TOMBSTONES_FILE, manifest_name};
+use tidewarp_checkpoint::{Manifest, PieceId, PieceKind, RunId, TOMBSTONES_FILE, manifest_name};
 use tidewarp_protocol::Entry;
 
 use super::machine::MachineId;
@@ -27,7 +27,13 @@ impl World<'_> {
                         && piece.kind.cut().is_some_and(|cut| cut.time <= new.gvt)
                         && !lists(new, piece)
                 };
-                complete().any(replaces) && !checker.saved.iter().any(|saved| lists(saved, piece))
+                // While a run is recomputed, the published checkpoint is further on than the last that was saved.
+                let entries = self.register.record.iter().flat_map(|record| &record.runs);
+                let others = entries.filter_map(|entry| checker.other_manifests.get(&entry.manifest));
+                let mut in_use = checker.saved.iter().chain(&checker.published).chain(others);
+                let was_never_listed = !checker.manifests_of(piece.history.run).any(|it| lists(it, piece));
+                (complete().any(replaces) || was_never_listed && piece.kind == PieceKind::Scenario)
+                    && !in_use.any(|manifest| lists(manifest, piece))
             } else if name.ends_with(".manifest") {
                 let mut known = checker.manifests.values().chain(checker.other_manifests.values());
                 let old = known.find(|old| *name == manifest_name(old.run(), old.id)).expect("it was sent");

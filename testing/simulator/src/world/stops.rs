@@ -46,6 +46,10 @@ impl World<'_> {
                 (Stop::CoordinatorsLost, *count >= 4 && self.coordinators_lost(run) >= *count as usize)
             }
             StopReason::TooFewMachines { .. } => (Stop::TooFewMachines, lacks_machines || may_be_wrong),
+            StopReason::NoHost { .. } => {
+                let mut hosts = self.machines[..self.plan.cluster.machines].iter();
+                (Stop::NoHost, !hosts.any(|host| self.is_sound(host)))
+            }
             StopReason::DisksFull { .. } => {
                 let was_full = |it: &Machine| !it.full_until.is_zero() && self.now < it.full_until + SETTLING;
                 (Stop::TooFewMachines, self.machines.iter().any(was_full) && (lacks_machines || may_be_wrong))
@@ -54,9 +58,10 @@ impl World<'_> {
                 (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
             }
             StopReason::RepeatedFailures { .. } => {
-                // Workers die with their agent.
+                // Workers die with their agent, and cannot work without their files or their relay.
                 let crashes = |it: &Machine| {
-                    let until = it.workers_crash_until.max(it.restarts_until);
+                    let until = it.workers_crash_until.max(it.restarts_until).max(it.read_errors.1);
+                    let until = until.max(it.workers_doomed_until).max(it.relay_filtered_until);
                     !until.is_zero() && self.now < until + SETTLING
                 };
                 (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on(run))

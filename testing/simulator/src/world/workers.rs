@@ -207,7 +207,8 @@ impl World<'_> {
             gives_way: false,
         });
         self.drive(pid, |_, _| Rest::None);
-        if self.now < self.machines[agent.machine].workers_crash_until {
+        let machine = &self.machines[agent.machine];
+        if self.now < machine.workers_crash_until.max(machine.workers_doomed_until) {
             self.kill_worker(pid);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewarp_simulator::{Disks, Fault, Mark, Plan, PlannedFault, Story, Unscripted};
 
-use crate::wire::{finish, quiet_plan};
+use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
 
 const SEEDS: u64 = 24;
 
@@ -29,10 +29,6 @@ fn stories(machines: usize, faults: &[(u64, Fault)]) -> Vec<Story> {
 
 fn reaching(stories: &[Story], mark: Mark) -> usize {
     stories.iter().filter(|story| story.marks.contains_key(&mark)).count()
-}
-
-fn needed_an_operator(story: &Story) -> bool {
-    story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)))
 }
 
 #[test]
@@ -77,5 +73,46 @@ fn two_machines_that_are_cut_off_do_not_stop_the_run_for_the_rest() {
         let mut plan = plan(seed, 5, &[(2000, Fault::CutFromPeers), (0, Fault::CutFromPeers)]);
         (plan.settings.patience, plan.settings.copies) = (Duration::from_secs(3), 3);
         assert!(!needed_an_operator(&finish(plan, &mut Unscripted)), "seed {seed}");
+    }
+}
+
+#[test]
+fn disks_that_cannot_be_read_after_a_blackout_forget_no_run() {
+    let blows = [(Fault::Blackout(Disks::Intact), 0, 5000, 2000), (Fault::ReadErrorsOnAll, 0, 0, 15_000)];
+    for seed in 0..SEEDS {
+        let story = finish_after(seed, 3, &blows, |_| ());
+        assert!(story.marks.contains_key(&Mark::RecordRestored) && !needed_an_operator(&story));
+    }
+}
+
+#[test]
+fn a_finished_run_is_known_for_finished_on_fewer_machines_than_it_has_copies() {
+    let blows = [(Fault::PowerCut, 0, 90_000, 30_000), (Fault::FreshRegister, 1, 0, 100)];
+    for seed in 0..4 {
+        assert!(finish_after(seed, 2, &blows, |_| ()).marks.contains_key(&Mark::FinishedOnTooFew));
+    }
+}
+
+/// Two guests join, and a run is submitted while both hosts are in this trouble. Then the guests and the register are lost.
+fn guests_take_a_run(seed: u64, trouble: Fault) -> Story {
+    let blows = [
+        (trouble, 0, 90_000, 20_000),
+        (trouble, 1, 0, 20_000),
+        (Fault::NewMachine, 0, 0, 1),
+        (Fault::NewMachine, 0, 0, 1),
+        (Fault::OtherRun, 0, 10_000, 1),
+        (Fault::PowerCut, 2, 8000, 30_000),
+        (Fault::PowerCut, 3, 0, 30_000),
+        (Fault::FreshRegister, 0, 0, 100),
+    ];
+    finish_after(seed, 2, &blows, |_| ())
+}
+
+#[test]
+fn guests_take_a_run_only_once_a_host_will_have_a_new_record_wait_for_them() {
+    for seed in 0..8 {
+        let marks = guests_take_a_run(seed, Fault::FullDisk).marks;
+        assert!(marks.contains_key(&Mark::HostReferred) && marks.contains_key(&Mark::GuestUnheard));
+        assert!(!guests_take_a_run(seed, Fault::PowerCut).marks.contains_key(&Mark::OtherRunSaved));
     }
 }

@@ -2,11 +2,13 @@
 
 mod audit;
 mod blackouts;
+mod blame;
 mod cases;
 mod copies;
 mod costs;
 mod large;
 mod migration;
+mod orders;
 mod pacing;
 mod regressions;
 mod relays;

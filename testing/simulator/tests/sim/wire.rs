@@ -9,7 +9,9 @@ use tidewarp_kernel::batch::{pack, unpack};
 use tidewarp_model::WorkerId;
 use tidewarp_phold::Phold;
 use tidewarp_protocol::Frame;
-use tidewarp_simulator::{Cluster, Ending, Mark, Plan, Script, Story, Subject, simulate};
+use tidewarp_simulator::{
+    Aim, Cluster, Ending, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, simulate,
+};
 
 pub const WORKERS: u32 = 3;
 
@@ -87,4 +89,34 @@ pub fn finish(plan: Plan, script: &mut dyn Script) -> Story {
     let story = simulate(plan, script, false);
     assert!(story.marks.contains_key(&Mark::Ended(Ending::Finished)));
     story
+}
+
+/// A fault, its victim, and in milliseconds the time since the one before and its length.
+pub type Blow = (Fault, usize, u64, u64);
+
+/// Deals these blows to a run of about half a minute, and demands the oracle's result.
+pub fn finish_after(seed: u64, machines: usize, blows: &[Blow], adjust: impl Fn(&mut Plan)) -> Story {
+    struct Aims<'a>(&'a [Blow]);
+    impl Script for Aims<'_> {
+        fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
+            let &(_, victim, _, length) = self.0.split_off_first().expect("each blow is dealt once");
+            Aim { victim: Some(victim), length: Duration::from_millis(length), ..drawn }
+        }
+    }
+    let mut plan = quiet_plan(seed);
+    (plan.cluster.machines, plan.cluster.work_time) = (machines, Duration::from_millis(3));
+    plan.settings.checkpoint_interval = Some(Duration::from_millis(500));
+    let planned = |&(fault, _, delay, _): &Blow| PlannedFault {
+        after: None,
+        delay: Duration::from_millis(delay),
+        fault,
+        may_follow_finish: true,
+    };
+    plan.faults = blows.iter().map(planned).collect();
+    adjust(&mut plan);
+    finish(plan, &mut Aims(blows))
+}
+
+pub fn needed_an_operator(story: &Story) -> bool {
+    story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)))
 }

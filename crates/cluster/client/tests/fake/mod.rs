@@ -33,6 +33,7 @@ pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
         gvt,
         is_catching_up: false,
         cancellation: None,
+        cancels: Default::default(),
         state: Vec::new(),
         parts: vec![parts.iter().map(part).collect()],
         tails: vec![None],

@@ -35,7 +35,8 @@ pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Op
         let tombstones = PieceStore(disk).tombstones()?;
         if tombstones.count() > 0 {
             // This gathers in those that earlier builds kept in files of their own.
-            PieceStore(disk).delete_runs(&tombstones)?;
+            PieceStore(disk).keep_tombstones(&tombstones)?;
+            PieceStore(disk).remove_runs(&tombstones)?;
             move_file(disk, TOMBSTONES_FILE, &set_aside_for(former))?;
         }
         disk.delete(&format!("{LABEL}{former}"))?;

@@ -7,13 +7,14 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewarp_api::{Cancellation, Resumption, Submission};
-use tidewarp_checkpoint::HistoryId;
+use tidewarp_api::{Cancellation, Declaration, Resumption, Submission};
+use tidewarp_checkpoint::{Address, CancelsSeen, HistoryId, RunId};
 use tidewarp_format::SUBMISSION;
 use tidewarp_protocol::{Command, Refusal};
 use tokio::time::{Instant, sleep};
 
 use super::peers::BufferedRequest;
+use super::published::retry_while_unsure;
 use super::{Api, Failure, Run, Shared};
 
 /// Outlasts an election.
@@ -24,6 +25,11 @@ const MOST_DEAD_GUESTS: usize = 1000;
 #[derive(Deserialize)]
 pub(super) struct FirstTry {
     lineage: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Seen {
+    after: Option<String>,
 }
 
 pub(super) async fn submit(
@@ -53,12 +59,14 @@ pub(super) async fn submit(
 pub(super) async fn cancel(
     State(api): Shared,
     Run(run): Run,
-    request: BufferedRequest,
+    Query(seen): Query<Seen>,
+    mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Cancellation { reason } = json(&request.body)?;
+    let after = api.date(run, seen, &mut request).await?;
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
-    api.command(Command::Cancel { run, reason }, &request).await
+    api.command(Command::Cancel { run, reason, after }, &request).await
 }
 
 pub(super) async fn delete(
@@ -72,27 +80,30 @@ pub(super) async fn delete(
 pub(super) async fn resume(
     State(api): Shared,
     Run(run): Run,
-    request: BufferedRequest,
+    Query(seen): Query<Seen>,
+    mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Resumption { settings, recompute, dead } = json(&request.body)?;
-    let identity = &api.context.identity;
-    if dead.len() > identity.hosts.len() + MOST_DEAD_GUESTS {
-        return Err(Failure::bad_input("`dead` names far more machines than the cluster has"));
+    let dead = api.declare_dead(dead, &request).await?;
+    if !dead.is_empty() {
+        retry_while_unsure(|| api.record()).await?;
     }
-    let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();
-    // Any other name may be a guest's. But while etcd is down, it is more likely that of a host, mistyped.
-    if let Some(other) = dead.iter().find(|name| identity.position_of(name).is_none())
-        && api.record().await.is_err()
-    {
-        return Err(Failure::bad_input(format!("{other} is not one of the cluster's hosts")));
-    }
-    if !hosts.is_empty() && !request.was_passed_on() {
-        api.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
-    }
-    let address =
-        |name: String| identity.position_of(&name).map_or(name.into(), |at| identity.hosts[at].clone());
-    let dead = dead.into_iter().map(address).collect();
-    api.command(Command::Resume { run, settings, recompute, dead }, &request).await
+    let after = api.date(run, seen, &mut request).await?;
+    api.command(Command::Resume { run, settings, recompute, dead, after }, &request).await
+}
+
+/// For a client that must bring etcd back before it can ask for a run's cancels.
+pub(super) async fn declare_dead(
+    State(api): Shared,
+    request: BufferedRequest,
+) -> Result<StatusCode, Failure> {
+    let Declaration { dead } = json(&request.body)?;
+    api.declare_dead(dead, &request).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// What a client quotes with every try of a cancel or a resumption.
+pub(super) async fn cancels(State(api): Shared, Run(run): Run) -> Result<String, Failure> {
+    Ok(retry_while_unsure(|| api.record()).await?.cancels_seen(run).to_string())
 }
 
 fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
@@ -100,6 +111,47 @@ fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
 }
 
 impl Api {
+    /// Gives the cancels that a command follows. If the client names none, they are those that the record shows now, and
+    /// are passed on with the request. There is no second try, since an agent that was cut off would then read too late.
+    async fn date(
+        &self,
+        run: RunId,
+        seen: Seen,
+        request: &mut BufferedRequest,
+    ) -> Result<CancelsSeen, Failure> {
+        if let Some(after) = seen.after {
+            return after.parse().map_err(Failure::bad_input);
+        }
+        let after = self.record().await?.cancels_seen(run);
+        request.uri = format!("{}?after={after}", request.uri.path()).parse().map_err(Failure::bad_input)?;
+        Ok(after)
+    }
+
+    /// Tells etcd's supervisors, and gives the machines' addresses.
+    async fn declare_dead(
+        &self,
+        dead: Vec<String>,
+        request: &BufferedRequest,
+    ) -> Result<Vec<Address>, Failure> {
+        let identity = &self.context.identity;
+        if dead.len() > identity.hosts.len() + MOST_DEAD_GUESTS {
+            return Err(Failure::bad_input("`dead` names far more machines than the cluster has"));
+        }
+        let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();
+        // Any other name may be a guest's. But while etcd is down, it is more likely that of a host, mistyped.
+        if let Some(other) = dead.iter().find(|name| identity.position_of(name).is_none())
+            && self.record().await.is_err()
+        {
+            return Err(Failure::bad_input(format!("{other} is not one of the cluster's hosts")));
+        }
+        if !hosts.is_empty() && !request.was_passed_on() {
+            self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
+        }
+        let address =
+            |name: String| identity.position_of(&name).map_or(name.into(), |at| identity.hosts[at].clone());
+        Ok(dead.into_iter().map(address).collect())
+    }
+
     async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
         let began = Instant::now();
         loop {
@@ -125,6 +177,7 @@ impl Api {
             | Refusal::Deleted(_)
             | Refusal::OtherScenario(_)
             | Refusal::OtherFormat(_)
+            | Refusal::Overtaken(_)
             | Refusal::RecordFull => StatusCode::CONFLICT,
             Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,

@@ -83,9 +83,11 @@ impl Api {
 fn router(api: Arc<Api>) -> Router {
     let guarded = Router::new()
         .route("/lineage", get(results::lineage))
+        .route("/dead", post(commands::declare_dead))
         .route("/runs", get(results::list))
         .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))
+        .route("/runs/{run}/cancels", get(commands::cancels))
         .route("/runs/{run}/resume", post(commands::resume))
         .route("/runs/{run}/holders", get(results::holders))
         .route("/runs/{run}/manifest", get(results::manifest))

@@ -14,10 +14,10 @@ use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
-    let look = |agent: &Agent| match (agent.coordinator(), agent.obstacle()) {
-        (Some(_), _) => Ok("ok"),
-        (None, Some(obstacle)) => Err(Failure::unsure(obstacle)),
-        (None, None) => Err(Failure::unsure("this agent knows no coordinator")),
+    let look = |agent: &Agent| match (agent.is_led(), agent.obstacle()) {
+        (true, _) => Ok("ok"),
+        (false, Some(obstacle)) => Err(Failure::unsure(obstacle)),
+        (false, None) => Err(Failure::unsure("this agent knows no coordinator")),
     };
     api.context.agent.inspect(look).await
 }

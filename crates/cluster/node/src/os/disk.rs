@@ -3,28 +3,33 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::Disk;
 
-/// A file's length and time of modification, which any write changes.
-type Stamp = (u64, SystemTime);
+/// A file's inode and length, and the times of its last modification and change. Any write changes it.
+type Stamp = (u64, u64, [i64; 4]);
+
+/// A file as it was when it was last checked, or else first listed.
+struct Seen {
+    stamp: Stamp,
+    is_intact: Option<bool>,
+}
 
 /// A folder on this machine.
 #[derive(Clone)]
 pub struct RealDisk {
     folder: PathBuf,
-    /// The files that have been checked, each with its stamp if it was intact.
-    checked: Arc<Mutex<HashMap<String, Option<Stamp>>>>,
+    seen: Arc<Mutex<HashMap<String, Seen>>>,
 }
 
 impl RealDisk {
     /// The folder under an agent's data folder that holds its checkpoints.
     pub fn inside(data: impl Into<PathBuf>) -> Self {
-        Self { folder: data.into().join("saved"), checked: Arc::default() }
+        Self { folder: data.into().join("saved"), seen: Arc::default() }
     }
 
     fn create(&self) -> io::Result<()> {
@@ -38,12 +43,12 @@ impl RealDisk {
     }
 
     fn stamp(&self, name: &str) -> Option<Stamp> {
-        let metadata = fs::metadata(self.folder.join(name)).ok()?;
-        Some((metadata.len(), metadata.modified().ok()?))
+        let file = fs::metadata(self.folder.join(name)).ok()?;
+        Some((file.ino(), file.len(), [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()]))
     }
 
-    fn checked(&self) -> MutexGuard<'_, HashMap<String, Option<Stamp>>> {
-        self.checked.lock().expect("nothing panics while holding the lock")
+    fn seen(&self) -> MutexGuard<'_, HashMap<String, Seen>> {
+        self.seen.lock().expect("nothing panics while holding the lock")
     }
 }
 
@@ -59,6 +64,7 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.folder.join(from), self.folder.join(to))?;
+        self.seen().remove(from);
         File::open(&self.folder)?.sync_all()
     }
 
@@ -73,28 +79,36 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.checked().remove(name);
+        self.seen().remove(name);
         fs::remove_file(self.folder.join(name))
     }
 
     fn note_check(&self, name: &str, is_intact: bool) {
         match self.stamp(name) {
-            Some(stamp) => self.checked().insert(name.into(), is_intact.then_some(stamp)),
+            Some(stamp) => self.seen().insert(name.into(), Seen { stamp, is_intact: Some(is_intact) }),
             // Anyone may ask for a file that does not exist, and must not be able to fill the memory.
-            None => self.checked().remove(name),
+            None => self.seen().remove(name),
         };
     }
 
     fn last_check(&self, name: &str) -> Option<bool> {
-        let then = *self.checked().get(name)?;
-        Some(then.is_some() && then == self.stamp(name))
+        let (stamp, is_intact) = self.seen().get(name).map(|seen| (seen.stamp, seen.is_intact))?;
+        if Some(stamp) == self.stamp(name) { is_intact } else { Some(false) }
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        match fs::read_dir(&self.folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect(),
+        let names: Vec<String> = match fs::read_dir(&self.folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
+                .collect::<io::Result<_>>()?,
+        };
+        for name in names.iter().filter(|&name| !self.seen().contains_key(name)) {
+            if let Some(stamp) = self.stamp(name) {
+                self.seen().entry(name.clone()).or_insert(Seen { stamp, is_intact: None });
+            }
         }
+        Ok(names)
     }
 }
 
@@ -118,5 +132,16 @@ mod tests {
             spoil(&disk);
             assert_eq!(disk.last_check("a"), Some(false));
         }
+    }
+
+    #[test]
+    fn a_write_is_seen_though_this_process_has_never_read_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        RealDisk::inside(folder.path()).write("a", b"one").unwrap();
+        let restarted = RealDisk::inside(folder.path());
+        restarted.list().unwrap();
+        assert_eq!(restarted.last_check("a"), None);
+        fs::write(folder.path().join("saved/a"), b"").unwrap();
+        assert_eq!(restarted.last_check("a"), Some(false));
     }
 }

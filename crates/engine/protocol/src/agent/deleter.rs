@@ -11,17 +11,36 @@ use crate::tombstone_news::{TombstoneAnswer, TombstonePage, TombstoneReport};
 pub struct Deleter {
     known: Tombstones,
     written: TombstoneDigest,
-    /// When to write them all, and remove the files of their runs.
+    /// When to write them all, and then to remove the files of their runs.
     due: Option<Duration>,
-    is_under_way: bool,
+    is_writing: bool,
+    removal: Removal,
+    /// A write is told of once the files are gone too, so that the space is free when the deletion is acknowledged. If
+    /// they are too many for that, it is told of at this time.
+    untold: Option<(TombstoneDigest, Duration)>,
     /// Where its comparison with the coordinator's set has got to, while the two differ.
     comparing_from: Option<RunId>,
+}
+
+#[derive(Default)]
+struct Removal {
+    is_due: bool,
+    is_under_way: bool,
 }
 
 impl Deleter {
     pub fn new(on_disk: Tombstones) -> Self {
         let written = on_disk.digest();
-        Self { known: on_disk, written, due: None, is_under_way: false, comparing_from: None }
+        let removal = Removal::default();
+        Self {
+            known: on_disk,
+            written,
+            due: None,
+            is_writing: false,
+            removal,
+            untold: None,
+            comparing_from: None,
+        }
     }
 
     pub fn is_deleted(&self, run: RunId) -> bool {
@@ -58,25 +77,69 @@ impl Deleter {
     }
 
     pub fn next_task(&mut self, now: Duration) -> Option<Task> {
-        self.due.take_if(|due| !self.is_under_way && now >= *due)?;
-        self.is_under_way = true;
-        Some(Task::Delete(self.known.clone()))
+        if let Some((digest, _)) = self.untold.take_if(|(_, deadline)| now >= *deadline) {
+            self.written = digest;
+        }
+        if self.removal.is_due && !self.removal.is_under_way {
+            self.removal = Removal { is_due: false, is_under_way: true };
+            return Some(Task::RemoveDeleted(self.known.clone()));
+        }
+        self.due.take_if(|due| !self.is_writing && now >= *due)?;
+        self.is_writing = true;
+        Some(Task::KeepTombstones(self.known.clone()))
     }
 
-    /// With the digest of what it wrote, unless it failed.
-    pub fn note_done(&mut self, now: Duration, written: Option<TombstoneDigest>) {
-        self.is_under_way = false;
+    /// With the digest of what it wrote, unless it failed. The files go even if the disk is too full until they have.
+    pub fn note_written(&mut self, now: Duration, written: Option<TombstoneDigest>) {
+        (self.is_writing, self.removal.is_due) = (false, true);
         match written {
-            Some(written) => self.written = written,
+            Some(digest) => {
+                let deadline = self.untold.map_or(now + timing::BRIEF_REMOVAL, |(_, earlier)| earlier);
+                self.untold = Some((digest, deadline));
+            }
             None => _ = self.due.get_or_insert(now + timing::REST_WHILE_SHORT),
         }
     }
 
+    /// Says whether it has a write to tell of.
+    pub fn note_removed(&mut self, now: Duration, has_worked: bool) -> bool {
+        self.removal.is_under_way = false;
+        if !has_worked {
+            self.due.get_or_insert(now + timing::REST_WHILE_SHORT);
+        }
+        let told = self.untold.take_if(|_| !self.removal.is_due);
+        told.inspect(|&(digest, _)| self.written = digest).is_some()
+    }
+
     /// A scrub has read the disk's. If it was overtaken by a write, they are merely written again.
     pub fn note_found(&mut self, now: Duration, found: TombstoneDigest) {
-        if found != self.written {
-            self.written = TombstoneDigest::default();
+        if found != self.untold.map_or(self.written, |(digest, _)| digest) {
+            (self.written, self.untold) = (TombstoneDigest::default(), None);
             self.delete_again(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_checkpoint::{EpochId, Tombstone};
+
+    use super::*;
+    use crate::outbox::Outbox;
+
+    #[test]
+    fn a_long_removal_is_neither_taken_for_a_hung_disk_nor_waited_for() {
+        let (mut deleter, mut outbox) = (Deleter::new(Tombstones::default()), Outbox::new("a".into()));
+        let missing = vec![Tombstone { run: RunId(1), copies: 2 }];
+        let digest = Tombstones::from_iter(missing.clone()).digest();
+        deleter.take_answer(Duration::ZERO, &TombstoneAnswer { digest, missing, next_page: None });
+        assert!(matches!(deleter.next_task(Duration::ZERO), Some(Task::KeepTombstones(_))));
+        deleter.note_written(Duration::ZERO, Some(digest));
+        outbox.push(deleter.next_task(Duration::ZERO).expect("the removal").for_epoch(EpochId::default()));
+        assert_ne!(deleter.written(), digest);
+
+        let later = Duration::from_secs(600);
+        assert!(deleter.next_task(later).is_none());
+        assert_eq!((deleter.written(), outbox.writes.overdue(later)), (digest, None));
     }
 }

@@ -30,7 +30,8 @@ impl DiskHealth {
 
     pub fn note_fault(&mut self, now: Duration, reason: DiskFault, bytes: usize) {
         if self.fault.is_none() {
-            tracing::error!(reason = reason.to_string(), "the disk refused a write");
+            let what = if matches!(reason, DiskFault::Unlistable(_)) { "a listing" } else { "a write" };
+            tracing::error!(reason = reason.to_string(), "the disk refused {what}");
             self.faults += 1;
         }
         let bytes = bytes.max(self.fault.as_ref().map_or(0, |fault| fault.bytes));

@@ -9,19 +9,12 @@ use crate::debt::Debt;
 use crate::outbox::Outbox;
 use crate::{AgentOutput, Ailment, timing};
 
-/// Failures of workers close together count as an ailment at this many, whatever the trials say.
-const MOST_STRIKES: u32 = 3;
+/// Workers that are found idle close together count as an ailment at this many, whatever the trials say.
+const MOST_STRIKES: u32 = 2;
 /// A trial that has a core for less than this share of its time shows starvation, unless workers are crowding it.
 const LEAST_SHARE: f32 = 0.1;
 /// It takes more to be let back in, so that a machine on the border does not come and go.
 const SHARE_TO_RETURN: f32 = 0.2;
-
-#[derive(Clone, Copy)]
-pub enum Symptom {
-    Death,
-    /// A worker was awaited, and was hardly running.
-    Idleness,
-}
 
 #[derive(Default)]
 pub struct Health {
@@ -45,15 +38,19 @@ impl Health {
         self.sickness.as_ref().map(|sickness| sickness.ailment)
     }
 
-    pub fn note_symptom(&mut self, now: Duration, symptom: Symptom, crowding: f32, outbox: &mut Outbox) {
-        let (weight, least_share) = match symptom {
-            Symptom::Death => (1, 0.0),
-            Symptom::Idleness => (2, least_share(crowding)),
-        };
-        let recent = if now < self.strikes.1 + timing::FIRST_RETEST { self.strikes.0 } else { 0 };
-        self.strikes = (recent + weight, now);
+    /// If the trial passes, the death is held against the machine only in that worker's own run, and by the coordinator.
+    pub fn note_death(&mut self, outbox: &mut Outbox) {
         if self.sickness.is_none() {
-            self.start_trial(least_share, outbox);
+            self.start_trial(0.0, outbox);
+        }
+    }
+
+    /// A worker was awaited, and was hardly running.
+    pub fn note_idle_worker(&mut self, now: Duration, crowding: f32, outbox: &mut Outbox) {
+        let recent = if now < self.strikes.1 + timing::FIRST_RETEST { self.strikes.0 } else { 0 };
+        self.strikes = (recent + 1, now);
+        if self.sickness.is_none() {
+            self.start_trial(least_share(crowding), outbox);
         }
         if self.strikes.0 >= MOST_STRIKES {
             self.fall_sick(now, Ailment::Suspect);
@@ -142,4 +139,19 @@ fn relapse((count, at): &mut (u32, Duration), now: Duration) -> Duration {
     let recent = if now < *at + 2 * timing::LONGEST_RETEST { *count } else { 0 };
     (*count, *at) = (recent + 1, now);
     (timing::FIRST_RETEST * (1 << recent.min(8))).min(timing::LONGEST_RETEST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_whose_workers_keep_dying_does_not_make_a_machine_sick_for_the_others() {
+        let (mut health, mut outbox) = (Health::default(), Outbox::new("a".into()));
+        for _ in 0..10 {
+            health.note_death(&mut outbox);
+            health.take_trial(Duration::ZERO, Ok(0.9));
+        }
+        assert_eq!(health.ailment(), None);
+    }
 }

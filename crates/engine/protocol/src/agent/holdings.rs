@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_checkpoint::{
-    Address, CheckpointId, DiskSummary, EpochId, FileId, Manifest, ManifestSummary, PieceId, RunId, Share,
+    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId, Referral,
+    RunId, Share,
 };
 
 use crate::tombstone_news::TombstoneReport;
-use crate::{Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings, Standing};
+use crate::{Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings};
 
 pub struct Holdings {
     machine: Address,
@@ -25,6 +26,12 @@ struct Run {
     /// Those of their files that are missing or damaged, and how many ever were.
     bad: BTreeSet<FileId>,
     losses: u32,
+    /// Files whose reads have failed. They count as no copies, and as no proof of absence either.
+    in_doubt: BTreeSet<FileId>,
+    /// Those that ever were. A read that keeps failing is logged once, however often the file is written anew.
+    doubted: BTreeSet<FileId>,
+    /// See [`Referral`].
+    holders: Vec<Address>,
     is_unreadable: bool,
     changed_at: u64,
 }
@@ -62,10 +69,13 @@ impl Run {
 }
 
 impl Holdings {
-    pub fn new(machine: Address, DiskSummary { shares, latest, unreadable, .. }: DiskSummary) -> Self {
+    pub fn new(machine: Address, disk: DiskSummary) -> Self {
+        let DiskSummary { shares, latest, in_doubt, referrals, unreadable, .. } = disk;
         let mut holdings = Self { machine, runs: BTreeMap::new(), latest: Default::default(), version: 1 };
         latest.iter().for_each(|manifest| holdings.note_members(manifest));
         shares.into_iter().for_each(|share| holdings.change(share.manifest.history.run).shares.push(share));
+        in_doubt.into_iter().for_each(|file| _ = holdings.change(file.run()).in_doubt.insert(file));
+        referrals.into_iter().for_each(|referral| holdings.add_referral(referral));
         unreadable.into_iter().for_each(|run| holdings.change(run).is_unreadable = true);
         holdings
     }
@@ -75,11 +85,32 @@ impl Holdings {
         self.runs.remove(&run);
     }
 
-    pub fn since(&self, version: u64, writing: Vec<RunId>, tombstones: TombstoneReport) -> HoldingsUpdate {
+    pub fn since(
+        &self,
+        version: u64,
+        mut writing: Vec<RunId>,
+        tombstones: TombstoneReport,
+    ) -> HoldingsUpdate {
         let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
         let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
-        let members = if version == 0 { self.latest.1.clone() } else { Vec::new() };
+        let members = if version == 0 { self.others_to_await() } else { Vec::new() };
+        writing.extend(
+            self.files_in_doubt().filter(|file| matches!(file, FileId::Manifest(..))).map(FileId::run),
+        );
         HoldingsUpdate { since: version, version: self.version, runs, writing, members, tombstones }
+    }
+
+    /// A referral has served once the machine has a manifest of the run itself.
+    fn others_to_await(&self) -> Vec<Address> {
+        let referred = self.runs.values().filter(|run| run.readable_shares().next().is_none());
+        BTreeSet::from_iter(referred.flat_map(|run| &run.holders).chain(&self.latest.1))
+            .into_iter()
+            .cloned()
+            .collect()
+    }
+
+    pub fn add_referral(&mut self, Referral { run, holder }: Referral) {
+        self.change(run).holders.push(holder);
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
@@ -97,20 +128,30 @@ impl Holdings {
 
     pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {
         let run = self.change(run);
+        run.holders.clear();
+        run.in_doubt.retain(|file| !matches!(file, FileId::Manifest(_, id) if removed.contains(id)));
         run.shares.retain(|share| !removed.contains(&share.manifest.id));
         run.bad = run.files().filter(|file| run.bad.contains(file)).collect();
+        run.doubted = run.files().filter(|file| run.doubted.contains(file)).collect();
     }
 
     /// It replaces all that was known of the run.
-    pub fn take_inventory(&mut self, run: RunId, manifests: &[Manifest], pieces: &[PieceId]) {
+    pub fn take_inventory(
+        &mut self,
+        run: RunId,
+        manifests: &[Manifest],
+        pieces: &[PieceId],
+        in_doubt: Vec<FileId>,
+    ) {
         let shares = manifests.iter().map(|manifest| Share::of(manifest, &self.machine)).collect();
         let (run, intact) = (self.change(run), BTreeSet::from_iter(pieces));
-        run.shares = shares;
+        (run.shares, run.in_doubt) = (shares, in_doubt.into_iter().collect());
         run.bad =
             run.files().filter(|file| matches!(file, FileId::Piece(it) if !intact.contains(it))).collect();
     }
 
     pub fn add_piece(&mut self, piece: PieceId) {
+        self.end_doubt(FileId::Piece(piece));
         if self.runs.get_mut(&piece.history.run).is_some_and(|run| run.bad.remove(&FileId::Piece(piece))) {
             self.change(piece.history.run);
         }
@@ -122,12 +163,59 @@ impl Holdings {
         self.runs.values().flat_map(of_run).collect()
     }
 
-    pub fn note_bad(&mut self, file: FileId) {
-        let is_news = |run: &Run| !run.bad.contains(&file) && run.files().any(|other| other == file);
-        if self.runs.get(&file.run()).is_some_and(is_news) {
+    pub fn files_in_doubt(&self) -> impl Iterator<Item = FileId> {
+        self.runs.values().flat_map(|run| &run.in_doubt).copied()
+    }
+
+    /// `pieces` and `manifests` were in doubt, and have proved intact.
+    pub fn take_scrub(&mut self, flaws: &Flaws, pieces: &[PieceId], manifests: &[Manifest]) {
+        flaws.in_doubt.iter().for_each(|&file| self.note_doubt(file));
+        for &file in &flaws.bad {
+            self.end_doubt(file);
+            self.note_bad(file, true);
+        }
+        pieces.iter().for_each(|&piece| _ = self.restore(FileId::Piece(piece)));
+        for manifest in manifests {
+            let file = FileId::Manifest(manifest.run(), manifest.id);
+            if self.restore(file) && !self.is_expected(file) {
+                self.add_manifest(manifest);
+            }
+        }
+    }
+
+    pub fn note_doubt(&mut self, file: FileId) {
+        if self.is_expected(file) {
+            let run = self.runs.entry(file.run()).or_default();
+            run.in_doubt.insert(file);
+            let is_first = run.doubted.insert(file);
+            self.note_bad(file, is_first);
+        }
+    }
+
+    /// Says whether the file was still in doubt.
+    fn end_doubt(&mut self, file: FileId) -> bool {
+        self.runs.get_mut(&file.run()).is_some_and(|run| run.in_doubt.remove(&file))
+    }
+
+    fn restore(&mut self, file: FileId) -> bool {
+        let was_in_doubt = self.end_doubt(file);
+        if was_in_doubt {
+            let run = self.change(file.run());
+            run.bad.remove(&file);
+            run.losses += 1;
+        }
+        was_in_doubt
+    }
+
+    fn is_expected(&self, file: FileId) -> bool {
+        self.runs.get(&file.run()).is_some_and(|run| run.files().any(|other| other == file))
+    }
+
+    fn note_bad(&mut self, file: FileId, is_worth_logging: bool) {
+        if self.is_expected(file) && !self.runs[&file.run()].bad.contains(&file) {
             let run = self.change(file.run());
             run.losses += u32::from(run.bad.insert(file));
-            if run.newest_share().is_some_and(|share| share.files.contains(&file)) {
+            if is_worth_logging && run.newest_share().is_some_and(|share| share.files.contains(&file)) {
                 tracing::warn!(%file, "a saved file is missing or damaged");
             }
         }
@@ -143,15 +231,8 @@ impl Holdings {
         self.runs.values().map(|run| run.bad.len()).sum()
     }
 
-    /// Whether a manifest here is news to the entry. Then either it is about to be published, or etcd has lost writes,
-    /// and this agent cannot tell which.
     pub fn is_ahead_of(&self, entry: &Entry) -> bool {
-        let is_news = |manifest: &ManifestSummary| {
-            let is_accounted_for =
-                manifest.id.epoch.lineage == entry.settled.epoch.lineage && manifest.id <= entry.settled;
-            manifest.history == entry.history && manifest.gvt > entry.gvt && !is_accounted_for
-        };
-        entry.standing != Standing::CatchingUp && self.manifests(entry.run()).any(is_news)
+        self.manifests(entry.run()).any(|manifest| entry.is_behind(manifest))
     }
 
     /// The runs here that the record is yet to enter. One that began under this record and has no entry was never

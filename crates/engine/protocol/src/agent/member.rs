@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind};
+use tidewarp_checkpoint::{
+    Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind, Referral,
+};
 use tidewarp_model::WorkerId;
 
 use super::copier::Copier;
@@ -11,12 +13,13 @@ use super::local_workers::LocalWorkers;
 use super::parts::Parts;
 use crate::audience::Audience;
 use crate::laggard::Arrivals;
+use crate::message::{Trouble, TroubleSource};
 use crate::outbox::Outbox;
 use crate::round::Tally;
 use crate::task::{Task, TaskOutput};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
-use crate::{AgentOutput, Broadcast, Message, Notice, Poll, ToAgent, ToCoordinator};
+use crate::{AgentOutput, Broadcast, Message, Notice, Poll, RelayFailure, ToAgent, ToCoordinator};
 
 pub struct Member {
     pub epoch: EpochId,
@@ -44,7 +47,7 @@ enum State {
     Enrolled,
     Active,
     Troubled {
-        reason: String,
+        trouble: Trouble,
         is_told: bool,
     },
     /// The epoch is over. The last broadcasts may still be on their way down the tree, and are passed on.
@@ -102,12 +105,12 @@ impl Member {
     }
 
     /// Its line in a heartbeat.
-    pub fn report(&mut self) -> Option<(EpochId, Option<String>)> {
+    pub fn report(&mut self) -> Option<(EpochId, Option<Trouble>)> {
         match &mut self.state {
             State::Enrolled | State::Active => Some((self.epoch, None)),
-            State::Troubled { reason, is_told } => {
+            State::Troubled { trouble, is_told } => {
                 *is_told = true;
-                Some((self.epoch, Some(reason.clone())))
+                Some((self.epoch, Some(trouble.clone())))
             }
             State::Left => None,
         }
@@ -130,7 +133,7 @@ impl Member {
     pub fn link_broke(&mut self, peer: &Address) {
         if *peer == self.coordinator || self.place.as_ref().is_some_and(|(tree, _)| tree.rank(peer).is_some())
         {
-            self.complain(format!("its link to {peer} broke"));
+            self.blame(TroubleSource::Link, format!("its link to {peer} broke"));
         }
     }
 
@@ -145,6 +148,10 @@ impl Member {
         let epoch = self.epoch;
         let mut start = |task: Task| outbox.push(task.for_epoch(epoch));
         match body {
+            ToAgent::Refer(holders) => holders
+                .into_iter()
+                .for_each(|holder| start(Task::Refer(Referral { run: self.history.run, holder }))),
+            ToAgent::Discard => start(Task::Discard(self.history)),
             ToAgent::SendManifest(id) => start(Task::ReadManifest { run: self.history.run, id }),
             ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
             ToAgent::Copy { piece, to } => self.copier.order(piece, to),
@@ -186,7 +193,13 @@ impl Member {
                 }
             }
             Notice::Cut(cut) => local_workers.take_cut(worker, cut),
-            Notice::Trouble(reason) => self.complain(format!("worker {worker} failed: {reason}")),
+            Notice::Trouble(reason) | Notice::RelayFailed(RelayFailure::Other(reason)) => {
+                self.complain(format!("worker {worker} failed: {reason}"))
+            }
+            Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
+                let reason = format!("the channel to {peer} broke");
+                self.blame(TroubleSource::Channel(peer), reason)
+            }
         }
         self.pass_up(outbox);
     }
@@ -206,7 +219,9 @@ impl Member {
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
             | TaskOutput::Scrubbed { .. }
-            | TaskOutput::Deleted(_)
+            | TaskOutput::Referred(_)
+            | TaskOutput::TombstonesKept(_)
+            | TaskOutput::DeletedRemoved(_)
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}
@@ -352,8 +367,12 @@ impl Member {
     }
 
     pub fn complain(&mut self, reason: String) {
+        self.blame(TroubleSource::Machine, reason);
+    }
+
+    pub fn blame(&mut self, source: TroubleSource, reason: String) {
         if matches!(self.state, State::Enrolled | State::Active) {
-            self.state = State::Troubled { reason, is_told: false };
+            self.state = State::Troubled { trouble: Trouble { reason, source }, is_told: false };
         }
     }
 }

@@ -228,7 +228,7 @@ impl Agent {
             }
             AgentInput::OtherBuild { peer, build } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_other_build(&peer);
+                    coordinator.note_other_build(&peer, build);
                 }
                 self.builds.hear_other(now, peer, build, outbox);
             }
@@ -237,9 +237,7 @@ impl Agent {
                     member.hear_worker(now, worker, notice, outbox);
                 }
             }
-            AgentInput::WorkerExited { epoch, worker, reason } => {
-                self.note_death(now, epoch, worker, &reason)
-            }
+            AgentInput::WorkerExited { epoch, worker, reason } => self.note_death(epoch, worker, &reason),
             AgentInput::WorkerTried(result) => self.health.take_trial(now, result),
             AgentInput::WorkersSeen { epoch, usages } => self.look_at_workers(now, epoch, usages),
             AgentInput::TaskDone(result) => self.take_result(now, result),
@@ -249,7 +247,11 @@ impl Agent {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
-            AgentInput::DamageFound { piece } => self.note_bad(FileId::Piece(piece)),
+            AgentInput::DamageFound { piece } => {
+                // The reader's failure may have been a passing one, which the next scrub will show.
+                self.holdings.note_doubt(FileId::Piece(piece));
+                self.check_share(piece.history.run);
+            }
             AgentInput::CpuUsed { ns, own_thread_ns } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.note_load(own_thread_ns);
@@ -270,6 +272,11 @@ impl Agent {
     /// Whether it is the coordinator, and one of its jobs is in this epoch.
     pub fn coordinates(&self, epoch: EpochId) -> bool {
         self.election.coordinator().is_some_and(|coordinator| coordinator.has_job_in(epoch))
+    }
+
+    /// Whether it is the coordinator, or has lately heard from one.
+    pub fn is_led(&self) -> bool {
+        self.election.is_led(self.next_tick)
     }
 
     /// Why the cluster has no coordinator, if the record is the reason.
@@ -351,7 +358,7 @@ impl Agent {
         let address = self.config.address.clone();
         loop {
             self.send_heartbeat_if_due(now);
-            if let Some(task) = self.deleter.next_task(now) {
+            while let Some(task) = self.deleter.next_task(now) {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
             self.election.advance(now, &mut self.outbox);
@@ -469,6 +476,7 @@ impl Agent {
             self.heartbeat.note_poll(now);
             self.election.hear_poll(now, &member.coordinator);
         }
+        self.tidying.extend(matches!(body, ToAgent::Discard).then_some(run));
         let is_dismissal = matches!(body, ToAgent::Broadcast(Broadcast::Dismiss));
         let saved = self.members.get_mut(&run).and_then(|member| member.receive(now, from, body, outbox));
         if let Some((manifest, completeness)) = saved {
@@ -480,11 +488,6 @@ impl Agent {
         if is_dismissal {
             self.members.remove(&run);
         }
-    }
-
-    fn note_bad(&mut self, file: FileId) {
-        self.holdings.note_bad(file);
-        self.check_share(file.run());
     }
 
     /// A run at work gets its copies back as it gets over any failure, by a new epoch.
@@ -515,9 +518,16 @@ impl Agent {
             TaskOutput::EpochKept(Err(reason)) => {
                 self.disk.note_fault(now, DiskFault::Refused(reason.clone()), 0)
             }
-            TaskOutput::Inventory { inventory, manifests } => {
-                if let Some(member) = member_in(&mut self.members, epoch) {
-                    self.holdings.take_inventory(member.history.run, manifests, &inventory.pieces);
+            TaskOutput::Inventory { inventory, reading } => {
+                if let Some((member, (manifests, flaws))) =
+                    member_in(&mut self.members, epoch).zip(reading.take())
+                {
+                    self.holdings.take_inventory(
+                        member.history.run,
+                        &manifests,
+                        &inventory.pieces,
+                        flaws.in_doubt,
+                    );
                 }
                 inventory.disk_fault.take().into_iter().for_each(|it| self.disk.note_fault(now, it, 0));
                 inventory.disk_fault = self.disk.fault();
@@ -528,11 +538,13 @@ impl Agent {
                     self.outbox.push(AgentOutput::PartKept(*piece));
                 }
             }
-            TaskOutput::Scrubbed { bad, unread, tombstones } => {
-                self.deleter.note_found(now, *tombstones);
+            TaskOutput::Scrubbed { flaws, unread, pieces, manifests, tombstones } => {
+                tombstones.iter().for_each(|&found| self.deleter.note_found(now, found));
                 self.scrubber.note_done(std::mem::take(unread));
-                bad.iter().for_each(|&file| self.note_bad(file));
+                self.holdings.take_scrub(flaws, pieces, manifests);
+                flaws.bad.iter().chain(&flaws.in_doubt).for_each(|file| self.check_share(file.run()));
             }
+            TaskOutput::Referred(referral) => self.holdings.add_referral(referral.clone()),
             TaskOutput::ManifestKept(manifest) => {
                 self.holdings.add_manifest(manifest);
                 self.check_share(manifest.run());
@@ -551,9 +563,10 @@ impl Agent {
                 self.disk.note_recovery();
                 self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);
             }
-            TaskOutput::Deleted(written) => {
-                self.deleter.note_done(now, *written);
-                if written.is_some() {
+            TaskOutput::TombstonesKept(written) => self.deleter.note_written(now, *written),
+            TaskOutput::DeletedRemoved(has_worked) => {
+                let has_news = self.deleter.note_removed(now, *has_worked);
+                if has_news {
                     self.heartbeat.bring_forward(now);
                     self.disk.test_soon(now);
                 }

@@ -40,7 +40,12 @@ impl Scrubber {
             (self.pass_began, unread) = (Some(now), files.clone());
             unread.rotate_left(incarnation as usize % files.len().max(1));
         }
-        Some(Task::Scrub { files, unread, bytes: BYTES_IN_A_SCRUB })
+        Some(Task::Scrub {
+            files,
+            unread,
+            bytes: BYTES_IN_A_SCRUB,
+            in_doubt: holdings.files_in_doubt().collect(),
+        })
     }
 
     pub fn note_done(&mut self, unread: Vec<FileId>) {

@@ -6,11 +6,10 @@ use std::time::Duration;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_model::WorkerId;
 
-use super::health::Symptom;
 use super::{Agent, Usage, member_in};
-use crate::message::DiskFault;
+use crate::message::{DiskFault, TroubleSource};
 use crate::task::Task;
-use crate::{Ailment, Notice, timing};
+use crate::{Ailment, timing};
 
 impl Agent {
     /// For a tick that has come this late.
@@ -57,17 +56,18 @@ impl Agent {
         }
     }
 
-    pub(super) fn note_death(&mut self, now: Duration, epoch: EpochId, worker: WorkerId, reason: &str) {
-        let crowding = self.crowding();
-        let Some(member) = member_in(&mut self.members, epoch) else { return };
+    pub(super) fn note_death(&mut self, epoch: EpochId, worker: WorkerId, reason: &str) {
+        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.has_workers()) else {
+            return;
+        };
         if member
             .local_workers
             .as_mut()
             .is_some_and(|workers| !std::mem::replace(&mut workers.has_lost_one, true))
         {
-            self.health.note_symptom(now, Symptom::Death, crowding, &mut self.outbox);
+            self.health.note_death(&mut self.outbox);
         }
-        member.hear_worker(now, worker, Notice::Trouble(format!("it exited: {reason}")), &mut self.outbox);
+        member.blame(TroubleSource::WorkerDeath, format!("worker {worker} failed: it exited: {reason}"));
     }
 
     pub(super) fn look_at_workers(
@@ -82,7 +82,7 @@ impl Agent {
         };
         if let Some(worker) = member.local_workers.as_mut().and_then(|it| it.look(now, usages, crowding)) {
             member.complain_of_silence(format!("worker {worker} does not answer, and is hardly running"));
-            self.health.note_symptom(now, Symptom::Idleness, crowding, &mut self.outbox);
+            self.health.note_idle_worker(now, crowding, &mut self.outbox);
         }
     }
 

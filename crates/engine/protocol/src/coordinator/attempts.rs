@@ -29,6 +29,16 @@ pub fn forget(record: &mut Record, run: RunId) {
     }
 }
 
+/// A run that waits for machines or pieces does this coordinator no harm meanwhile, and must not keep other suspects waiting.
+pub fn yield_turn(record: &mut Record, run: RunId) {
+    let incarnation = record.incarnation;
+    let is_own = |it: &Attempt| it.run == run && it.incarnation == incarnation;
+    let has_losses = record.attempts.iter().any(|it| it.run == run && !is_own(it));
+    if has_losses && record.attempts.iter().any(is_own) {
+        record.change().attempts.retain(|it| !is_own(it));
+    }
+}
+
 /// The runs whose submissions were never confirmed, and may be on some disk.
 pub fn unconfirmed(record: &Record) -> BTreeSet<RunId> {
     record.attempts.iter().map(|attempt| attempt.run).filter(|&run| record.entry(run).is_none()).collect()
@@ -59,11 +69,51 @@ pub fn must_wait(record: &Record, run: RunId, roster: &Roster) -> bool {
     !is_under_way && is_suspect(run) && others.any(|other| is_suspect(other.run))
 }
 
-/// A coordinator whose process is still heard from only lost its office, and does not count.
+/// A coordinator whose process is still heard from only lost its office, and does not count. Nor does one that greets this
+/// one from another build, and so cannot say which process it is.
 fn losses(record: &Record, run: RunId, roster: &Roster) -> usize {
     let is_lost = |attempt: &&Attempt| {
         attempt.incarnation != record.incarnation
             && !roster.is_alive_as(&attempt.coordinator, attempt.incarnation)
+            && !roster.runs_other_build(&attempt.coordinator)
     };
     record.attempts.iter().filter(|attempt| attempt.run == run).filter(is_lost).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::fixtures::config;
+
+    const BROKEN: RunId = RunId(1);
+    const HEALTHY: RunId = RunId(2);
+
+    /// Each of these has taken up both runs, and the last is in office.
+    fn after(coordinators: &[&str]) -> (Record, Roster) {
+        let mut record = Record::default();
+        for (incarnation, &coordinator) in (1..).zip(coordinators) {
+            (record.coordinator, record.incarnation) = (coordinator.into(), incarnation);
+            [BROKEN, HEALTHY].into_iter().for_each(|run| note(&mut record, run));
+        }
+        (record, Roster::new(Duration::ZERO, &config(), None))
+    }
+
+    #[test]
+    fn a_suspect_that_waits_for_pieces_keeps_no_other_waiting() {
+        let (mut record, roster) = after(&["b", "c", "a"]);
+        record.attempts.pop();
+        assert!(must_wait(&record, HEALTHY, &roster));
+        yield_turn(&mut record, BROKEN);
+        assert!(!must_wait(&record, HEALTHY, &roster));
+    }
+
+    #[test]
+    fn a_coordinator_that_lives_on_another_build_is_not_counted_as_lost() {
+        let (record, mut roster) = after(&["b", "c", "d", "e", "a"]);
+        assert_eq!(check(&record, HEALTHY, &roster), Err(StopReason::CoordinatorsLost(4)));
+        roster.hear_other_build(&"e".into(), 2);
+        assert_eq!(check(&record, HEALTHY, &roster), Ok(()));
+    }
 }

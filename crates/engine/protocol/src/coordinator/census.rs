@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{CheckpointId, EpochId, Lineage, ManifestSummary, Outcome, RunId};
+use tidewarp_checkpoint::{
+    Cancels, CheckpointId, EpochId, Lineage, ManifestSummary, Outcome, RunId, StopReason,
+};
 
 use super::roster::Roster;
 use crate::{Census, Entry, Record, Standing, Turn};
@@ -18,7 +20,7 @@ pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTree
         let found: Vec<_> = roster.manifests(run).filter(|found| found.id.epoch.lineage != lineage).collect();
         let submitted_in = found.first()?.submitted_in;
         let entry = match record.entry(run) {
-            None => first_entry(&found)?,
+            None => first_entry(&found, lineage)?,
             Some(old) => revised_entry(old, &found, lineage)?,
         };
         Some((submitted_in, entry))
@@ -52,16 +54,44 @@ pub fn begin_again(record: &mut Record, lineage: Lineage) {
 }
 
 /// The entry that an unconfirmed submission would have, if some disk has it. Only a repair may put it in the record.
-pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
-    Some(Entry { settled: CheckpointId::default(), ..first_entry(&Vec::from_iter(roster.manifests(run)))? })
+pub fn unsaved_entry(run: RunId, roster: &Roster, lineage: Lineage) -> Option<Entry> {
+    let entry = first_entry(&Vec::from_iter(roster.manifests(run)), lineage)?;
+    Some(Entry { settled: CheckpointId::default(), ..entry })
 }
 
-fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
+/// The stop that a cancel which is in force calls for, in the words of the last manifest that shows it.
+pub fn cancellation<'a>(found: impl Iterator<Item = &'a ManifestSummary>) -> StopReason {
+    let latest = found.filter(|it| it.cancels.is_in_force()).max_by_key(|it| (it.decided_in, it.id));
+    match latest.map(|it| &it.decision) {
+        Some(Outcome::Stopped { reason }) => reason.clone(),
+        _ => StopReason::Cancelled("cancelled".into()),
+    }
+}
+
+/// The last decision by its epoch, of those that are not known to have been overruled.
+fn latest<'a>(
+    found: impl Iterator<Item = &'a ManifestSummary>,
+    all: &Cancels,
+) -> Option<&'a ManifestSummary> {
+    let stands = |found: &&ManifestSummary| all.is_in_force() || !found.cancels.is_in_force();
+    found.filter(stands).max_by_key(|found| (found.decided_in, found.id))
+}
+
+fn obey_cancels<'a>(mut entry: Entry, found: impl Iterator<Item = &'a ManifestSummary>) -> Entry {
+    if entry.outcome == Outcome::Running && entry.cancels.is_in_force() {
+        (entry.outcome, entry.turn) = (Outcome::Stopped { reason: cancellation(found) }, Turn::Queued);
+    }
+    entry
+}
+
+fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
     // Two scenarios under one id can come only from a client that used the id again while this run was out of reach.
     let history = found.iter().max_by_key(|found| found.submitted_in)?.history;
     let found = || found.iter().copied().filter(|found| found.history == history);
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
-    let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
+    let mut cancels = Cancels::default();
+    found().for_each(|found| cancels.merge(&found.cancels, lineage));
+    let latest = latest(found(), &cancels)?;
     let copies = found().filter(|found| found.id == furthest.id).count();
     // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
     let (outcome, standing) =
@@ -70,7 +100,7 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
         } else {
             (latest.decision.clone(), Standing::CatchingUp)
         };
-    Some(Entry {
+    let entry = Entry {
         history,
         outcome,
         decided_in: latest.decided_in,
@@ -80,7 +110,9 @@ fn first_entry(found: &[&ManifestSummary]) -> Option<Entry> {
         settled: furthest.id,
         demand: latest.demand,
         turn: Turn::Queued,
-    })
+        cancels,
+    };
+    Some(obey_cancels(entry, found()))
 }
 
 /// Further checkpoints are left for the run's next epoch to take up. Only two things cannot wait for that.
@@ -92,11 +124,15 @@ fn revised_entry(old: &Entry, found: &[&ManifestSummary], lineage: Lineage) -> O
     }
     // What was decided under this record is later than anything from before it.
     let may_be_stale = old.decided_in.lineage != lineage && old.outcome != Outcome::Finished;
-    let latest = found().max_by_key(|found| (found.decided_in, found.id))?;
-    if may_be_stale && latest.decided_in > old.decided_in {
+    found().for_each(|found| entry.cancels.merge(&found.cancels, lineage));
+    let is_lifted = old.cancels.is_in_force() && !entry.cancels.is_in_force();
+    if let Some(latest) = latest(found(), &entry.cancels)
+        && may_be_stale
+        && (latest.decided_in > old.decided_in || is_lifted)
+    {
         (entry.outcome, entry.decided_in) = (latest.decision.clone(), latest.decided_in);
     }
-    (entry != *old).then_some(entry)
+    Some(obey_cancels(entry, found())).filter(|entry| entry != old)
 }
 
 #[cfg(test)]

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{
+    Address, CancelsSeen, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason,
+};
 
 use super::confirmation::Confirmation;
 use super::job::{Intent, Job};
 use super::{Coordinator, attempts, submissions};
 use crate::outbox::Outbox;
-use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, timing};
-
-/// etcd takes values of 1.5 MiB, and entries grow when their runs stop.
-const LARGEST_RECORD: usize = 1 << 20;
+use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, ToAgent, timing};
 
 enum Accepted {
+    /// It leaves nothing to be saved.
+    Done,
     /// It is done once the disks show what the record says.
     AwaitsDisks,
     /// It is done once the run's job has saved its opening manifest.
@@ -41,19 +42,16 @@ impl Coordinator {
                 let standing = if is_first_life { Standing::Current } else { Standing::CatchingUp };
                 (history.run, self.submit(now, history, Intent::Submit { scenario, settings, standing }))
             }
-            Command::Resume { run, settings, recompute, dead } => {
+            Command::Resume { run, settings, recompute, dead, after } => {
                 self.declare_dead(&dead);
-                let history = self.known(run).map(|entry| entry.history);
-                (
-                    run,
-                    history
-                        .and_then(|history| self.start(now, history, Intent::Resume { settings, recompute })),
-                )
+                let intent = Intent::Resume { settings, recompute, given_under: after.lineage };
+                (run, self.resume(now, run, &after, intent))
             }
-            Command::Cancel { run, reason } => (run, self.cancel(now, run, reason, outbox)),
+            Command::Cancel { run, reason, after } => (run, self.cancel(now, run, &after, reason, outbox)),
             Command::Delete { run } => (run, self.delete(run).map(|()| Accepted::AwaitsDisks)),
         };
         match accepted {
+            Ok(Accepted::Done) => self.answers.push((self.record.revision, request, Ok(()))),
             Ok(Accepted::AwaitsJob) => self.await_job(run, request),
             Ok(Accepted::AwaitsDisks) => {
                 let deadline = now + timing::CONFIRMATION;
@@ -66,9 +64,14 @@ impl Coordinator {
     pub(super) fn known(&self, run: RunId) -> Result<&Entry, Refusal> {
         self.record.entry(run).ok_or_else(|| match self.record.explain_absence(run) {
             _ if self.tombstone(run).is_some() => Refusal::Deleted(run),
+            _ if self.is_unreadable(run) => Refusal::OtherFormat(run),
             NoAnswer::UnknownRun => Refusal::UnknownRun(run),
             unsure => Refusal::NotYet(unsure.to_string()),
         })
+    }
+
+    fn is_unreadable(&self, run: RunId) -> bool {
+        self.roster.holdings(run).any(|(_, held)| held.is_some_and(|it| it.is_unreadable))
     }
 
     fn declare_dead(&mut self, dead: &[Address]) {
@@ -87,12 +90,8 @@ impl Coordinator {
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
             (Some(_), _) => Ok(Accepted::AwaitsDisks),
             (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),
-            (None, _)
-                if self.roster.holdings(run).any(|(_, held)| held.is_some_and(|it| it.is_unreadable)) =>
-            {
-                Err(Refusal::OtherFormat(run))
-            }
-            (None, _) if self.record.encode().len() > LARGEST_RECORD => Err(Refusal::RecordFull),
+            (None, _) if self.is_unreadable(run) => Err(Refusal::OtherFormat(run)),
+            (None, _) if !self.record.has_room_for_a_run() => Err(Refusal::RecordFull),
             (None, None) => {
                 let has_room = self.make_room_for_submission(now, intent.unsaved_bytes());
                 if has_room { self.start(now, history, intent) } else { Err(submissions::busy()) }
@@ -101,12 +100,35 @@ impl Coordinator {
         }
     }
 
+    fn resume(
+        &mut self,
+        now: Duration,
+        run: RunId,
+        after: &CancelsSeen,
+        intent: Intent,
+    ) -> Result<Accepted, Refusal> {
+        let history = self.known(run)?.history;
+        if self.was_cancelled_since(run, after) {
+            Err(Refusal::Overtaken(run))
+        } else {
+            self.start(now, history, intent)
+        }
+    }
+
+    fn was_cancelled_since(&self, run: RunId, seen: &CancelsSeen) -> bool {
+        self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(seen, self.record.lineage()))
+    }
+
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         if let Some(Err(reason)) = intent.settings().map(Settings::check) {
             return Err(Refusal::BadInput(reason.into()));
         }
+        // A disk that is yet to be heard may show a cancel, which only a resumption that is saved can lift.
+        let may_hide_a_cancel = self.record.entry(history.run).is_some_and(|entry| {
+            entry.standing == Standing::CatchingUp && !entry.cancels.was_resumed_under(self.record.lineage())
+        });
         match self.jobs.get(&history.run) {
-            Some(job) if job.has_done(&intent) => return Ok(Accepted::AwaitsDisks),
+            Some(job) if job.has_done(&intent) && !may_hide_a_cancel => return Ok(Accepted::AwaitsDisks),
             Some(job) if job.intends(&intent) => {}
             _ => {
                 self.answer(
@@ -127,34 +149,54 @@ impl Coordinator {
         &mut self,
         now: Duration,
         run: RunId,
+        after: &CancelsSeen,
         note: String,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
+        let is_repeat = self.was_cancelled_since(run, after);
+        let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
+        if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
+            return Err(Refusal::Overtaken(run));
+        }
         let reason = StopReason::Cancelled(note.clone());
-        if let Some(job) = self.jobs.get(&run).filter(|job| !job.is_repair()) {
-            let refusal = job.refusal(reason.clone(), &self.record);
+        let (is_listed, job) =
+            (self.record.entry(run).is_some(), self.jobs.get(&run).filter(|job| !job.is_repair()));
+        let is_unconfirmed =
+            || attempts::unconfirmed(&self.record).contains(&run) && self.roster.may_hold(run);
+        // A run that may be on a disk will be listed, and only then can a cancel be put beside it.
+        if !is_listed && job.map_or_else(is_unconfirmed, |job| job.may_be_saved) {
+            return Err(Refusal::NotYet("the run may be half saved, and is not yet listed".into()));
+        }
+        if let Some(job) = job {
+            let (refusal, last_epoch) = (job.refusal(reason.clone(), &self.record), job.last_epoch);
             self.end_job(run);
             self.answer(run, Err(refusal));
-        }
-        if attempts::unconfirmed(&self.record).contains(&run) && self.roster.manifests(run).next().is_some() {
-            return Err(Refusal::NotYet("the run is half saved, and is not yet listed".into()));
-        }
-        let entry = self.known(run)?.clone();
-        let epoch = self.record.epoch;
-        match entry.outcome {
-            Outcome::Running => {
-                outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });
-                let settled = CheckpointId { epoch, sequence: u32::MAX };
-                self.record.enter(Entry { settled, ..entry.after_stopping(reason, epoch) });
+            if !is_listed {
+                last_epoch.into_iter().for_each(|epoch| self.tell_all(epoch, &ToAgent::Discard, outbox));
+                // The write shows that no successor has taken another try of the submission.
+                self.record.change();
+                return Ok(Accepted::Done);
             }
+        }
+        let (mut entry, epoch) = (self.known(run)?.clone(), self.record.epoch);
+        let (history, was_running) = (entry.history, entry.outcome == Outcome::Running);
+        if was_running {
+            outbox.push(AgentOutput::Stopping { run, reason: reason.clone() });
+            let settled = CheckpointId { epoch, sequence: u32::MAX };
+            entry = Entry { settled, ..entry.after_stopping(reason, epoch) };
+        } else if entry.decided_in.lineage != epoch.lineage {
             // An end that was only found on the disks could yet be overruled by a later decision found on others.
-            _ if entry.decided_in.lineage != epoch.lineage => {
-                self.record.enter(Entry { decided_in: epoch, ..entry });
-            }
-            _ if self.requests.iter().any(|&(of, _)| of == run) => return Ok(Accepted::AwaitsJob),
-            _ => {}
+            entry.decided_in = epoch;
         }
-        self.jobs.insert(run, self.repairs.for_cancel(now, entry.history, note));
+        if !is_repeat {
+            entry.cancels.add(epoch.lineage, self.record.change().revision);
+        }
+        if self.record.entry(run) != Some(&entry) {
+            self.record.enter(entry);
+        } else if self.requests.iter().any(|&(of, _)| of == run) {
+            return Ok(Accepted::AwaitsJob);
+        }
+        self.jobs.insert(run, self.repairs.for_cancel(now, history, note));
         Ok(Accepted::AwaitsJob)
     }
 }

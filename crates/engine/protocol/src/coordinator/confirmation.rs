@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Outcome, RunId};
 
 use super::Coordinator;
+use crate::message::DiskFault;
 use crate::{AgentHeartbeat, Refusal, RunHoldings, timing};
 
 pub struct Confirmation {
@@ -29,15 +30,27 @@ impl Coordinator {
     }
 
     fn check_disks(&self, run: RunId, since: Duration) -> Result<(), Refusal> {
+        let is_fresh = |heartbeat: &&AgentHeartbeat| {
+            heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
+        };
         let count = |shows: &dyn Fn(&AgentHeartbeat, Option<&RunHoldings>) -> bool| {
-            let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| {
-                heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
-            });
+            let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| is_fresh(heartbeat));
             fresh.filter(|&(heartbeat, held)| shows(heartbeat, held)).count()
         };
         let (what, disks, copies) = if let Some(tombstone) = self.tombstone(run) {
             let with_it = self.tombstones.contains(run).then(|| self.tombstones.digest());
             let disks = count(&|heartbeat, _| Some(heartbeat.tombstones_written) == with_it);
+            // A new record may hear only the hosts. One whose disk is full has at least removed the run's files.
+            let knows = |it: &AgentHeartbeat| {
+                Some(it.tombstones_written) == with_it || matches!(it.disk_fault, Some(DiskFault::Refused(_)))
+            };
+            let hosts = self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
+            if !hosts.filter(is_fresh).any(knows) {
+                let absent = self.roster.absent();
+                return Err(Refusal::NotYet(format!(
+                    "the deletion has begun, but no listed host has it{absent}"
+                )));
+            }
             ("the deletion has begun, but", disks, tombstone.copies)
         } else {
             let entry = self.known(run)?;

@@ -1,5 +1,6 @@
 //! What a job is given, and what it gives back.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -8,8 +9,9 @@ use tidewarp_checkpoint::{Address, Demand, EpochId, StopReason};
 use super::queue::Queue;
 use super::roster::Roster;
 use super::telemetry::Telemetry;
+use super::triage;
 use crate::outbox::Outbox;
-use crate::{Entry, Record, Refusal};
+use crate::{Ailment, Entry, Record, Refusal};
 
 pub struct JobContext<'a> {
     pub now: Duration,
@@ -29,7 +31,20 @@ pub struct JobContext<'a> {
     pub queue: &'a Queue,
     pub telemetry: &'a mut Telemetry,
     pub outbox: &'a mut Outbox,
+    /// The machines that this run counts as sick, though others need not.
+    pub shunned: BTreeSet<Address>,
     pub events: Vec<JobEvent>,
+}
+
+impl JobContext<'_> {
+    /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
+    pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
+        triage::to_leave_out(&machines.map(|machine| self.ailment_of(machine)).collect::<Vec<_>>(), least)
+    }
+
+    pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
+        self.roster.ailment_of(machine).or(self.shunned.contains(machine).then_some(Ailment::Suspect))
+    }
 }
 
 pub enum JobEvent {
@@ -54,6 +69,8 @@ pub enum JobEvent {
     Short,
     /// Another coordinator should try before the run is stopped.
     Resign,
+    /// The submission is refused outright. Those that were in this epoch are to remove what it left.
+    Discard(EpochId),
     /// The epoch was abandoned, and its workers are to stop.
     Dismiss(EpochId),
     /// Each of the rest ends the job.

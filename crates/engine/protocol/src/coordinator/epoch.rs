@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Manifest, Outcome, StopReason};
+use tidewarp_checkpoint::{Address, CheckpointId, Completeness, EpochId, Manifest, Outcome, StopReason};
 
 use super::checkpoint::Checkpoint;
 use super::context::{EpochEnd, JobContext};
@@ -215,7 +215,11 @@ impl Epoch {
         };
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
         self.schedule.note_published(context.now);
-        self.members.broadcast(&Broadcast::Saved(manifest.id, self.copies.completeness()), context);
+        let completeness = match self.copies.completeness() {
+            Completeness::Complete if self.ahead.is_some() || manifest.is_catching_up => Completeness::Behind,
+            completeness => completeness,
+        };
+        self.members.broadcast(&Broadcast::Saved(manifest.id, completeness), context);
         if manifest.outcome != Outcome::Running || matches!(self.phase, Phase::RepairOnly) {
             self.members.broadcast(&Broadcast::Dismiss, context);
         } else if let Some(newcomer) = self.members.newcomer.take_if(|_| manifest.id.sequence > 0) {

@@ -34,6 +34,7 @@ mod roster;
 mod rounds;
 mod stage;
 mod submissions;
+mod suspects;
 mod telemetry;
 mod throttle;
 mod triage;
@@ -50,7 +51,7 @@ use repairs::Repairs;
 pub use roster::Holders;
 use roster::Roster;
 use telemetry::Telemetry;
-use tidewarp_checkpoint::{Address, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
 
 use crate::message::Stamp;
 use crate::model_info::ModelInfo;
@@ -219,8 +220,8 @@ impl Coordinator {
         }
     }
 
-    pub fn note_other_build(&mut self, peer: &Address) {
-        self.roster.hear_other_build(peer);
+    pub fn note_other_build(&mut self, peer: &Address, build: u64) {
+        self.roster.hear_other_build(peer, build);
     }
 
     pub fn link_broke(&mut self, peer: &Address) {
@@ -318,7 +319,12 @@ impl Coordinator {
             self.leave_tombstones_to_disks();
             self.take_census(now);
         }
+        if self.record.is_for_other_builds == self.roster.has_most_hosts_on_its_build() {
+            self.record.change().is_for_other_builds ^= true;
+        }
         self.serve_queue(now);
+        let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
+        Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
         if !self.jobs.values().any(Job::is_repair) {
             let repair =
                 self.repairs.next(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
@@ -361,17 +367,26 @@ impl Coordinator {
         }
     }
 
+    /// For a run with no epoch at work. A manifest that the last one left on a disk will not be published now, and must not
+    /// keep that agent from answering.
+    fn settle(&mut self, run: RunId) {
+        let Some(entry) = self.record.entry(run) else { return };
+        let left = self.roster.manifests(run).filter(|it| entry.is_behind(it)).map(|it| it.id.epoch);
+        if let Some(epoch) = left.filter(|epoch| epoch.lineage == self.record.lineage()).max() {
+            self.record.enter(Entry { settled: CheckpointId { epoch, sequence: u32::MAX }, ..entry.clone() });
+        }
+    }
+
     fn end_job(&mut self, run: RunId) -> Option<Job> {
         let job = self.jobs.remove(&run);
         self.repairs.is_look_due = true;
         if let Some(job) = job.as_ref().filter(|job| !job.is_repair()) {
             self.queue.end(run);
             attempts::forget(&mut self.record, run);
-            if job.may_be_saved && self.record.entry(run).is_none() {
-                attempts::note(&mut self.record, run);
-            }
-            if self.record.entry(run).is_none() {
-                self.telemetry.remove(&run);
+            match self.record.entry(run) {
+                None if job.may_be_saved => attempts::note(&mut self.record, run),
+                None => _ = self.telemetry.remove(&run),
+                Some(_) => {}
             }
             self.is_review_due = true;
             let ended = self
@@ -414,6 +429,7 @@ impl Coordinator {
             queue,
             telemetry: telemetry.entry(run).or_default(),
             outbox,
+            shunned: job.shunned(now, roster),
             events: Vec::new(),
         };
         job.advance(&mut context);
@@ -438,7 +454,10 @@ impl Coordinator {
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
                 self.record.enter(Entry { turn, ..entry });
             }
-            JobEvent::Short => self.is_short = true,
+            JobEvent::Short => {
+                self.is_short = true;
+                attempts::yield_turn(&mut self.record, run);
+            }
             JobEvent::Resign => self.is_resigning = true,
             JobEvent::Opened => {
                 self.is_short = false;
@@ -464,6 +483,7 @@ impl Coordinator {
             }
             JobEvent::RepairFailed(setback) => {
                 self.end_job(run);
+                self.settle(run);
                 let reason = setback.to_string();
                 let refusal = Refusal::NotYet(format!(
                     "the run has ended, but the cancel is not yet on the disks: {reason}"
@@ -479,12 +499,13 @@ impl Coordinator {
                 self.repairs.note_end(now, run, None);
                 self.answer(run, Err(refusal));
             }
-            JobEvent::Dismiss(epoch) => {
-                for (machine, _) in self.roster.alive() {
-                    outbox.tell(machine, epoch, ToAgent::Broadcast(Broadcast::Dismiss));
-                }
-            }
+            JobEvent::Discard(epoch) => self.tell_all(epoch, &ToAgent::Discard, outbox),
+            JobEvent::Dismiss(epoch) => self.tell_all(epoch, &ToAgent::Broadcast(Broadcast::Dismiss), outbox),
         }
+    }
+
+    fn tell_all(&self, epoch: EpochId, body: &ToAgent, outbox: &mut Outbox) {
+        self.roster.alive().into_iter().for_each(|(machine, _)| outbox.tell(machine, epoch, body.clone()));
     }
 
     /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
@@ -492,10 +513,12 @@ impl Coordinator {
         // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
         let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
         let is_short = self.is_short || self.record.census == Census::NotTaken;
+        // Guests of another build cannot count each other, but they all greet the coordinator.
+        let may_have_more = |reach| reach >= hosts_to_match || self.roster.is_outnumbered();
         let may_do_better = recorded
             .challenge
             .map(|reach| reach as usize)
-            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && reach >= hosts_to_match));
+            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && may_have_more(reach)));
         // It counts as a contest even if a write that is due anyway will answer it.
         if may_do_better {
             self.roster.note_contest(now);

@@ -78,7 +78,8 @@ impl Repairs {
         self.next_look = now + REPAIR_GAP;
         let (mut old, mut due) = (std::mem::take(&mut self.cases), Vec::new());
         let unconfirmed = attempts::unconfirmed(record).into_iter();
-        let unconfirmed: Vec<_> = unconfirmed.filter_map(|run| census::unsaved_entry(run, roster)).collect();
+        let unconfirmed: Vec<_> =
+            unconfirmed.filter_map(|run| census::unsaved_entry(run, roster, record.lineage())).collect();
         for entry in record.runs.iter().chain(&unconfirmed).filter(|entry| !has_job(entry.run())) {
             let Some(Breach { is_slight, copies, facts }) = find_breach(entry, record, roster) else {
                 continue;

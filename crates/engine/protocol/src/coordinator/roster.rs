@@ -1,20 +1,21 @@
 //! The machines that the coordinator hears from, and the runs that they hold.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId};
 
 use super::lateness::Lateness;
-use super::triage;
 use crate::copysets::Rule;
+use crate::message::Trouble;
 use crate::timing::{self, MACHINE_SILENCE};
 use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, Record, RunHoldings};
 
 pub struct Roster {
     pub build: u64,
-    /// Machines that ran another build when they were last heard.
-    other_builds: BTreeSet<Address>,
+    /// Machines that ran another build when they were last heard, each with that build.
+    other_builds: BTreeMap<Address, u64>,
     /// The machines that it has learnt of since the census last asked: from their own word, or from another's disk.
     mentioned: BTreeSet<Address>,
     hosts: Vec<Address>,
@@ -22,7 +23,8 @@ pub struct Roster {
     guests: BTreeSet<Address>,
     predecessor: Option<Address>,
     machines: BTreeMap<Address, Machine>,
-    last_arrival: Duration,
+    /// The first and the last of the machines that have lately come, each soon after another.
+    arrivals: RangeInclusive<Duration>,
     last_tick: Duration,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
@@ -58,6 +60,8 @@ struct Machine {
     is_alive: bool,
     /// When its agent was last seen to restart, and when before that.
     restarts: [Option<Duration>; 2],
+    /// When it last fell silent or restarted.
+    lost_at: Option<Duration>,
     holdings: BTreeMap<RunId, RunHoldings>,
     /// 0 until they have come.
     holdings_version: u64,
@@ -79,13 +83,13 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
-            other_builds: BTreeSet::new(),
+            other_builds: BTreeMap::new(),
             mentioned: BTreeSet::new(),
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
             predecessor,
             machines: BTreeMap::new(),
-            last_arrival: now,
+            arrivals: now..=now,
             last_tick: now,
             contested_until: now,
             changes: 0,
@@ -110,7 +114,8 @@ impl Roster {
         self.suspects.extend((heartbeat.ailment == Some(Ailment::Suspect)).then(|| from.clone()));
         let old = self.machines.remove(from);
         if old.is_none() {
-            self.last_arrival = now;
+            let is_in_a_row = now < *self.arrivals.end() + timing::LONG_GRACE;
+            self.arrivals = if is_in_a_row { *self.arrivals.start() } else { now }..=now;
             self.mentioned.insert(from.clone());
             self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
         }
@@ -123,6 +128,7 @@ impl Roster {
         {
             heartbeat.ailment = Some(Ailment::Restarts);
         }
+        let lost_at = old.as_ref().and_then(|old| old.lost_at).max(restarts[0]);
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         let lateness = same.as_ref().map_or_else(Lateness::default, |old| old.lateness_if_heard(now));
         let is_as_before = |old: &Machine| {
@@ -150,6 +156,7 @@ impl Roster {
                 lateness,
                 is_alive: true,
                 restarts,
+                lost_at,
                 holdings,
                 holdings_version,
                 writing,
@@ -157,8 +164,8 @@ impl Roster {
         );
     }
 
-    pub fn hear_other_build(&mut self, from: &Address) {
-        if self.other_builds.insert(from.clone()) {
+    pub fn hear_other_build(&mut self, from: &Address, build: u64) {
+        if self.other_builds.insert(from.clone(), build).is_none() {
             self.mentioned.insert(from.clone());
         }
     }
@@ -190,6 +197,7 @@ impl Roster {
                 machine.heard_at = now.min(machine.heard_at + gap);
             }
             machine.is_alive = now < machine.heard_at + timeout;
+            machine.lost_at = (!machine.is_alive).then_some(now).or(machine.lost_at);
             self.changes += u64::from(!machine.is_alive);
         }
     }
@@ -244,20 +252,24 @@ impl Roster {
     /// the last coordinator, which has most likely failed.
     pub fn is_complete(&self, now: Duration, grace: Duration) -> bool {
         let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
-        now >= self.last_arrival + grace
+        self.has_waited(now, grace)
             || self.hosts.iter().all(|host| self.machines.contains_key(host) || Some(host) == excused)
     }
 
     /// Whether every host has said what it holds, or the rest have had long enough. A list of runs is given as soon as
     /// the census names a host as unheard, so it must not do that before the machines that are not listed could speak.
     pub fn is_ready_for_census(&self, now: Duration) -> bool {
-        now >= self.last_arrival + timing::LONG_GRACE
-            || self.hosts.iter().all(|host| self.has_holdings_of(host))
+        self.has_waited(now, timing::LONG_GRACE) || self.hosts.iter().all(|host| self.has_holdings_of(host))
     }
 
     /// Whether machines that are not among the hosts, and that nobody would miss, have had their chance to speak.
     pub fn has_settled(&self, now: Duration) -> bool {
-        now >= self.last_arrival + timing::BRIEF_GRACE
+        self.has_waited(now, timing::BRIEF_GRACE)
+    }
+
+    /// Whether no machine has come for this long. Machines that keep coming are not waited for without end.
+    fn has_waited(&self, now: Duration, grace: Duration) -> bool {
+        now >= (*self.arrivals.end() + grace).min(*self.arrivals.start() + timing::LONGEST_GRACE)
     }
 
     /// Why a process that was enrolled in an epoch can no longer be counted on there.
@@ -267,7 +279,7 @@ impl Roster {
             return Some(format!("{machine} restarted"));
         }
         match heartbeat.epochs.iter().find(|(other, _)| *other == epoch) {
-            Some((_, trouble)) => trouble.as_ref().map(|trouble| format!("on {machine}, {trouble}")),
+            Some((_, trouble)) => trouble.as_ref().map(|trouble| format!("on {machine}, {}", trouble.reason)),
             None => (heartbeat.highest_epoch >= epoch).then(|| format!("{machine} has left the epoch")),
         }
     }
@@ -283,9 +295,17 @@ impl Roster {
         self.suspects.clear();
     }
 
-    /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
-    pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
-        triage::to_leave_out(&machines.map(|machine| self.ailment_of(machine)).collect::<Vec<_>>(), least)
+    /// What the epoch's members have said is wrong.
+    pub fn troubles_in(&self, epoch: EpochId) -> impl Iterator<Item = (&Address, &Trouble)> {
+        self.machines.iter().filter_map(move |(address, machine)| {
+            let (_, trouble) = machine.heartbeat.epochs.iter().find(|(other, _)| *other == epoch)?;
+            Some((address, trouble.as_ref()?))
+        })
+    }
+
+    /// How many machines have fallen silent or restarted since then.
+    pub fn lost_since(&self, then: Duration) -> usize {
+        self.machines.values().filter(|machine| machine.lost_at >= Some(then)).count()
     }
 
     pub fn zone_of(&self, machine: &Address) -> Option<&str> {
@@ -318,7 +338,7 @@ impl Roster {
     pub fn absent(&self) -> Absent {
         let describe = |address: &Address| match self.machines.get(address).filter(|machine| machine.is_alive)
         {
-            None if self.other_builds.contains(address) => {
+            None if self.other_builds.contains_key(address) => {
                 Some(format!("{address} (a different build)").into())
             }
             None => Some(address.clone()),
@@ -342,6 +362,12 @@ impl Roster {
             .filter_map(move |machine| machine.holdings.get(&run))
             .flat_map(|held| &held.manifests)
             .map(|held| &held.summary)
+    }
+
+    /// Whether a manifest of the run is on some disk, or may be for all that the machines have said.
+    pub fn may_hold(&self, run: RunId) -> bool {
+        let may_write = |it: &Address| !self.has_holdings_of(it) || self.machines[it].writing.contains(&run);
+        self.manifests(run).next().is_some() || self.known().any(may_write)
     }
 
     /// Whether the checkpoint of a run that was found on the disks is its last.
@@ -378,7 +404,18 @@ impl Roster {
 
     /// As far as greetings have shown.
     pub fn has_most_hosts_on_its_build(&self) -> bool {
-        2 * self.other_builds.iter().filter(|it| self.hosts.contains(it)).count() < self.hosts.len()
+        2 * self.other_builds.keys().filter(|it| self.hosts.contains(it)).count() < self.hosts.len()
+    }
+
+    /// Whether more machines have greeted it from some one other build than it hears on its own.
+    pub fn is_outnumbered(&self) -> bool {
+        let mut machines = BTreeMap::<u64, usize>::new();
+        self.other_builds.values().for_each(|&build| *machines.entry(build).or_default() += 1);
+        machines.into_values().max().is_some_and(|most| most > self.alive().len())
+    }
+
+    pub fn runs_other_build(&self, machine: &Address) -> bool {
+        self.other_builds.contains_key(machine)
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {
@@ -391,14 +428,16 @@ impl Roster {
     }
 
     /// Those that have yet to say what they hold: of the `awaited`, and of the guests that have been mentioned since.
-    /// One that is writing a manifest of a run which the record lacks cannot yet say.
+    /// One that is writing a manifest of a run which the record lacks cannot yet say, and nor can one that cannot read it.
     pub fn take_unheard(&mut self, awaited: &[Address], record: &Record) -> Vec<Address> {
         let mut guests = std::mem::take(&mut self.mentioned);
         guests.retain(|it| !self.hosts.contains(it) && !awaited.contains(it));
-        let has_said = |it: &Address| {
-            self.has_holdings_of(it)
-                && self.machines[it].writing.iter().all(|&run| record.entry(run).is_some())
+        let has_told_all = |machine: &Machine| {
+            let unreadable =
+                machine.holdings.iter().filter(|(_, held)| held.is_unreadable).map(|(run, _)| run);
+            machine.writing.iter().chain(unreadable).all(|&run| record.entry(run).is_some())
         };
+        let has_said = |it: &Address| self.has_holdings_of(it) && has_told_all(&self.machines[it]);
         awaited.iter().chain(&guests).filter(|it| !has_said(it)).cloned().collect()
     }
 

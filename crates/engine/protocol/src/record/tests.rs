@@ -1,5 +1,6 @@
 use Completeness::*;
 use Standing::*;
+use tidewarp_checkpoint::Absent;
 
 use super::*;
 use crate::fixtures::{FINAL, cancelled, entry, manifest};
@@ -28,4 +29,47 @@ fn a_named_gvt_never_falls_and_rises_only_with_all_its_copies() {
         assert_eq!(new.manifest, if new.gvt == saved.gvt { saved.id } else { old.manifest });
         assert_eq!((new.settled, new.outcome), (saved.id, saved.outcome));
     }
+}
+
+#[test]
+fn a_finished_run_that_is_being_recomputed_can_be_read() {
+    let last = manifest(2, FINAL);
+    for outcome in [Outcome::Running, cancelled()] {
+        let awaits_proof =
+            |standing| Entry { outcome: outcome.clone(), ..entry(&last, standing) }.awaits_proof_of(&last);
+        assert_eq!([CatchingUp, Recomputing].map(awaits_proof), [true, false]);
+    }
+}
+
+#[test]
+fn cancels_are_kept_in_a_version_of_their_own_unless_most_hosts_may_not_read_it() {
+    let mut record = Record { runs: vec![entry(&manifest(2, 50), Current)], ..Record::default() };
+    let plain = record.encode();
+    record.runs[0].cancels.add(Lineage(1), 7);
+    assert_eq!(Record::decode(&record.encode()).as_ref(), Ok(&record));
+    assert!(record.encode().starts_with(b"tidewarp record 3\n"));
+    assert_eq!(Record { is_for_other_builds: true, ..record }.encode(), plain);
+}
+
+#[test]
+fn a_full_record_still_fits_etcd_when_every_run_stops_with_a_long_reason() {
+    let (mut record, queued) = (Record::default(), entry(&manifest(2000, 50), Current));
+    let named = |run| Entry {
+        history: HistoryId { run: RunId(u64::MAX - run), scenario: u64::MAX },
+        ..queued.clone()
+    };
+    while record.has_room_for_a_run() {
+        record.runs.extend((record.runs.len() as u64..).take(100).map(named));
+    }
+    let absent = Absent((0..20).map(|_| "x".repeat(253).into()).collect());
+    let reason = StopReason::RepeatedFailures { last: "é".repeat(1000), absent };
+    for entry in &mut record.runs {
+        entry.outcome = Outcome::Stopped { reason: reason.clone() };
+        entry.cancels.add(Lineage(u32::MAX), 1 << 30);
+        entry.cancels.lift(Lineage(u32::MAX), Lineage(u32::MAX));
+    }
+    let newest = record.runs.last().unwrap().clone();
+    record.enter(newest.clone());
+    assert!(record.runs.len() > 8000 && record.encode().len() < 1300 << 10, "{}", record.encode().len());
+    assert_eq!(record.runs.last(), Some(&newest));
 }

@@ -51,6 +51,14 @@ pub struct Transmit<'a> {
     pub bytes: Vec<u8>,
 }
 
+/// Why an epoch cannot go on.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub enum RelayFailure {
+    /// To this machine. Frames are never sent again, so any later one would follow a gap.
+    ChannelBroke(Address),
+    Other(String),
+}
+
 pub struct Relay {
     me: Rank,
     addresses: Vec<Address>,
@@ -130,7 +138,7 @@ impl Relay {
         from: Rank,
         bytes: &[u8],
         mut deliver: impl FnMut(Packet),
-    ) -> Result<(), String> {
+    ) -> Result<(), RelayFailure> {
         let mut is_sound = true;
         let rest = Packet::split(bytes, &mut |packet| match self.machine_of_worker.get(packet.to as usize) {
             Some(&machine) if machine == self.me => deliver(packet),
@@ -143,10 +151,11 @@ impl Relay {
         if is_sound && rest.is_empty() { Ok(()) } else { Err(self.broken_link(from)) }
     }
 
-    /// The reason to end the epoch. Frames are never sent again, so any later one would follow a gap.
-    pub fn broken_link(&self, machine: Rank) -> String {
-        let name = self.addresses.get(machine as usize).map_or("an unknown machine", |address| address);
-        format!("the channel to {name} broke")
+    pub fn broken_link(&self, machine: Rank) -> RelayFailure {
+        let unknown = || RelayFailure::Other("the channel to an unknown machine broke".into());
+        self.addresses
+            .get(machine as usize)
+            .map_or_else(unknown, |peer| RelayFailure::ChannelBroke(peer.clone()))
     }
 
     pub fn next_transmit(&self) -> Option<Duration> {

@@ -58,6 +58,7 @@ fn frames_that_pass_through_count_against_the_limit_and_stop_only_the_links_that
 fn a_link_that_brings_nonsense_is_broken() {
     let whole = packet(1, b"frame");
     for bytes in [&packet(25, b"frame")[..], &whole[..whole.len() - 1]] {
-        assert_eq!(relay().handle_link(NOW, 3, bytes, |_| ()), Err("the channel to 3 broke".into()));
+        let result = relay().handle_link(NOW, 3, bytes, |_| ());
+        assert!(matches!(result, Err(RelayFailure::ChannelBroke(peer)) if &*peer == "3"));
     }
 }

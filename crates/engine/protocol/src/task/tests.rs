@@ -1,7 +1,8 @@
 use Completeness::*;
+use tidewarp_checkpoint::{Part, Tombstone};
 
 use super::*;
-use crate::fixtures::{FINAL, Files, epoch, manifest};
+use crate::fixtures::{FINAL, Files, HISTORY, epoch, manifest};
 
 #[test]
 fn tidying_deletes_only_what_the_saved_checkpoint_replaces() {
@@ -41,4 +42,68 @@ fn tidying_deletes_only_what_the_saved_checkpoint_replaces() {
         };
         assert_eq!([&saved, &other].map(what_stays), [(true, true), expected], "{case}, {completeness:?}");
     }
+}
+
+fn disk_with(manifests: &[&Manifest]) -> Files {
+    let files = Files::default();
+    for manifest in manifests {
+        PieceStore(&files).keep_manifest(manifest).unwrap();
+        manifest.pieces().for_each(|piece| PieceStore(&files).keep_piece(piece.id, b"").unwrap());
+    }
+    files
+}
+
+#[test]
+fn a_run_that_has_gone_back_spares_the_old_tail_of_a_checkpoint_that_is_further_on() {
+    let tail = PieceId::of(HISTORY, PieceKind::Tail(CutId { epoch: 2, time: 20 }), b"");
+    let tails = vec![Some(Part { piece: tail.into(), bytes: 0, digest: Default::default() })];
+    let (published, recomputed) = (Manifest { tails, ..manifest(2, 70) }, manifest(5, 50));
+    let stays = |completeness, harm: &dyn Fn(&Files)| {
+        let files = disk_with(&[&published, &recomputed]);
+        harm(&files);
+        PieceStore(&files).tidy(&recomputed, completeness).unwrap();
+        PieceStore(&files).piece(tail).is_ok()
+    };
+    let lose_manifest =
+        |files: &Files| files.delete(&FileId::Manifest(HISTORY.run, published.id).to_string()).unwrap();
+    assert!(stays(Complete, &|_| ()));
+    assert!(stays(Complete, &|files| files.failing.set(Some(".manifest"))));
+    assert!(stays(Behind, &lose_manifest));
+    assert!(!stays(Complete, &lose_manifest));
+}
+
+#[test]
+fn a_read_that_fails_is_not_taken_for_absence() {
+    let (saved, machine) = (manifest(2, 50), "a".into());
+    let (files, file) = (disk_with(&[&saved]), FileId::Manifest(HISTORY.run, saved.id));
+    let store = PieceStore(&files);
+    store.keep_tombstones(&[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect()).unwrap();
+    files.failing.set(Some("tombstones"));
+    assert!(store.summary(&machine).is_err());
+
+    files.failing.set(Some(".manifest"));
+    assert_eq!(store.summary(&machine).unwrap().in_doubt, [file]);
+    let flaws = store.scrub(&[], &mut vec![file], 1);
+    assert_eq!((flaws.bad, flaws.in_doubt), (vec![], vec![file]));
+}
+
+#[test]
+fn saving_and_deleting_one_run_read_no_other_runs_files() {
+    let (files, mut other) = (disk_with(&[&manifest(2, 50)]), manifest(3, 50));
+    other.pieces_mut().for_each(|piece| piece.id.history.run = RunId(8));
+    files.reads.set(0);
+    PieceStore(&files).tidy(&other, Complete).unwrap();
+    take_inventory(PieceStore(&files), other.history());
+    PieceStore(&files).remove_runs(&[Tombstone { run: RunId(8), copies: 2 }].into_iter().collect()).unwrap();
+    assert_eq!(files.reads.get(), 0);
+}
+
+#[test]
+fn a_refused_submission_is_discarded_only_where_it_has_nothing_but_its_scenario() {
+    let (saved, bare) = (manifest(2, 50), Files::default());
+    PieceStore(&bare).keep_piece(saved.scenario.id, b"").unwrap();
+    let is_left = |files: Files| {
+        PieceStore(&files).discard(HISTORY).map(|()| PieceStore(&files).piece(saved.scenario.id).is_ok())
+    };
+    assert_eq!([bare, disk_with(&[&saved])].map(|files| is_left(files).unwrap()), [false, true]);
 }

@@ -51,6 +51,7 @@ pub enum Notice {
     Cut(WorkerCut),
     /// The worker cannot go on in this epoch.
     Trouble(String),
+    RelayFailed(crate::RelayFailure),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -202,10 +202,10 @@ impl Workers {
         let relay = RelayThread::new(assignment, ports, segment, listener, &self.site.credentials)?;
         let (agent, runtime) = (self.agent.clone(), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("relay".into()).spawn(move || {
-            if let Err(reason) = relay.run() {
-                let input = AgentInput::Notice { epoch, worker, notice: Notice::Trouble(reason) };
+            relay.run(|failure| {
+                let input = AgentInput::Notice { epoch, worker, notice: Notice::RelayFailed(failure) };
                 runtime.spawn(async move { agent.tell(input).await });
-            }
+            })
         })?;
         Ok(())
     }

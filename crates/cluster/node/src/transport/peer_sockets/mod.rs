@@ -160,7 +160,7 @@ impl PeerSockets {
 
     pub(crate) fn dial_again_if_unanswered(&mut self) {
         for channel in self.channels.values() {
-            if let Channel::Dialling { slot, dials: dials @ ..MOST_DIALS, dialled_at, .. } = *channel
+            if let Channel::Dialling { slot, dials, dialled_at, .. } = *channel
                 && dialled_at.elapsed() > FIRST_DIAL_PATIENCE * (1 << (dials - 1))
                 && self.connections[slot].1.abort_unless_connected()
             {

@@ -13,7 +13,7 @@ pub(crate) use batching::Batching;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use tidewarp_credentials::Credentials;
-use tidewarp_protocol::{Assignment, Relay, Transmit};
+use tidewarp_protocol::{Assignment, Relay, RelayFailure, Transmit};
 
 use super::peer_sockets::{Arrival, PeerSockets};
 use super::shared::{Endpoint, Segment, Signal};
@@ -64,12 +64,21 @@ impl RelayThread {
         })
     }
 
-    /// Returns when it is signalled to stop, or with the reason why the epoch cannot go on.
-    pub(crate) fn run(self) -> Result<(), String> {
-        catch_unwind(AssertUnwindSafe(|| self.serve())).unwrap_or_else(|_| Err("its relay panicked".into()))
+    /// Returns when it is signalled to stop. If the epoch cannot go on, it reports why and keeps its channels until then,
+    /// so that its peers do not blame it for closing them.
+    pub(crate) fn run(mut self, report: impl FnOnce(RelayFailure)) {
+        let served = catch_unwind(AssertUnwindSafe(|| self.serve()));
+        if let Err(failure) = served.unwrap_or_else(|_| Err(RelayFailure::Other("its relay panicked".into())))
+        {
+            report(failure);
+            let segment = &self.endpoint.segment;
+            while !segment.bell(segment.layout.relay()).take().has(Signal::Stop) {
+                std::thread::sleep(RETRY);
+            }
+        }
     }
 
-    fn serve(mut self) -> Result<(), String> {
+    fn serve(&mut self) -> Result<(), RelayFailure> {
         let segment = self.endpoint.segment.clone();
         let (bell, batching) = (segment.bell(segment.layout.relay()), Batching(&segment));
         let (mut events, mut buffer) = (Events::with_capacity(256), vec![0; READ_BYTES]);
@@ -100,21 +109,23 @@ impl RelayThread {
                 if is_held || self.relay.next_transmit().is_some() { RETRY } else { batching.time_left() };
             let timeout = if !may_read_on && bell.prepare_to_sleep() { timeout } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.to_string()),
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                    return Err(RelayFailure::Other(error.to_string()));
+                }
                 _ => events.iter().for_each(|event| self.sockets.note(event)),
             }
         }
     }
 
-    fn take_batch(&mut self) -> Result<(), String> {
+    fn take_batch(&mut self) -> Result<(), RelayFailure> {
         let mut result = Ok(());
         self.endpoint.receive(|packet| result = result.clone().and(self.relay.handle_posted(packet)));
         self.relay.end_batch(self.began.elapsed());
-        result
+        result.map_err(RelayFailure::Other)
     }
 
     /// Says whether a link that it read has more.
-    fn read_links(&mut self, buffer: &mut [u8]) -> Result<bool, String> {
+    fn read_links(&mut self, buffer: &mut [u8]) -> Result<bool, RelayFailure> {
         let (now, layout, mut result) = (self.began.elapsed(), self.endpoint.segment.layout, Ok(()));
         let chosen = self.sockets.choose_readable(|machine| self.relay.takes_from_link(machine));
         let may_read_on = self.sockets.serve(chosen, buffer, |arrival| {
@@ -128,7 +139,7 @@ impl RelayThread {
         result.map(|()| may_read_on)
     }
 
-    fn send(&mut self) -> Result<(), String> {
+    fn send(&mut self) -> Result<(), RelayFailure> {
         let now = self.began.elapsed();
         while let Some(Transmit { to, address, port, bytes }) = self.relay.poll_transmit(now) {
             if self.sockets.send(to, &bytes, address, port).is_err() {
@@ -172,7 +183,12 @@ mod tests {
         let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let credentials = Credentials::generate(&["127.0.0.1"]).unwrap();
         let thread =
-            RelayThread::new(&assignment, Ports::default(), segment, listener, &credentials).unwrap();
-        assert_eq!(thread.run(), Err("its relay panicked".into()));
+            RelayThread::new(&assignment, Ports::default(), segment.clone(), listener, &credentials).unwrap();
+        let mut told = None;
+        thread.run(|failure| {
+            told = Some(failure);
+            segment.signal(1, Signal::Stop);
+        });
+        assert!(matches!(told, Some(RelayFailure::Other(reason)) if reason == "its relay panicked"));
     }
 }

@@ -2,29 +2,17 @@ use tidewarp_checkpoint::{DiskSummary, Manifest, Share};
 
 use super::*;
 use crate::coordinator::Coordinator;
-use crate::fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, manifest};
+use crate::fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
 use crate::outbox::Outbox;
-use crate::{Agent, AgentHeartbeat, HeldManifest, HoldingsUpdate, NoAnswer, Refusal, RunHoldings};
+use crate::{Agent, AgentHeartbeat, Command, HeldManifest, HoldingsUpdate, NoAnswer, Refusal, RunHoldings};
 
 const NEW: Lineage = Lineage(2);
 
 fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
-    let heartbeat = AgentHeartbeat {
-        memory_bytes: 0,
-        incarnation: 1,
-        cores: 1,
-        zone: None,
-        highest_epoch: epoch(0),
-        epochs: Vec::new(),
-        disk_fault: None,
-        ailment: None,
-        tombstones_written: Default::default(),
-        echo: Default::default(),
-    };
     let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
     let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
     (
-        heartbeat,
+        heartbeat(),
         HoldingsUpdate {
             since: 0,
             version: 1,
@@ -126,7 +114,7 @@ fn a_guest_that_greets_or_that_a_disk_names_is_unheard_until_it_speaks() {
     let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
     let (heartbeat, holdings) = news_of(&manifest(2, 50));
     let naming = HoldingsUpdate { members: vec!["a".into(), "named".into()], ..holdings.clone() };
-    roster.hear_other_build(&"greeting".into());
+    roster.hear_other_build(&"greeting".into(), 2);
     roster.hear(Duration::ZERO, &"a".into(), heartbeat.clone(), Some(naming));
     let mut check = |roster: &mut Roster, seconds, unheard: &[&str]| {
         take(Duration::from_secs(seconds), &mut record, roster, BTreeSet::new());
@@ -159,4 +147,89 @@ fn a_record_from_a_backup_is_no_better_than_a_new_one() {
     let record = census(record, &[stopped(5, 70)]);
     assert_eq!((record.runs[0].published_gvt(), &record.runs[0].outcome), (None, &cancelled()));
     assert!(!record.has_forgotten(later.id.epoch) && matches!(record.census, Census::Incomplete { .. }));
+}
+
+#[test]
+fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
+    let (first, second) = (Lineage(11), Lineage(12));
+    let (mut resumed, mut cancelled_later) = (manifest(9, 50), stopped(3, 50));
+    resumed.cancels.add(first, 5);
+    resumed.cancels.lift(first, first);
+    cancelled_later.cancels.add(second, 2);
+    let outcome = |record, disks: &[Manifest]| census(record, disks).runs.remove(0).outcome;
+    assert_eq!(outcome(Record::new(NEW), &[resumed.clone(), cancelled_later.clone()]), cancelled());
+    let at_work = census(Record::new(NEW), std::slice::from_ref(&resumed));
+    assert_eq!(outcome(at_work, std::slice::from_ref(&cancelled_later)), cancelled());
+
+    let mut lifted = stopped(20, 50);
+    lifted.cancels.add(first, 5);
+    assert_eq!(outcome(Record::new(NEW), &[lifted, resumed]), Outcome::Running);
+}
+
+#[test]
+fn a_machine_with_a_run_that_it_cannot_read_is_not_heard_out() {
+    let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
+    for host in HOSTS {
+        let (heartbeat, mut holdings) = news_of(&manifest(2, 50));
+        let unreadable = (RunId(1), RunHoldings { is_unreadable: true, ..Default::default() });
+        holdings.runs.extend((host == "b").then_some(unreadable));
+        roster.hear(Duration::ZERO, &host.into(), heartbeat, Some(holdings));
+    }
+    take(Duration::from_secs(60), &mut record, &mut roster, BTreeSet::new());
+    assert_eq!(record.explain_absence(RunId(1)), NoAnswer::HostsUnheard(["b".into()].into_iter().collect()));
+}
+
+#[test]
+fn machines_that_keep_arriving_put_off_the_census_only_for_a_while() {
+    let mut roster = Roster::new(Duration::ZERO, &config(), None);
+    let is_ready = |second: u64| {
+        let now = Duration::from_secs(second);
+        roster.hear(now, &format!("m{second}").into(), news_of(&manifest(2, 50)).0, None);
+        roster.is_ready_for_census(now) && roster.is_complete(now, crate::timing::LONG_GRACE)
+    };
+    assert_eq!([3, 6, 9, 12, 15].map(is_ready), [false, false, false, false, true]);
+}
+
+/// A coordinator that has heard one host of three, which holds these manifests, with a record that has been in use.
+fn in_office(runs: Vec<Entry>, held: &[Manifest]) -> (Coordinator, Outbox) {
+    let (record, mut outbox) = (
+        Record { epoch: epoch(2), census: Census::Complete, runs, ..Record::default() },
+        Outbox::new("a".into()),
+    );
+    let mut coordinator = Coordinator::new(Duration::ZERO, &config(), record, None, &mut outbox);
+    for (heartbeat, holdings) in held.iter().map(news_of) {
+        coordinator.hear_agent(Duration::ZERO, &"a".into(), heartbeat, holdings);
+    }
+    (coordinator, outbox)
+}
+
+#[test]
+fn a_manifest_that_will_never_be_published_does_not_silence_its_agent_while_the_run_waits() {
+    let (published, left) =
+        (Entry { turn: Turn::Started, ..entry(&manifest(2, 50), Standing::Current) }, manifest(2, 70));
+    let disk = DiskSummary { shares: vec![Share::of(&left, &"a".into())], ..Default::default() };
+    let (agent, (mut coordinator, _)) =
+        (Agent::new(config(), disk, Duration::ZERO), in_office(vec![published], &[left]));
+    assert_eq!(agent.published(&coordinator.record, HISTORY.run), Err(NoAnswer::DiskAhead));
+    coordinator.review(Duration::ZERO);
+    assert_eq!(agent.published(&coordinator.record, HISTORY.run).map(|entry| entry.gvt), Ok(50));
+}
+
+#[test]
+fn a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that_may_have() {
+    let answer = |first_tried_under| {
+        let (mut coordinator, mut outbox) = in_office(Vec::new(), &[]);
+        let (scenario, settings) = Default::default();
+        let submit = Command::Submit { history: HISTORY, scenario, settings, first_tried_under };
+        let cancel = Command::Cancel {
+            run: HISTORY.run,
+            reason: "lunch".into(),
+            after: coordinator.record.cancels_seen(HISTORY.run),
+        };
+        coordinator.command(Duration::ZERO, 1, submit, &mut outbox);
+        coordinator.command(Duration::ZERO, 2, cancel, &mut outbox);
+        (coordinator.answers.pop().unwrap().2, coordinator.jobs.len())
+    };
+    assert_eq!(answer(None), (Ok(()), 0));
+    assert!(matches!(answer(Some(Lineage::UNKNOWN)), (Err(Refusal::NotYet(_)), 1)));
 }

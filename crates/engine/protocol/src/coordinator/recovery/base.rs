@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Absent, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason};
+use tidewarp_checkpoint::{
+    Absent, Cancels, Lineage, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason,
+};
 use tidewarp_model::Time;
 
 use crate::coordinator::context::EpochEnd;
@@ -35,6 +37,7 @@ pub struct Base {
     pub is_resumed: bool,
     /// See [`Manifest::cancellation`].
     pub cancellation: Option<String>,
+    pub cancels: Cancels,
 }
 
 impl Base {
@@ -61,6 +64,28 @@ struct Choices<'a> {
     wanted: Option<&'a Arc<Manifest>>,
     /// What that lacks.
     missing: Vec<PieceRef>,
+}
+
+/// The checkpoints that a repair may choose from. A run that has stopped has all the rows that it will have until it is
+/// resumed, so while its own checkpoint is whole it takes up none that this record left unpublished.
+pub fn open_to_repair(
+    entry: Option<&Entry>,
+    manifests: &[Arc<Manifest>],
+    is_held: impl Fn(&PieceId) -> bool,
+    present: Lineage,
+) -> Vec<Arc<Manifest>> {
+    let is_whole = |it: &Manifest| it.pieces().all(|piece| is_held(&piece.id));
+    let stopped = entry.filter(|entry| {
+        matches!(entry.outcome, Outcome::Stopped { .. })
+            && manifests.iter().any(|it| it.gvt == entry.gvt && is_whole(it))
+    });
+    let is_unpublished = |it: &Manifest, entry: &Entry| {
+        // While a run catches up, an opening manifest may restate what an earlier record published.
+        let is_own =
+            it.id.epoch.lineage == present && (it.id.sequence > 0 || entry.standing != Standing::CatchingUp);
+        is_own && it.gvt > entry.gvt
+    };
+    manifests.iter().filter(|it| !stopped.is_some_and(|entry| is_unpublished(it, entry))).cloned().collect()
 }
 
 pub fn choose(
@@ -106,6 +131,7 @@ pub fn choose(
         standing,
         is_resumed: false,
         cancellation: None,
+        cancels: Cancels::default(),
     })
 }
 

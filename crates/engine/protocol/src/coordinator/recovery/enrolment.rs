@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, HistoryId};
-use tidewarp_model::hash::mix;
 
+use super::cuts::Cuts;
 use super::findings::{Machine, Role};
 use super::probe_number;
 use crate::coordinator::context::{JobContext, JobEvent};
-use crate::coordinator::roster::Roster;
 use crate::{Inventory, Message, neighbours, timing};
 
 /// How far a job can do without sick machines.
@@ -93,7 +92,7 @@ impl Enrolment {
         let is_needed = |it: &Candidate| {
             roster.ailment_of(&it.address).is_some()
                 && !roster.has_disk_fault(&it.address)
-                && self.roles(needs, roster)[&it.address] != Role::Lends
+                && self.roles(needs, context)[&it.address] != Role::Lends
         };
         if !context.is_review_due || !self.candidates.iter().any(|it| !it.has_answered() && is_needed(it)) {
             return None;
@@ -115,7 +114,7 @@ impl Enrolment {
             return None;
         }
         let before = self.candidates.len();
-        let roles = self.roles(needs, roster);
+        let roles = self.roles(needs, context);
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
@@ -135,13 +134,13 @@ impl Enrolment {
         if !self.candidates.iter().all(Candidate::has_answered) {
             return None;
         }
-        while let Some(position) = self.worst_connected(&context.outbox.address) {
+        for position in self.ill_connected(needs, &context.outbox.address).into_iter().rev() {
             self.candidates.remove(position);
         }
         if self.candidates.len() < roster.alive().len() {
             context.events.push(JobEvent::LeftOutMachine);
         }
-        let roles = self.roles(needs, roster);
+        let roles = self.roles(needs, context);
         let machine = |Candidate { address, incarnation, cores, memory_bytes, inventory, .. }| {
             Some(Machine {
                 role: roles[&address],
@@ -155,14 +154,16 @@ impl Enrolment {
         self.candidates.drain(..).map(machine).collect()
     }
 
-    fn roles(&self, needs: Needs, roster: &Roster) -> BTreeMap<Address, Role> {
+    fn roles(&self, needs: Needs, context: &JobContext) -> BTreeMap<Address, Role> {
         let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
         let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
-        let sick = roster.unwanted(usable.iter(), needs.least_members);
+        let sick = context.unwanted(usable.iter(), needs.least_members);
         let working: Vec<_> =
             (0..usable.len()).filter(|at| !sick.contains(at)).map(|at| usable[at].clone()).collect();
-        let keepers =
-            sick.iter().map(|&at| &usable[at]).filter(|it| roster.adds_a_zone(it, &working, needs.copies));
+        let keepers = sick
+            .iter()
+            .map(|&at| &usable[at])
+            .filter(|it| context.roster.adds_a_zone(it, &working, needs.copies));
         let mut roles: BTreeMap<_, _> =
             self.candidates.iter().map(|it| (it.address.clone(), Role::Lends)).collect();
         roles.extend(keepers.map(|keeper| (keeper.clone(), Role::Keeps)));
@@ -174,23 +175,18 @@ impl Enrolment {
         self.candidates.iter_mut().find(|candidate| candidate.address == *address)
     }
 
-    /// The machine that is cut off from the most others, if any is. Ties fall differently in each epoch, in case
-    /// one choice leaves out the only holder of a piece. It is never the coordinator's, which all must reach.
-    fn worst_connected(&self, coordinator: &Address) -> Option<usize> {
+    /// The positions of the machines to leave out, so that the rest can all reach each other.
+    fn ill_connected(&self, needs: Needs, coordinator: &Address) -> BTreeSet<usize> {
         let positions: BTreeMap<_, _> =
             self.candidates.iter().enumerate().map(|(at, it)| (&it.address, at)).collect();
-        let mut cut_from = BTreeMap::<usize, BTreeSet<usize>>::new();
+        let mut cuts = Cuts::default();
         for (one, candidate) in self.candidates.iter().enumerate() {
-            for &other in candidate.unreachable.iter().flatten().filter_map(|other| positions.get(other)) {
-                cut_from.entry(one).or_default().insert(other);
-                cut_from.entry(other).or_default().insert(one);
-            }
+            let others = candidate.unreachable.iter().flatten().filter_map(|other| positions.get(other));
+            others.for_each(|&other| cuts.add(one, other));
         }
-        let scores = cut_from.into_iter().map(|(position, others)| (position, others.len()));
-        scores
-            .filter(|&(position, _)| self.candidates[position].address != *coordinator)
-            .max_by_key(|&(position, cuts)| (cuts, mix(mix(self.epoch.number.into()) ^ position as u64)))
-            .map(|(position, _)| position)
+        let holdings =
+            self.candidates.iter().map(|it| it.inventory.as_ref().map_or(&[][..], |it| &it.pieces));
+        cuts.to_leave_out(&Vec::from_iter(holdings), positions.get(coordinator).copied(), needs, self.epoch)
     }
 }
 

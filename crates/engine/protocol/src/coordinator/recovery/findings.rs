@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, Manifest, PieceId, Settings};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, EpochId, HistoryId, Manifest, Outcome, PieceId, Settings, StopReason,
+};
 use tidewarp_model::Scenario;
 
 use super::base::{self, Base, Goal};
 use super::enrolment::Needs;
-use crate::coordinator::context::EpochEnd;
+use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::coordinator::roster::Roster;
-use crate::{Entry, Inventory};
+use crate::{Entry, Inventory, Standing, ToAgent, Turn};
+
+/// Each member that a host is referred to will have the manifest, which names all the others.
+const MOST_REFERRALS: usize = 8;
 
 pub struct Findings {
     pub epoch: EpochId,
@@ -101,7 +106,51 @@ impl Findings {
 
     pub fn choose_base(&self, goal: Goal, entry: Option<&Entry>, roster: &Roster) -> Result<Base, EpochEnd> {
         let is_held = |piece: &PieceId| self.holders.contains_key(piece);
-        base::choose(goal, entry, &self.manifests, is_held, roster.build)
-            .map_err(|why| why.ending(roster.absent()))
+        let choices = match goal {
+            Goal::Repair => &base::open_to_repair(entry, &self.manifests, is_held, self.epoch.lineage),
+            _ => &self.manifests,
+        };
+        base::choose(goal, entry, choices, is_held, roster.build).map_err(|why| why.ending(roster.absent()))
+    }
+
+    /// The entry of a run that was found on the disks, has all the pieces of its last checkpoint in reach, and has too few
+    /// machines for an epoch to say so. Those pieces had all their copies before the manifest was written, but the manifest
+    /// may not have had, so the last GVT is named only if two disks show it.
+    pub fn prove_finish(&self, entry: &Entry, base: &Base) -> Option<Entry> {
+        let last = base.manifest.as_ref().filter(|_| base.outcome == Outcome::Finished)?;
+        let disks =
+            self.machines.iter().filter(|it| it.inventory.manifests.iter().any(|it| it.id == last.id));
+        let standing = if disks.count() >= 2 { Standing::Current } else { Standing::CatchingUp };
+        let (outcome, manifest, gvt, turn) = (Outcome::Finished, last.id, last.gvt, Turn::Queued);
+        let proved = Entry { outcome, standing, manifest, gvt, turn, ..entry.clone() };
+        let has_epoch = self.members().count() >= last.settings.copies as usize;
+        (entry.standing == Standing::CatchingUp && !has_epoch && proved != *entry).then_some(proved)
+    }
+
+    /// A new record waits only for the listed hosts, and for those whom they name. So if no host is among the members, the
+    /// hosts are referred to them, and a run that is new must wait until one has been.
+    pub fn refer_hosts(&self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let hosts = || self.machines.iter().filter(|it| context.roster.hosts().contains(&it.address));
+        let members: Vec<_> = self.members().map(|member| member.address.clone()).collect();
+        let knows = |host: &Machine| {
+            host.role != Role::Lends || host.inventory.referrals.iter().any(|it| members.contains(it))
+        };
+        if hosts().any(knows) {
+            return Ok(());
+        }
+        for host in hosts() {
+            let holders = members.iter().take(MOST_REFERRALS).cloned().collect();
+            context.outbox.tell(&host.address, self.epoch, ToAgent::Refer(holders));
+        }
+        let is_new = context.record.entry(self.history.run).is_none();
+        if is_new {
+            Err(EpochEnd::Shortage(StopReason::NoHost { absent: context.roster.absent() }))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| machine.role != Role::Lends)
     }
 }

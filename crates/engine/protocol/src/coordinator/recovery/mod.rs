@@ -1,6 +1,7 @@
 //! The start of an epoch: which machines can all reach each other, what they hold, and the checkpoint to start from.
 
 mod base;
+mod cuts;
 mod enrolment;
 mod findings;
 mod model;
@@ -85,7 +86,12 @@ impl Recovery {
     /// How many of the machines that are alive are not among those that it has found.
     pub fn left_out(&self, roster: &Roster) -> usize {
         let Step::Fetching { findings, .. } = &self.step else { return 0 };
-        let enrolled: BTreeSet<_> = findings.machines.iter().map(|machine| &machine.address).collect();
+        // An inventory that told of a disk fault is out of date once the machine's heartbeats no longer do.
+        let current = findings
+            .machines
+            .iter()
+            .filter(|it| it.inventory.disk_fault.is_none() || roster.has_disk_fault(&it.address));
+        let enrolled: BTreeSet<_> = current.map(|machine| &machine.address).collect();
         roster.alive().iter().filter(|(machine, _)| !enrolled.contains(machine)).count()
     }
 
@@ -128,4 +134,41 @@ impl Recovery {
 /// No two probes share a number, whichever coordinator sends them.
 pub fn probe_number(epoch: EpochId, count: u64) -> u64 {
     mix(u64::from(epoch.lineage.0) << 32 | u64::from(epoch.number)).wrapping_add(count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::findings::{Machine, Role};
+    use super::*;
+    use crate::Inventory;
+    use crate::fixtures::{HISTORY, config, epoch, heartbeat};
+    use crate::message::DiskFault;
+
+    #[test]
+    fn an_inventory_of_a_disk_that_has_room_again_is_out_of_date() {
+        let full = Some(DiskFault::Refused("full".into()));
+        let left_out = |disk_fault| {
+            let mut roster = Roster::new(Duration::ZERO, &config(), None);
+            roster.hear(
+                Duration::ZERO,
+                &"a".into(),
+                crate::AgentHeartbeat { disk_fault, ..heartbeat() },
+                None,
+            );
+            let inventory = Inventory { disk_fault: full.clone(), ..Inventory::default() };
+            let machine = Machine {
+                address: "a".into(),
+                incarnation: 1,
+                cores: 1,
+                memory_bytes: 0,
+                inventory,
+                role: Role::Lends,
+            };
+            let needs = Needs { least_members: 2, copies: 2, their_pieces: false };
+            let findings = Findings::new(epoch(1), HISTORY, needs, vec![machine]).into();
+            let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
+            Recovery { epoch: epoch(1), history: HISTORY, needs, step }.left_out(&roster)
+        };
+        assert_eq!([full.clone(), None].map(left_out), [0, 1]);
+    }
 }

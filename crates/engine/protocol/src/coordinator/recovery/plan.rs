@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, EpochId, Manifest, Outcome, PieceId, PieceKind, Settings, Statistics, StopReason,
+    Address, Cancels, CheckpointId, EpochId, Manifest, Outcome, PieceId, PieceKind, Settings, Statistics,
+    StopReason,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, TileGeometry, WorkerId};
 
 use super::base::Base;
-use super::findings::{Findings, Machine, Role};
+use super::findings::{Findings, Machine};
 use super::workers::{check_fit, workers_per_machine};
 use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
 use crate::message::DiskFault;
@@ -76,7 +77,7 @@ pub fn plan_epoch(
     launch: Option<Launch>,
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
-    let members: Vec<&Machine> = findings.machines.iter().filter(|it| it.role != Role::Lends).collect();
+    let members: Vec<&Machine> = findings.members().collect();
     let working = findings.working();
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
         (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
@@ -91,7 +92,8 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
-    (manifest.outcome, manifest.cancellation) = (base.outcome, base.cancellation);
+    (manifest.outcome, manifest.cancellation, manifest.cancels) =
+        (base.outcome, base.cancellation, base.cancels);
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
     manifest.decided_in = date_of_decision(&manifest, base.is_resumed, findings, context.record);
     if let Some(launch) = &launch {
@@ -184,6 +186,7 @@ fn first_manifest(
         gvt: spec.start,
         is_catching_up: false,
         cancellation: None,
+        cancels: Cancels::default(),
         state: Vec::new(),
         parts: vec![Vec::new(); spec.tables.len()],
         tails: vec![None; spec.tables.len()],

@@ -1,0 +1,11 @@
+# One disk that took writes and failed reads stopped a run
+
+**How it showed.** Once the simulator drew read errors, seed 385 stopped for repeated failures beside two healthy machines.
+
+**The cause.** The machine could not read the scenario for its workers, passed every test of its health, and so was in each epoch.
+
+**The fix.** A machine on which a run keeps failing is [left out of that run](workers-that-die-slowly-are-never-left-out.md).
+
+**The tests.** `a_machines_disk_takes_writes_and_fails_reads` in `testing/simulator/tests/sim/blame.rs`.
+
+**The cost.** None.

@@ -1,0 +1,15 @@
+# A finished run could not be read on fewer machines than copies
+
+**How it showed.** After a power cut two of three machines came back, with every piece of a run that had three copies. It stayed queued, and
+gave no row.
+
+**The cause.** Only a repair could prove that the run had finished, and a repair needs as many machines as copies.
+
+**The fix.** A recovery that finds the last checkpoint whole records the finish even if it can begin no epoch. The pieces had all their
+copies before that manifest was written, but the manifest may not have had, so the last GVT is named only once two disks show it.
+
+**The tests.** `a_finished_run_is_read_after_a_power_cut_from_fewer_machines_than_it_has_copies` in `crates/cli/tests/cluster/disks.rs`, and
+one in `testing/simulator/tests/sim/blackouts.rs`. The checker allowed no finished run without a GVT. It now allows just this case, and ends
+no seed until the GVT is named.
+
+**The cost.** On a lone survivor a finished run has a null `published_gvt` until a second machine is back.

@@ -1,0 +1,13 @@
+# A healthy run waited for another run's pieces
+
+**How it showed.** After two coordinators were lost, a run that lacked nothing stood for the whole patience of one that did. Seeds 62074660
+and 62086984 were this.
+
+**The cause.** Runs that may have ended coordinators are taken up one at a time, and one that was waiting kept its turn.
+
+**The fix.** A run that finds something lacking gives up its turn.
+
+**The tests.** `a_suspect_that_waits_for_pieces_keeps_no_other_waiting` in `crates/engine/protocol/src/coordinator/attempts.rs`, and the
+kept case `run-waits-behind-a-broken-one`.
+
+**The cost.** None.

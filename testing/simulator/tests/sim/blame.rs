@@ -1,0 +1,35 @@
+//! Failures that are a machine's fault do not stop a run that can do without it.
+
+use std::time::Duration;
+
+use tidewarp_simulator::Fault;
+
+use crate::wire::{Blow, finish_after, needed_an_operator};
+
+fn goes_on(machines: usize, blows: &[Blow]) {
+    for seed in 0..4 {
+        let story =
+            finish_after(seed, machines, blows, |plan| plan.settings.patience = Duration::from_secs(3));
+        assert!(!needed_an_operator(&story), "seed {seed}");
+    }
+}
+
+#[test]
+fn agents_are_restarted_one_after_another() {
+    goes_on(40, &Vec::from_iter((5..40).map(|machine| (Fault::KilledAgent, machine, 600, 100))));
+}
+
+#[test]
+fn a_machine_kills_a_runs_workers_and_passes_its_trials() {
+    goes_on(5, &[(Fault::DoomedWorkers, 3, 2000, 120_000)]);
+}
+
+#[test]
+fn a_machines_relay_cannot_be_reached() {
+    goes_on(5, &[(Fault::FilteredRelay, 3, 2000, 120_000)]);
+}
+
+#[test]
+fn a_machines_disk_takes_writes_and_fails_reads() {
+    goes_on(5, &[(Fault::ReadErrors, 3, 2000, 120_000), (Fault::KilledWorker, 0, 500, 1)]);
+}
