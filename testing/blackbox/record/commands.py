@@ -46,7 +46,9 @@ def ask_status(run):
     began = now()
     if done := query(run, "status", *run.address):
         answer = {**json.loads(done.stdout), "overview": None}
-        answer["tables"] = [{"name": name, "rows": rows} for name, rows in answer["rows"].items()]
+        # As over HTTP, a run whose manifest is lost has a state and no tables.
+        if "rows" in answer:
+            answer["tables"] = [{"name": name, "rows": rows} for name, rows in answer["rows"].items()]
         status = 200 if done.returncode == 0 else f"exit code {done.returncode}"
         run.history.add("status", began, agent="tidewarp status", status=status, answer=answer)
 
