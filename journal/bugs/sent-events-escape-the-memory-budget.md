@@ -5,10 +5,10 @@ One LP that sent a message to 100,000 others at every tick took a worker with a 
 Pending events counted as committed state, however speculative their sender was. Nothing was measured within a visit, and anti-messages waited beside their events until both were due.
 
 Only the sender can take an event back, so the sender is now charged. The history counts how many events each visit has added, and that is part of the room in use. A worker also counts the uncommitted events that it has
-sent to each other one (`kernel/src/outstanding.rs`). A quarter of a budget is for what comes in, shared equally among the other workers, and one that passes its share waits or retreats. A visit breaks off
+sent to each other one (`kernel/src/outstanding.rs`). A fifth of a budget is for what comes in, shared equally among the other workers, and one that passes its share waits or retreats. A visit breaks off
 when it has taken an eighth of the room, and pairs of event and anti-message are dropped when memory is short.
 
 `events_that_speculation_sends_count_against_their_sender` and `many_senders_do_not_flood_a_slow_worker` in `testing/simulator/tests/limits` fail on the old code, with heaps of 709 and 268 MiB under a budget of 32.
 The first case now peaks at 71 MiB.
 
-It costs a few additions for each event. A share is never cut finer than for 64 senders, so more than that many, all flooding one worker at once, can put more than the quarter into it. What a single event makes is not bounded.
+It costs a few additions for each event. A share is never cut finer than for 64 senders, so more than that many, all flooding one worker at once, can put more than the fifth into it. What a single event makes is not bounded.

@@ -19,9 +19,6 @@ pub const FULL_SIZE_EVERY: u64 = 5000;
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
 
-/// With pacing off, wrong work can multiply with every delay up to the end, so the end must be this near.
-const MOST_UNPACED_DELAYS: u64 = 12;
-
 pub struct Plan {
     /// For the chances that are left: every delay, and each fault's victim and length.
     pub seed: u64,
@@ -319,11 +316,11 @@ impl Plan {
         };
         let mut settings = draw_settings(rng, &cluster);
         let subject = Subject::draw(rng, settings.workers.unwrap_or(machines as u32 * cores).into());
-        let ModelSpec { typical_delay, lookahead, start, end, .. } = subject.truth.spec;
+        let ModelSpec { typical_delay, lookahead, .. } = subject.truth.spec;
         let is_affordable = match settings.pacing {
             Pacing::Adaptive => true,
             Pacing::LockStep => typical_delay / lookahead <= MOST_LOCK_STEPS,
-            Pacing::Off => (end - start) / typical_delay <= MOST_UNPACED_DELAYS && subject.tile_bytes == 0,
+            Pacing::Off => subject.tile_bytes == 0,
         };
         if !is_affordable {
             settings.pacing = Pacing::Adaptive;

@@ -13,6 +13,8 @@ use crate::envelope::Envelope;
 
 /// Events within this many steps are scanned at every visit, and the rest about once in this many visits.
 const SOON_STEPS: Time = 10;
+/// The events of a flood are not to be held twice.
+const KEPT_INBOX_EVENTS: usize = 4096;
 const DUE: usize = 0;
 const SOON: usize = 1;
 const FAR: usize = 2;
@@ -189,6 +191,7 @@ impl<E: Pod + Ord> Pending<E> {
             self.push(self.inbox[index].into());
         }
         self.inbox.clear();
+        self.inbox.shrink_to(KEPT_INBOX_EVENTS);
         self.earliest_in_inbox = Time::MAX;
     }
 

@@ -19,7 +19,7 @@ const USABLE_PERCENT: usize = 70;
 /// However much committed state there is, speculation gets this much. Shedding that state is the balancer's job.
 const LEAST_ROOM_PERCENT: usize = 10;
 /// What other workers' speculation may put into this one. Each has an equal share, but never less than with this many.
-const INCOMING_PERCENT: usize = 25;
+const INCOMING_PERCENT: usize = 20;
 const MOST_SENDERS: usize = 64;
 /// A row counts twice, since a cut copies it.
 const ROW_WEIGHT: usize = 2;
