@@ -76,8 +76,10 @@ def play(options, seed, folder):
             is_over = threading.Event()
             threads = [keep_stepping(client, is_over) for client in clients]
             wait_for("the cluster", inspector.list_runs)
-            Storm(cluster, history, draws).blow(35)
+            Storm(cluster, history, draws).blow(50)
             is_over.set()
+            ended = {it.name: it.agent.returncode for it in cluster.others(*cluster.living())}
+            assert not ended, f"agents ended by themselves, with these codes: {ended}"
             wait_for("every command to be answered", lambda: not any(thread.is_alive() for thread in threads))
             look_in_the_calm(inspector)
         finish_every_run(inspector)
@@ -95,7 +97,8 @@ def oracle(options, seed):
     path, out = options.out / "storm.toml", options.out / f"oracle-{seed}"
     path.write_text(scenario(seed))
     if not out.exists():
-        subprocess.run([options.binary, "run", path, "--sequential", "--out", out], check=True, capture_output=True)
+        command = [options.binary, "run", path, "--sequential", "--no-report", "--out", out]
+        subprocess.run(command, check=True, capture_output=True)
     return Oracle(out)
 
 

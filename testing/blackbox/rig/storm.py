@@ -20,7 +20,7 @@ class Storm:
                 for _ in range(self.draws.randint(1, 2)):
                     if len(untouched) >= 2:
                         self.strike(self.draws.choice(self.FAULTS), faults, untouched)
-                    time.sleep(self.draws.uniform(0.3, 4))
+                    time.sleep(self.draws.uniform(0.3, self.draws.choice([3, 12])))
             time.sleep(self.draws.uniform(1, 6))
 
     def strike(self, fault, faults, untouched):
@@ -42,12 +42,15 @@ class Storm:
         faults.enter_context(self.cluster.down(machine))
 
     def cut_the_power_and_leave_some_off(self, faults, machine, untouched):
-        late = [machine, *untouched[: self.draws.randint(0, 2)]]
+        """As many stay off as may, if the rest are to form an etcd."""
+        members = self.cluster.machines[: self.cluster.etcd_members]
+        needed = [other for other in untouched if other in members][: len(members) // 2 + 1]
+        late = [machine, *(other for other in untouched if other not in needed and self.draws.random() < 0.8)]
         self.cluster.switch_off(machine, *untouched)
         self.cluster.switch_on(*(other for other in untouched if other not in late))
         faults.callback(self.cluster.switch_on, *late)
         untouched.clear()
-        time.sleep(self.draws.uniform(0, 10))
+        time.sleep(self.draws.uniform(0, 25))
 
     def pause(self, faults, machine, untouched):
         faults.enter_context(self.cluster.paused(machine))
@@ -67,8 +70,8 @@ class Storm:
         faults.enter_context(self.cluster.full(machine))
         faults.callback(self.cluster.count_etcd_members, now())
 
-    FAULTS = [kill_workers, kill_an_etcd_member, switch_off, switch_off, cut_the_power_and_leave_some_off]
-    FAULTS += [pause, cut_off, cut_some_links, fill_a_disk]
+    FAULTS = [kill_workers, kill_an_etcd_member, switch_off, *[cut_the_power_and_leave_some_off] * 2]
+    FAULTS += [pause, cut_off, cut_off, cut_some_links, fill_a_disk]
 
     def count_members_without(self, machines, began):
         members = [machine for machine in self.cluster.machines if machine.runs_etcd()]
