@@ -3,7 +3,7 @@
 #
 #     scripts/test.sh [STAGE...]
 #
-# The stages, by default all: lint, docs, cargo, networks, s3, example, pages, blackbox, systemd, python.
+# The stages, by default all: lint, docs, cargo, networks, s3, example, pages, blackbox, systemd, python, known_bugs.
 # A failed stage does not stop the next.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
 set -euo pipefail
@@ -114,7 +114,10 @@ stage_python() (
         PATH="$venv/bin" pytest -q -p no:cacheprovider --numprocesses auto --maxprocesses 4 python/tests
 )
 
-[ $# -gt 0 ] || set -- lint docs cargo networks s3 example pages blackbox systemd python
+# Each reproducer is expected to fail.
+stage_known_bugs() { cargo_test --quiet --no-run && testing/known-bugs/run.py --seconds 300; }
+
+[ $# -gt 0 ] || set -- lint docs cargo networks s3 example pages blackbox systemd python known_bugs
 for stage; do
     declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
 done
@@ -132,7 +135,7 @@ for stage; do
         "$skipped") verdict=skipped ;;
         *) verdict=FAILED status=1 ;;
     esac
-    verdicts+=("$(printf '%-9s %-8s %4d s' "$stage" $verdict $((SECONDS - began)))")
+    verdicts+=("$(printf '%-10s %-8s %4d s' "$stage" $verdict $((SECONDS - began)))")
 done
 printf '%s\n' "====" "${verdicts[@]}"
 exit $status

@@ -1,5 +1,6 @@
-//! The documents' links, and the paths that they name, lead somewhere.
+//! The documents' links, and the paths that they name, lead somewhere, and the known issues are those that have tests.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -93,6 +94,27 @@ fn every_link_and_path_leads_somewhere() {
         }
     }
     assert!(broken.is_empty(), "these lead nowhere:\n{}", broken.join("\n"));
+}
+
+#[test]
+fn the_known_issues_are_the_bugs_that_have_a_reproducer() {
+    let groups = entries(&root().join("testing/known-bugs")).filter(|group| group.is_dir());
+    let bugs = groups.flat_map(|group| entries(&group)).map(|bug| bug.join("repro"));
+    let reproducers: BTreeSet<_> = bugs.filter(|repro| repro.exists()).collect();
+
+    let readme = fs::read_to_string(root().join("README.md")).unwrap();
+    let (_, rest) = readme.split_once("\n## Known issues\n").expect("the README has that heading");
+    let mut listed = BTreeSet::new();
+    for issue in rest.split("\n## ").next().unwrap().split("\n- ").skip(1) {
+        let test = Parser::new(issue).find_map(|event| match event {
+            Event::Start(Tag::Link { dest_url, .. }) => Some(root().join(&*dest_url)),
+            _ => None,
+        });
+        listed.insert(test.unwrap_or_else(|| panic!("this known issue does not link to its test: {issue}")));
+    }
+    listed.retain(|test| test.starts_with(root().join("testing/known-bugs")));
+    let strays: Vec<_> = reproducers.symmetric_difference(&listed).collect();
+    assert!(strays.is_empty(), "these lack a reproducer, or a line under Known issues: {strays:#?}");
 }
 
 #[test]
