@@ -44,7 +44,7 @@ pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
     agent.peer_addr().map_err(|_| anyhow!("only an agent can start a builder"))?;
     rustix::thread::set_name(c"tidewarp-build").ok();
     let Order { limits, budget_bytes, outline: mut scenario } = framing::decode(&receive(&mut agent)?)?;
-    scenario.text = String::from_utf8(receive(&mut agent)?)?;
+    scenario.text = String::from_utf8(receive(&mut agent)?)?.into();
     for file in scenario.files.values_mut() {
         *file = receive(&mut agent)?.into();
     }

@@ -9,6 +9,7 @@ mod tree;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,8 @@ pub struct Scenario {
     pub model: String,
     /// The file's name, for messages.
     pub file: String,
-    pub text: String,
+    /// Shared, like the files, since a scenario is cloned on its way to a run.
+    pub text: Arc<str>,
     /// `KEY=VALUE` settings that replace the text's.
     #[serde(deserialize_with = "bounded::overrides")]
     pub overrides: Vec<String>,

@@ -46,7 +46,7 @@ impl Project {
         let text =
             std::fs::read_to_string(path).with_context(|| format!("{file}: cannot read the project"))?;
         // It is read as a scenario is, for errors that name the line and what is allowed.
-        let source = Scenario { file, text, ..Scenario::default() };
+        let source = Scenario { file, text: text.into(), ..Scenario::default() };
         let (root, [flow_factor, storage_factor]) = (source.root()?, sample_factors(scenario)?);
         let guesses = Provenance::of(scenario)?.caveats.guesses;
         let (guessed, confirmed) = GuessedUnits::read(&root.get("confirm"), guesses)?;

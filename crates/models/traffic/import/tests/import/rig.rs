@@ -105,7 +105,7 @@ impl Import {
     /// The scenario, with more text at its end.
     pub fn scenario(&self, more: &str) -> Scenario {
         let mut scenario = Scenario::load(&self.summary.scenario, &["output.tables=[trips,events]"]).unwrap();
-        scenario.text += more;
+        scenario.text = format!("{}{more}", scenario.text).into();
         scenario
     }
 
