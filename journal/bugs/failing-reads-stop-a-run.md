@@ -5,6 +5,7 @@
 **The cause.** The machine could not read the scenario for its workers, passed every test of its health, and so was in each epoch.
 
 **The fix.** A machine on which a run keeps failing is [left out of that run](workers-that-die-slowly-are-never-left-out.md).
+If it goes on failing there, it keeps no copies either, even for its zone (seed 81010134).
 
 **The tests.** `a_machines_disk_takes_writes_and_fails_reads` in `testing/simulator/tests/sim/blame.rs`.
 

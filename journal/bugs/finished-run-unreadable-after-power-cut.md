@@ -6,7 +6,8 @@ gave no row.
 **The cause.** Only a repair could prove that the run had finished, and a repair needs as many machines as copies.
 
 **The fix.** A recovery that finds the last checkpoint whole records the finish even if it can begin no epoch. The pieces had all their
-copies before that manifest was written, but the manifest may not have had, so the last GVT is named only once two disks show it.
+copies before that manifest was written, but the manifest may not have had, so the last GVT is named only if two disks have tidied every other manifest away, which they do once it is published.
+A first version took any two disks with the manifest for proof, and 3 seeds in 30,000 refuted that.
 
 **The tests.** `a_finished_run_is_read_after_a_power_cut_from_fewer_machines_than_it_has_copies` in `crates/cli/tests/cluster/disks.rs`, and
 one in `testing/simulator/tests/sim/blackouts.rs`. The checker allowed no finished run without a GVT. It now allows just this case, and ends

@@ -5,9 +5,10 @@ and 62086984 were this.
 
 **The cause.** Runs that may have ended coordinators are taken up one at a time, and one that was waiting kept its turn.
 
-**The fix.** A run that finds something lacking gives up its turn.
+**The fix.** A run that finds something lacking gives up its turn. No turn lasts over 6 s, since in seed 81027779 three runs that were merely
+slow kept a fourth waiting.
 
 **The tests.** `a_suspect_that_waits_for_pieces_keeps_no_other_waiting` in `crates/engine/protocol/src/coordinator/attempts.rs`, and the
 kept case `run-waits-behind-a-broken-one`.
 
-**The cost.** None.
+**The cost.** A run that takes over 6 s to end its coordinator can have a harmless one beside it again.

@@ -107,6 +107,8 @@ pub const FETCH: Duration = ms(20_000);
 pub const REST_AFTER_FAILURE: Duration = ms(100);
 /// Epochs that fail this soon after the first of them count as one towards giving up.
 pub const BURST: Duration = ms(1000);
+/// Runs that may have ended earlier coordinators are taken up one at a time, but each keeps the rest waiting no longer than this.
+pub const SUSPECTS_TURN: Duration = ms(6000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
 /// A submission that has not begun after this long must give way, if its room is needed.

@@ -62,11 +62,15 @@ pub fn check(record: &Record, run: RunId, roster: &Roster) -> Result<(), StopRea
 
 /// Suspects are taken up one at a time, so that a harmless run can clear itself by saving a checkpoint.
 pub fn must_wait(record: &Record, run: RunId, roster: &Roster) -> bool {
-    let is_suspect = |run| losses(record, run, roster) >= LOSSES_OF_A_SUSPECT;
-    let mut others =
-        record.attempts.iter().filter(|it| it.incarnation == record.incarnation && it.run != run);
+    let mut under_way = record.attempts.iter().filter(|it| it.incarnation == record.incarnation);
+    begins_a_turn(record, run, roster)
+        && under_way.any(|other| losses(record, other.run, roster) >= LOSSES_OF_A_SUSPECT)
+}
+
+/// Whether the run is a suspect that this coordinator has yet to take up.
+pub fn begins_a_turn(record: &Record, run: RunId, roster: &Roster) -> bool {
     let is_under_way = record.attempts.iter().any(|it| it.incarnation == record.incarnation && it.run == run);
-    !is_under_way && is_suspect(run) && others.any(|other| is_suspect(other.run))
+    !is_under_way && losses(record, run, roster) >= LOSSES_OF_A_SUSPECT
 }
 
 /// A coordinator whose process is still heard from only lost its office, and does not count. Nor does one that greets this

@@ -1,6 +1,5 @@
 //! What a job is given, and what it gives back.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use tidewarp_checkpoint::{Address, Demand, EpochId, StopReason};
 
 use super::queue::Queue;
 use super::roster::Roster;
+use super::suspects::Shunned;
 use super::telemetry::Telemetry;
 use super::triage;
 use crate::outbox::Outbox;
@@ -31,8 +31,9 @@ pub struct JobContext<'a> {
     pub queue: &'a Queue,
     pub telemetry: &'a mut Telemetry,
     pub outbox: &'a mut Outbox,
-    /// The machines that this run counts as sick, though others need not.
-    pub shunned: BTreeSet<Address>,
+    pub shunned: Shunned,
+    /// Whether a run that may have ended earlier coordinators has lately been taken up, so that another such should wait.
+    pub is_suspects_turn: bool,
     pub events: Vec<JobEvent>,
 }
 
@@ -42,8 +43,13 @@ impl JobContext<'_> {
         triage::to_leave_out(&machines.map(|machine| self.ailment_of(machine)).collect::<Vec<_>>(), least)
     }
 
+    /// See [`Roster::adds_a_zone`].
+    pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
+        self.shunned.get(machine) != Some(&false) && self.roster.adds_a_zone(machine, others, copies)
+    }
+
     pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
-        self.roster.ailment_of(machine).or(self.shunned.contains(machine).then_some(Ailment::Suspect))
+        self.roster.ailment_of(machine).or(self.shunned.contains_key(machine).then_some(Ailment::Suspect))
     }
 }
 

@@ -129,7 +129,7 @@ impl Members {
     fn sickness(&self, context: &JobContext) -> Option<String> {
         let (working, keepers) = context.is_review_due.then(|| self.tree.members.split_at(self.working))?;
         let unwanted = context.unwanted(working.iter(), self.least).first().map(|&rank| &working[rank]);
-        let is_useless = |keeper: &&Address| !context.roster.adds_a_zone(keeper, working, self.tree.copies());
+        let is_useless = |keeper: &&Address| !context.adds_a_zone(keeper, working, self.tree.copies());
         let machine = unwanted.or(keepers.iter().find(is_useless))?;
         Some(format!("{machine} is left out, because {}", context.roster.ailment_of(machine)?))
     }
@@ -148,9 +148,9 @@ impl Members {
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
         for (machine, heartbeat) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
-            let adds_a_zone = || context.roster.adds_a_zone(machine, &self.tree.members, self.tree.copies());
+            let adds_a_zone = || context.adds_a_zone(machine, &self.tree.members, self.tree.copies());
             let is_welcome = are_others_welcome
-                && (heartbeat.is_fit() && !context.shunned.contains(machine) || adds_a_zone());
+                && (heartbeat.is_fit() && !context.shunned.contains_key(machine) || adds_a_zone());
             if is_welcome && rank >= Some(self.working) {
                 self.newcomer = Some(machine.clone());
             }

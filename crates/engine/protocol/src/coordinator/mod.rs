@@ -85,6 +85,8 @@ pub(crate) struct Coordinator {
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
     abdicating_until: Option<Duration>,
+    /// See [`timing::SUSPECTS_TURN`].
+    suspects_turn_ends: Duration,
     /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
     is_short: bool,
     /// Whether a job has asked that it give up its office.
@@ -122,6 +124,7 @@ impl Coordinator {
             confirmations: Vec::new(),
             answers: Vec::new(),
             abdicating_until: None,
+            suspects_turn_ends: now,
             is_short: false,
             is_resigning: false,
             is_review_due: true,
@@ -430,6 +433,7 @@ impl Coordinator {
             telemetry: telemetry.entry(run).or_default(),
             outbox,
             shunned: job.shunned(now, roster),
+            is_suspects_turn: now < self.suspects_turn_ends,
             events: Vec::new(),
         };
         job.advance(&mut context);
@@ -442,7 +446,12 @@ impl Coordinator {
         match event {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::LeftOutMachine => self.repairs.note_exclusion(run),
-            JobEvent::Attempt => attempts::note(&mut self.record, run),
+            JobEvent::Attempt => {
+                if attempts::begins_a_turn(&self.record, run, &self.roster) {
+                    self.suspects_turn_ends = now + timing::SUSPECTS_TURN;
+                }
+                attempts::note(&mut self.record, run);
+            }
             JobEvent::Started { demand, allotment, machines } => {
                 self.queue.start(run, demand, Some(allotment), machines)
             }

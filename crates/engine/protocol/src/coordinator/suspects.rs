@@ -3,7 +3,7 @@
 //! The fault may as well be the run's, so it is held against them in no other.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
@@ -28,7 +28,12 @@ struct Suspect {
     points: u32,
     /// When it may try again. That is set once the run has saved something without it.
     back_at: Option<Duration>,
+    /// Whether it has failed even as a shunned machine that only keeps copies.
+    cannot_keep: bool,
 }
+
+/// The machines that a run counts as sick, each with whether it may still keep copies.
+pub type Shunned = BTreeMap<Address, bool>;
 
 impl Suspects {
     pub fn note(&mut self, machine: &Address, source: &TroubleSource) {
@@ -38,7 +43,13 @@ impl Suspects {
                 self.strike(machine, BROKEN_CHANNEL / 2);
                 self.strike(peer, BROKEN_CHANNEL);
             }
-            TroubleSource::WorkerDeath | TroubleSource::Machine => self.strike(machine, STRIKE),
+            TroubleSource::WorkerDeath => self.strike(machine, STRIKE),
+            TroubleSource::Machine => {
+                self.by_machine
+                    .entry(machine.clone())
+                    .and_modify(|it| it.cannot_keep |= it.points >= MOST_POINTS);
+                self.strike(machine, STRIKE);
+            }
         }
         self.deaths.extend((*source == TroubleSource::WorkerDeath).then(|| machine.clone()));
     }
@@ -53,14 +64,14 @@ impl Suspects {
     }
 
     /// Those that the run is to do without: the worst, and fewer than half of all the `machines`.
-    pub fn shunned(&self, now: Duration, machines: impl FnOnce() -> usize) -> BTreeSet<Address> {
+    pub fn shunned(&self, now: Duration, machines: impl FnOnce() -> usize) -> Shunned {
         let is_out = |it: &Suspect| it.points >= MOST_POINTS && it.back_at.is_none_or(|then| now < then);
         let mut out: Vec<_> = self.by_machine.iter().filter(|(_, it)| is_out(it)).collect();
         if !out.is_empty() {
             out.sort_by_key(|(_, it)| Reverse(it.points));
             out.truncate(machines().saturating_sub(1) / 2);
         }
-        out.into_iter().map(|(machine, _)| machine.clone()).collect()
+        out.into_iter().map(|(machine, it)| (machine.clone(), !it.cannot_keep)).collect()
     }
 
     /// Whether workers keep dying on more than one machine, as they would for want of memory. It then counts afresh.
@@ -74,7 +85,7 @@ impl Suspects {
 
     fn strike(&mut self, machine: &Address, points: u32) {
         let suspect = self.by_machine.entry(machine.clone()).or_default();
-        *suspect = Suspect { points: suspect.points + points, back_at: None };
+        (suspect.points, suspect.back_at) = (suspect.points + points, None);
     }
 }
 
@@ -83,7 +94,7 @@ mod tests {
     use super::*;
 
     fn shunned_at(suspects: &Suspects, seconds: u64) -> Vec<Address> {
-        suspects.shunned(Duration::from_secs(seconds), || 3).into_iter().collect()
+        suspects.shunned(Duration::from_secs(seconds), || 3).into_keys().collect()
     }
 
     #[test]

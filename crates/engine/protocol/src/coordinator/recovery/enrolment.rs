@@ -160,10 +160,8 @@ impl Enrolment {
         let sick = context.unwanted(usable.iter(), needs.least_members);
         let working: Vec<_> =
             (0..usable.len()).filter(|at| !sick.contains(at)).map(|at| usable[at].clone()).collect();
-        let keepers = sick
-            .iter()
-            .map(|&at| &usable[at])
-            .filter(|it| context.roster.adds_a_zone(it, &working, needs.copies));
+        let keepers =
+            sick.iter().map(|&at| &usable[at]).filter(|it| context.adds_a_zone(it, &working, needs.copies));
         let mut roles: BTreeMap<_, _> =
             self.candidates.iter().map(|it| (it.address.clone(), Role::Lends)).collect();
         roles.extend(keepers.map(|keeper| (keeper.clone(), Role::Keeps)));

@@ -115,12 +115,12 @@ impl Findings {
 
     /// The entry of a run that was found on the disks, has all the pieces of its last checkpoint in reach, and has too few
     /// machines for an epoch to say so. Those pieces had all their copies before the manifest was written, but the manifest
-    /// may not have had, so the last GVT is named only if two disks show it.
+    /// may not have had. So the last GVT is named only if two disks have tidied all others away, which shows it was published.
     pub fn prove_finish(&self, entry: &Entry, base: &Base) -> Option<Entry> {
         let last = base.manifest.as_ref().filter(|_| base.outcome == Outcome::Finished)?;
-        let disks =
-            self.machines.iter().filter(|it| it.inventory.manifests.iter().any(|it| it.id == last.id));
-        let standing = if disks.count() >= 2 { Standing::Current } else { Standing::CatchingUp };
+        let has_tidied = |it: &&Machine| matches!(&it.inventory.manifests[..], [only] if only.id == last.id);
+        let was_published = self.machines.iter().filter(has_tidied).count() >= 2;
+        let standing = if was_published { Standing::Current } else { Standing::CatchingUp };
         let (outcome, manifest, gvt, turn) = (Outcome::Finished, last.id, last.gvt, Turn::Queued);
         let proved = Entry { outcome, standing, manifest, gvt, turn, ..entry.clone() };
         let has_epoch = self.members().count() >= last.settings.copies as usize;
