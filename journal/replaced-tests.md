@@ -288,3 +288,27 @@ The story `idle-workers` has had no second reader.
 
 The black-box story `study` once hung in its own rig. It cuts the power just after starting an agent, which had not yet entered its machine's network, so the rig did not
 kill it and then waited for it to end. Starting an agent now waits until it is there. No demand has changed, but this has had no second reader.
+
+## Changed with the fixes of listed bugs
+
+Someone who had written none of them read these changes to tests and checkers since `bd93a2d`. The verdicts come from reading. The kept cases and the thousand seeds pass
+with the mends, and so did 7,000 fresh seeds, but for one that failed an unchanged demand.
+
+| change | was the old test wrong? | verdict |
+|---|---|---|
+| `must_wait` in the simulator | Yes. It demanded that a stopped run gain rows | **Too loose, and mended.** It excused every further checkpoint of the same record, even the published one of a run that was being recomputed, or one that restates an earlier record's. It now excuses neither |
+| `check_stop_is_final` and `check_overtaken` | They are new | **Too loose, and mended.** Once any command had been given up for the next, they made allowance for it to the end of the seed. That now ends with the next acknowledgement |
+| `check_finish_on_too_few`, and the clients' demand that a finished run name a GVT | Yes. A lone survivor must give its rows, and cannot name a GVT | **Too loose, and mended.** After one such finish the clients excused any, and a finished run that lost its GVT was not looked at. Every such change of the record is now judged. While faults last, it still does not count the disks |
+| The operator brings a host back | It follows from the new refusal | **Too eager, and mended.** It did so once any deletion had been asked for, which took away endings on guests alone. Now only while one is unanswered. Nothing demanded that a host have the tombstone. That is now checked, and [found a bug](bugs/deletion-that-only-guests-kept.md) |
+| A scenario that no manifest has listed may be removed | Yes. It forbade the cure | As strict. Should a manifest list it later, its copies are counted. Protecting what every run has published is stricter |
+| A cancel of a submission with no manifest is owed no disks | Yes. There is no run to put it beside | As strict |
+| `RepeatedFailures` after read errors, doomed workers or a filtered relay | The faults are new | As strict. The stop is still false if the sound machines could go on |
+| A failed relay keeps its channels; a write to a listed file is seen | They follow the real relay and disk | As strict. No demand changed |
+| The case `only-guests-have-the-run` | Its path can no longer be taken | **Coverage was lost.** No guest held a run in it, and its planted bug was let off with a missed path. `only-guests-have-room-for-the-run` has the old story with full hosts, and the planted bug must break a promise there |
+| The planted bug `hide-an-unwritten-tombstone` | | **Mended.** It still applied, but named a field that is gone |
+| `every_machine_is_killed_at_once`; the relay's unit tests | | Stricter, since it demands the recovery; the same, with a typed failure |
+| The tests that [blamed a starved machine](bugs/tests-blame-a-starved-machine.md) | Yes | As strict unless a log shows starvation, and any other sickness now fails. An attack that itself starved a machine would be excused |
+| [The old disk](bugs/old-disk-was-not-old.md) | Yes, in its setting up | As strict. Every demand stands |
+| [The judge's slow answer](bugs/judge-blames-a-slow-answer.md) | Yes | As strict as a client can be. Its test has both sides |
+| [The four checks that could not fail](bugs/checks-that-could-not-fail.md) | They were too weak | Stricter |
+| `pacing.rs` starts its workers for debugging | It must be able to stop them | The same demands and limits |

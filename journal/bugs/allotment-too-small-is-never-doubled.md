@@ -9,3 +9,6 @@
 **The tests.** `deaths_on_several_machines_ask_for_more_room` in `crates/engine/protocol/src/coordinator/suspects.rs`.
 
 **The cost.** A run whose workers die for another reason overlaps its neighbours before it stops.
+
+**Tried against it.** By reading, deaths that all fall on one machine double nothing, and that machine is shunned instead. No variant was
+run.

@@ -6,7 +6,7 @@ All of it is in `crates/engine/checkpoint/src/store.rs`, but for [a disk that mo
 |---|---|
 | Writing a piece | It is named by its hash, which is checked first, and it appears whole by a rename |
 | Writing a manifest | Its name has an epoch that only one coordinator could claim. One of an unknown version is not replaced |
-| Writing the tombstones | The set only grows, and an agent starts only once it has read the file, or found it missing or damaged |
+| Writing the tombstones | The set only grows, and an agent starts only once it has read the file, or found it missing or damaged. One that is kept as an empty file goes only once the file has it |
 | Tidying a manifest | A complete one of the same history has been published that is as far on, with as late a decision and all its cancels. Or it is damaged, or an earlier one of the same epoch |
 | Tidying state and tails | The published manifest is complete and no earlier, does not list it, and nor does any on the disk that is further on or cannot be read. Old tails stay while the run is behind. Parts and scenarios are never tidied |
 | Removing a deleted run | A record has held its tombstone |
@@ -24,3 +24,6 @@ All of it is in `crates/engine/checkpoint/src/store.rs`, but for [a disk that mo
 | A manifest or a piece, at the start, in an inventory, in a scrub or for a client | It is [in doubt](read-error-at-start-forgets-runs.md) |
 | A manifest's first line | It is taken for a version that this build reads, and then the manifest's own read fails too |
 | A manifest for a client | Another agent is asked, and failing that the answer is 503 |
+
+**Tried against it.** The tables were read against the code. One row is too sure: if the read of a first line fails and the next read does
+not, a manifest of an unknown version is taken for a bad one when the agent starts. It is not deleted. That was not run.

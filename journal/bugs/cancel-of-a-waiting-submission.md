@@ -12,3 +12,6 @@ on and the cancel gets 503 until the run is listed.
 `crates/engine/protocol/src/coordinator/census/tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** With real processes and one host of two down, the cancel got 204, the submission got 410, and no run or file was left.
+If that host had never been heard, the cancel got 503 for all of the 90 s that it was repeated, since the run might be there.

@@ -10,3 +10,6 @@ submission is taken only if every entry has room to grow by that much.
 **The tests.** `a_full_record_still_fits_etcd_when_every_run_stops_with_a_long_reason` in `crates/engine/protocol/src/record/tests.rs`.
 
 **The cost.** The record takes about 9,000 runs, where it took about 18,000.
+
+**Tried against it.** By reading, an entry grows by some more bytes for each further record under which its run is cancelled, and the room
+that is set aside covers one. About 200 KiB are spare for that. No variant was run.

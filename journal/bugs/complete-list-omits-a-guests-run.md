@@ -16,3 +16,8 @@ every host has been destroyed, the simulator's operator brings one back with an 
 
 **The cost.** While every listed host is down, which needs an operator's etcd, no new run is taken and no deletion acknowledged. While all
 their disks are full, a submission takes a second longer.
+
+**Tried against it.** With real processes: a run that guests took while both hosts were full, the same with one host down, a repeated
+submission after etcd was lost, and a deletion with every host down. All held. A deletion with one host full and the other down [did
+not](deletion-that-only-guests-kept.md). Hosts that have an old manifest of a run do not wait for the guests that later cancelled it, so it
+goes again, with no GVT, until those return.

@@ -12,3 +12,6 @@ acknowledgement waits two seconds at most. Tidying and inventories read only the
 `saving_and_deleting_one_run_read_no_other_runs_files` in `crates/engine/protocol/src/task/tests.rs`.
 
 **The cost.** A large deletion is acknowledged before all its space is free.
+
+**Tried against it.** Simulated plans that mixed deletions with full disks, read errors, guests and lost records found nothing. No slow
+store was tried.

@@ -10,3 +10,6 @@ If it goes on failing there, it keeps no copies either, even for its zone (seed 
 **The tests.** `a_machines_disk_takes_writes_and_fails_reads` in `testing/simulator/tests/sim/blame.rs`.
 
 **The cost.** None.
+
+**Tried against it.** A simulated run went on with two such disks of four. With real processes, every read of the store failed for 80 s
+under a run at work, which stood still and then went on.

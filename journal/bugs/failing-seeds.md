@@ -13,3 +13,5 @@ if more machines greet it from one other build than it has of its own.
 and the kept case `living-coordinators-counted-as-lost`.
 
 **The cost.** None.
+
+**Tried against it.** Of 7,000 fresh seeds one failed, for [another cause](resumption-undoes-a-later-cancel.md).

@@ -14,3 +14,6 @@ one in `testing/simulator/tests/sim/blackouts.rs`. The checker allowed no finish
 no seed until the GVT is named.
 
 **The cost.** On a lone survivor a finished run has a null `published_gvt` until a second machine is back.
+
+**Tried against it.** With real processes and one survivor of three, `resume --dead`, `status`, `runs`, `follow`, `verify` and Python all
+coped with the null GVT, and the GVT was named when the others returned. The folder's summary has the null too.

@@ -9,3 +9,5 @@
 **The tests.** `an_agent_whose_coordinator_has_no_successor_is_not_healthy` in `crates/cli/tests/cluster/failures.rs`.
 
 **The cost.** None.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

@@ -12,3 +12,6 @@ slow kept a fourth waiting.
 kept case `run-waits-behind-a-broken-one`.
 
 **The cost.** A run that takes over 6 s to end its coordinator can have a harmless one beside it again.
+
+**Tried against it.** It was read, and simulated plans mixed runs that end coordinators with killed agents and sick machines. None of their
+failures was traced to it.

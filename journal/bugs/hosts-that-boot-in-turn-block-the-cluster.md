@@ -10,3 +10,5 @@
 `crates/engine/protocol/src/coordinator/census/tests.rs`.
 
 **The cost.** A run may start before every host is up. The others join it later.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

@@ -14,3 +14,8 @@ client that quotes nothing, the first agent looks it up once, as the request arr
 
 **The cost.** One more round trip for a cancel or a resumption, and two more requests in the API. A request that quotes nothing gets 503 at
 once if etcd cannot be read, and can still be late if it waited unread at a paused agent, since nothing else dates it.
+
+**Tried against it.** With real processes, a cancel and a resumption that quoted nothing waited at a paused agent. Both were dropped if
+their client had hung up. A resumption whose client still waited was obeyed after a later cancel. A late copy of a resumption also still
+undoes the settings of a later resumption, if there was no cancel between them. Cancels, Ctrl-C and resumptions of a local run held, with
+its register removed on the way.

@@ -9,3 +9,5 @@
 **The tests.** `a_long_text_is_cut_between_letters` in `crates/engine/checkpoint/src/outcome.rs`, and the tests of the record's size.
 
 **The cost.** The rest of a long message is not kept.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

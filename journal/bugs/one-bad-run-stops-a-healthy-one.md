@@ -12,3 +12,6 @@ run](workers-that-die-slowly-are-never-left-out.md).
 **The tests.** `a_run_whose_workers_keep_dying_does_not_make_a_machine_sick_for_the_others` in `crates/engine/protocol/src/agent/health.rs`.
 
 **The cost.** None.
+
+**Tried against it.** It was read, and simulated plans mixed other runs with machines that kill workers. What those found is [a fault of
+shunning](workers-that-die-slowly-are-never-left-out.md).

@@ -12,3 +12,7 @@ stopped, or its peers would blame it. Dialling ends after about 8 s.
 
 **The cost.** The run loses about 8 s each time that it tries the machine again. A filter that comes under an open channel is found only by
 the stall, after four worker timeouts.
+
+**Tried against it.** A real run went on when a machine's name stopped resolving. Simulated runs went on with one filtered relay of three,
+two of four and two of five. They are found one at a time, in about 17 s each, so three of seven and four of twelve stalled the run for
+longer than the checker's 40 s.

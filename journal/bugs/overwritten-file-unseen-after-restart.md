@@ -10,3 +10,6 @@ keeps the time of modification is seen.
 **The tests.** `a_write_is_seen_though_this_process_has_never_read_the_file` in `crates/cluster/node/src/os/disk.rs`.
 
 **The cost.** One `stat` for each file when an agent starts.
+
+**Tried against it.** With real processes, every part was replaced for 30 s by a link that could not be read. That was seen, the finished
+run stopped, and it was finished again by itself once the parts were back.

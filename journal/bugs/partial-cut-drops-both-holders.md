@@ -9,3 +9,6 @@
 **The tests.** `one_holder_of_each_piece_stays_if_it_can` in `crates/engine/protocol/src/coordinator/recovery/cuts.rs`.
 
 **The cost.** A run may have fewer machines while the cuts last.
+
+**Tried against it.** By reading, sixteen greedy choices need not include one that keeps every piece, but each epoch draws others. No
+variant was run.

@@ -9,3 +9,5 @@
 **The tests.** `every_machine_is_killed_at_once` in `crates/cli/tests/cluster/failures.rs` now demands it.
 
 **The cost.** None.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

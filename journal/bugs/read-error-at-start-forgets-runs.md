@@ -15,3 +15,7 @@ audit](audit-of-the-store.md) lists every read.
 errors.
 
 **The cost.** A file of tombstones that can never be read again keeps its agent down until someone removes it.
+
+**Tried against it.** With real processes and a finished, a cancelled and a running run, the store refused for 80 s only the manifests after
+a power cut, then only the pieces, and then every read under living agents. No run was forgotten or denied, the cancel held, and every row
+could be read afterwards. After the first of these, two runs were listed in another order.

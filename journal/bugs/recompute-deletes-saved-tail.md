@@ -13,3 +13,6 @@ lost that manifest, so while a run is recomputed or catches up, no tail of an ea
 saved.
 
 **The cost.** A few more tails stay on the disks until the run has caught up.
+
+**Tried against it.** With real processes, a run was recomputed while it caught up after a power cut, with its state gone and its manifest
+left on one disk of three. It passed the tail's time and was cancelled. The tail kept both copies, and all 51,279 rows were read.

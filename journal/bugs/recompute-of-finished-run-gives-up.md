@@ -9,3 +9,5 @@
 **The tests.** `a_finished_run_that_is_being_recomputed_can_be_read` in `crates/engine/protocol/src/record/tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

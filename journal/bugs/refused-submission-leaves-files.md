@@ -12,3 +12,6 @@ the scenario, unless they hold anything else of the run. A machine that is down 
 `crates/engine/protocol/src/task/tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** By reading, a late order to discard cannot reach the scenario of a later try, since an agent takes it only in the
+epoch that gave it. No variant was run.

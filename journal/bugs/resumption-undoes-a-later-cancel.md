@@ -14,3 +14,9 @@ resumption lifts those that it is known to follow, the sets are merged wherever 
 
 **The cost.** The record has a version 3, written once a run has been cancelled or resumed, and manifests have one more field. Where the
 order cannot be known, a run needs one more `resume`. Manifests of earlier builds are still ordered by their epochs.
+
+**Tried against it.** Several hundred simulated plans that mixed cancels, resumptions, late copies, read errors and lost records undid no
+cancel. A run that the earlier build had cancelled stayed so through an upgrade, was resumed and cancelled, and stayed cancelled through a
+downgrade and another upgrade, each with a new record. The earlier build refuses a record of version 3, and says so. Reading found that
+[crossed cancels could hide a run](crossed-cancels-hide-a-run.md). Seed 92005214 reached the case in which one more `resume` is needed,
+which the checker does not allow.

@@ -10,3 +10,5 @@
 `crates/engine/protocol/src/coordinator/recovery/mod.rs`.
 
 **The cost.** None.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

@@ -16,3 +16,6 @@ repair take up the furthest checkpoint. For a stopped run with a whole checkpoin
 
 **The cost.** A stopped run may keep two checkpoints' state until it is resumed or deleted. One that is cancelled as its last checkpoint is
 being saved needs a `resume` to be called finished.
+
+**Tried against it.** Of 25 real runs that were cancelled amid checkpoints, none gained rows. After a power cut on every machine eight did:
+a new record cannot tell that the overtaken checkpoint was never published, and takes it up.

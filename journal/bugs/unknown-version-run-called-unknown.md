@@ -11,3 +11,5 @@
 
 **The cost.** While those files are there, the list is incomplete and every unknown id gets 503, until that machine is declared dead or the
 files are removed.
+
+**Tried against it.** It was read, which found one narrow gap that [the audit](audit-of-the-store.md) notes. No variant was run.

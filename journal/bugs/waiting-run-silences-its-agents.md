@@ -11,3 +11,5 @@ that from a record which has lost writes, and only a publication or a stop told 
 `crates/engine/protocol/src/coordinator/census/tests.rs`.
 
 **The cost.** One more write of the record after such a failure.
+
+**Tried against it.** The change was read for holes, and none was found. Nothing more was run.

@@ -66,10 +66,11 @@ impl FakeDisk {
 
     /// Those that would outlive a power cut. They are read from a copy, since reading a file here leaves a trace.
     pub fn tombstones(&self) -> Tombstones {
-        let file = self.0.borrow().files.get(TOMBSTONES_FILE).filter(|file| file.is_durable()).cloned();
-        let Some(file) = file else { return Tombstones::default() };
-        let copy =
-            Self(RefCell::new(State { files: [(TOMBSTONES_FILE.into(), file)].into(), ..State::default() }));
+        let files = &self.0.borrow().files;
+        let kept = files.iter().filter(|(name, _)| *name == TOMBSTONES_FILE || name.ends_with(".deleted"));
+        let durable = kept.filter(|(_, file)| file.is_durable());
+        let files = durable.map(|(name, file)| (name.clone(), file.clone())).collect();
+        let copy = Self(RefCell::new(State { files, ..State::default() }));
         PieceStore(&copy).tombstones().expect("a disk in memory can be read")
     }
 

@@ -14,6 +14,8 @@ use crate::{
 };
 
 pub const TOMBSTONES_FILE: &str = "tombstones";
+/// Each is a synced write of its own, and many would be taken for a hung disk.
+const MOST_NAMES: usize = 64;
 const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
 /// Reading a smaller file costs about as much as reading this many bytes.
@@ -115,16 +117,22 @@ impl PieceStore<'_> {
         contents
     }
 
-    /// A file of them that is missing or damaged counts as empty, since other disks will fill it again.
     pub fn tombstones(self) -> io::Result<Tombstones> {
-        let saved = match self.read_checked(TOMBSTONES_FILE) {
-            Ok(body) => TOMBSTONES.unpack(&body).map_err(io::Error::other)?,
-            Err(error) if error.leaves_doubt() => {
-                return Err(io::Error::other(format!("cannot read the file `{TOMBSTONES_FILE}`: {error}")));
+        let filed = self.filed_tombstones()?;
+        Ok(self.0.list()?.iter().filter_map(|name| Tombstone::parse(name)).chain(filed.iter()).collect())
+    }
+
+    /// A file of them that is missing or damaged counts as empty, since other disks will fill it again.
+    pub fn filed_tombstones(self) -> io::Result<Tombstones> {
+        match self.read_checked(TOMBSTONES_FILE) {
+            Ok(body) => {
+                Ok(Tombstones::from_iter(TOMBSTONES.unpack::<Vec<_>>(&body).map_err(io::Error::other)?))
             }
-            Err(_) => Vec::new(),
-        };
-        Ok(self.0.list()?.iter().filter_map(|name| Tombstone::parse(name)).chain(saved).collect())
+            Err(error) if error.leaves_doubt() => {
+                Err(io::Error::other(format!("cannot read the file `{TOMBSTONES_FILE}`: {error}")))
+            }
+            Err(_) => Ok(Tombstones::default()),
+        }
     }
 
     /// From a copy of their file under another name.
@@ -280,6 +288,16 @@ impl PieceStore<'_> {
     pub fn keep_tombstones(self, tombstones: &Tombstones) -> io::Result<()> {
         self.keep(TOMBSTONES_FILE, &with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter()))))?;
         self.remove_where(|name| Tombstone::parse(name).is_some_and(|it| tombstones.contains(it.run)))
+    }
+
+    /// For a disk that is too full for that, but takes empty files.
+    pub fn keep_tombstones_as_names(self, tombstones: &Tombstones) -> io::Result<()> {
+        let kept = self.tombstones()?;
+        let missing = Vec::from_iter(tombstones.iter().filter(|it| !kept.contains(it.run)));
+        if missing.len() > MOST_NAMES {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        missing.iter().try_for_each(|tombstone| self.0.put(&tombstone.name(), &[]))
     }
 
     /// Deletes runs at the user's word. One with a manifest of an unknown version is left to the build that wrote it.

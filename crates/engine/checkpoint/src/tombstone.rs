@@ -16,7 +16,11 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
-    /// Earlier builds kept each as an empty file of this name.
+    /// A disk that is full keeps it as an empty file of this name, as earlier builds always did.
+    pub(crate) fn name(self) -> String {
+        format!("{}-{}.deleted", self.run, self.copies)
+    }
+
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let (run, copies) = name.strip_suffix(".deleted")?.split_once('-')?;
         Some(Self { run: run.parse().ok()?, copies: copies.parse().ok()? })

@@ -85,7 +85,11 @@ pub(crate) enum Task {
     TrySpace {
         bytes: usize,
     },
-    KeepTombstones(Tombstones),
+    KeepTombstones {
+        all: Tombstones,
+        /// Whether the last try failed, so that the removal which followed it has freed what it could.
+        has_failed: bool,
+    },
     RemoveDeleted(Tombstones),
 }
 
@@ -185,7 +189,7 @@ impl BlockingTask {
         match &self.task {
             Task::Keep { bytes, .. } => Some(bytes.len()),
             Task::TrySpace { bytes } => Some(2 * bytes),
-            Task::KeepEpoch | Task::Refer(_) | Task::KeepManifest(_) | Task::KeepTombstones(_) => Some(0),
+            Task::KeepEpoch | Task::Refer(_) | Task::KeepManifest(_) | Task::KeepTombstones { .. } => Some(0),
             Task::Tidy { .. } | Task::Discard(_) => Some(0),
             _ => None,
         }
@@ -274,8 +278,10 @@ fn perform(
             store.discard(history).ok();
             TaskOutput::Tidied { run: history.run, removed: Vec::new() }
         }
-        Task::KeepTombstones(tombstones) => {
-            TaskOutput::TombstonesKept(store.keep_tombstones(&tombstones).ok().map(|()| tombstones.digest()))
+        Task::KeepTombstones { all, has_failed } => {
+            let is_kept = store.keep_tombstones(&all).is_ok()
+                || has_failed && store.keep_tombstones_as_names(&all).is_ok();
+            TaskOutput::TombstonesKept(is_kept.then(|| all.digest()))
         }
         Task::RemoveDeleted(tombstones) => TaskOutput::DeletedRemoved(store.remove_runs(&tombstones).is_ok()),
         Task::TrySpace { bytes } => {
@@ -299,7 +305,8 @@ fn scrub(
     bytes: usize,
     in_doubt: Vec<FileId>,
 ) -> TaskOutput {
-    let tombstones = store.tombstones().ok().map(|tombstones| tombstones.digest());
+    // Any that are kept as names count as missing, and so are filed once there is room.
+    let tombstones = store.filed_tombstones().ok().map(|tombstones| tombstones.digest());
     let (mut flaws, mut pieces, mut manifests) =
         (store.scrub(files, &mut unread, bytes), Vec::new(), Vec::new());
     for file in in_doubt {

@@ -201,7 +201,7 @@ impl World<'_> {
     }
 
     /// An epoch starts from the furthest checkpoint that its members hold whole, and takes in a machine that has a better.
-    fn check_nothing_further(&mut self, saved: &Manifest) {
+    fn check_nothing_further(&mut self, entry: &Entry, saved: &Manifest) {
         let since = self.checker.epochs_up_to(saved.id.epoch);
         let is_calm = self.is_calm() && self.now >= self.injector.calm_at + 2 * super::stops::SETTLING;
         let holders: Vec<MachineId> = match saved.id.sequence {
@@ -213,7 +213,11 @@ impl World<'_> {
         // What this record left unpublished when the run stopped must wait for a resumption: see `check_stop_is_final`.
         let is_final =
             matches!(saved.outcome, Outcome::Stopped { .. }) && self.checker.complete.contains(&saved.id);
-        let must_wait = |further: &Manifest| is_final && further.id.epoch.lineage == saved.id.epoch.lineage;
+        let must_wait = |further: &Manifest| {
+            let may_restate = further.id.sequence == 0 && entry.published_gvt().is_none();
+            let is_own = further.id.epoch.lineage == saved.id.epoch.lineage && !may_restate;
+            is_final && is_own && further.gvt > entry.gvt
+        };
         for further in self.checker.manifests.values().filter(|it| it.gvt > saved.gvt && !must_wait(it)) {
             let is_readable = further.build == saved.build || further.state.is_empty();
             assert!(
@@ -248,8 +252,10 @@ impl World<'_> {
 
     /// A run is called finished with no GVT only if it was found so, and no two sound machines show its last manifest.
     fn check_finish_on_too_few(&mut self, old: Option<&Entry>, new: &Entry, last: &Manifest) {
-        let is_news = old.is_none_or(|old| old.outcome != Outcome::Finished);
-        if is_news && new.outcome == Outcome::Finished && new.published_gvt().is_none() {
+        let is_nameless =
+            |entry: &Entry| entry.outcome == Outcome::Finished && entry.published_gvt().is_none();
+        if is_nameless(new) && !old.is_some_and(is_nameless) {
+            assert!(old.and_then(Entry::published_gvt).is_none(), "a finished run has lost its GVT");
             let name = manifest_name(RUN, last.id);
             let holders = self.sound_machines().filter(|machine| machine.disk.holds(&name)).count();
             let is_cut_off = !self.is_calm() || self.now < self.injector.calm_at + super::stops::SETTLING;
@@ -271,7 +277,7 @@ impl World<'_> {
         if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
             self.checker.complete.insert(saved.id);
         }
-        self.check_nothing_further(&saved);
+        self.check_nothing_further(entry, &saved);
         let is_adopted =
             saved.id.sequence == 0 && self.checker.saved.as_ref().is_some_and(|last| last.gvt < saved.gvt);
         self.mark_times(Mark::UnpublishedManifestAdopted, is_adopted.into());

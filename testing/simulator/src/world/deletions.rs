@@ -35,6 +35,10 @@ impl Deletions {
     pub fn has_begun(&self) -> bool {
         self.requests > 0
     }
+
+    pub fn are_pending(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
 }
 
 impl World<'_> {
@@ -73,6 +77,10 @@ impl World<'_> {
                 assert!(
                     copies >= self.plan.settings.copies as usize,
                     "a deletion was confirmed, but is on {copies} disks"
+                );
+                assert!(
+                    self.machines[..self.plan.cluster.machines].iter().any(|host| has_kept(&host)),
+                    "a deletion was confirmed, but no listed host has it"
                 );
                 self.deletions.acknowledged.push(run);
                 self.mark(Mark::Deleted);

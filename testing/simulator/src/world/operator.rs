@@ -246,6 +246,7 @@ impl World<'_> {
                 let Some(command) = self.operator.command.take() else { return };
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
+                    self.operator.has_given_one_up = false;
                     let is_of_run =
                         matches!(command, Command::Cancel { run: RUN, .. } | Command::Resume { .. });
                     self.operator.done.extend(is_of_run.then(|| command.clone()));
@@ -279,7 +280,7 @@ impl World<'_> {
         }
     }
 
-    /// Whether some command was given up for the next while it might still be on its way.
+    /// Whether some command has been given up for the next since one was last acknowledged, and so may still be on its way.
     pub(super) fn has_rival_command(&self) -> bool {
         self.operator.has_given_one_up
     }
@@ -364,8 +365,8 @@ impl World<'_> {
     /// Says whether there were too few.
     fn replace_machines(&mut self) -> bool {
         // As the refusal of a new run or of a deletion advises, if every listed host is gone.
-        let needs_a_host =
-            self.register.entry().is_none() && self.checker.published.is_none() || self.deletions.has_begun();
+        let needs_a_host = self.register.entry().is_none() && self.checker.published.is_none()
+            || self.deletions.are_pending();
         if needs_a_host && self.survivors().first().is_none_or(|&first| first >= self.plan.cluster.machines) {
             (self.machines[0].is_destroyed, self.machines[0].disk_changed_at) = (false, self.now);
             self.injector.calm_at = self.now;

@@ -116,3 +116,19 @@ fn guests_take_a_run_only_once_a_host_will_have_a_new_record_wait_for_them() {
         assert!(!guests_take_a_run(seed, Fault::PowerCut).marks.contains_key(&Mark::OtherRunSaved));
     }
 }
+
+/// The checker demands that a listed host has the tombstone when the deletion is acknowledged.
+#[test]
+fn a_host_whose_disk_is_full_keeps_a_deletion_that_guests_have_taken() {
+    let blows = [
+        (Fault::NewMachine, 0, 0, 1),
+        (Fault::NewMachine, 0, 0, 1),
+        (Fault::PowerCut, 1, 5000, 60_000),
+        (Fault::FullDisk, 0, 0, 60_000),
+        (Fault::Deletion, 0, 10_000, 1),
+    ];
+    for seed in 0..4 {
+        let story = finish_after(seed, 2, &blows, |plan| plan.earlier_runs = 1);
+        assert!(story.marks.contains_key(&Mark::Deleted));
+    }
+}

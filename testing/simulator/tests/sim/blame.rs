@@ -33,3 +33,15 @@ fn a_machines_relay_cannot_be_reached() {
 fn a_machines_disk_takes_writes_and_fails_reads() {
     goes_on(5, &[(Fault::ReadErrors, 3, 2000, 120_000), (Fault::KilledWorker, 0, 500, 1)]);
 }
+
+#[test]
+fn most_machines_kill_a_runs_workers_and_the_rest_are_enough() {
+    let doomed = |machine| (Fault::DoomedWorkers, machine, 1000, 120_000);
+    goes_on(4, &[1, 3].map(doomed));
+    goes_on(5, &[0, 2, 3].map(doomed));
+}
+
+#[test]
+fn two_machines_relays_cannot_be_reached() {
+    goes_on(5, &[1, 3].map(|machine| (Fault::FilteredRelay, machine, 1000, 120_000)));
+}

@@ -14,6 +14,7 @@ pub struct Deleter {
     /// When to write them all, and then to remove the files of their runs.
     due: Option<Duration>,
     is_writing: bool,
+    has_failed: bool,
     removal: Removal,
     /// A write is told of once the files are gone too, so that the space is free when the deletion is acknowledged. If
     /// they are too many for that, it is told of at this time.
@@ -37,6 +38,7 @@ impl Deleter {
             written,
             due: None,
             is_writing: false,
+            has_failed: false,
             removal,
             untold: None,
             comparing_from: None,
@@ -86,12 +88,12 @@ impl Deleter {
         }
         self.due.take_if(|due| !self.is_writing && now >= *due)?;
         self.is_writing = true;
-        Some(Task::KeepTombstones(self.known.clone()))
+        Some(Task::KeepTombstones { all: self.known.clone(), has_failed: self.has_failed })
     }
 
     /// With the digest of what it wrote, unless it failed. The files go even if the disk is too full until they have.
     pub fn note_written(&mut self, now: Duration, written: Option<TombstoneDigest>) {
-        (self.is_writing, self.removal.is_due) = (false, true);
+        (self.is_writing, self.has_failed, self.removal.is_due) = (false, written.is_none(), true);
         match written {
             Some(digest) => {
                 let deadline = self.untold.map_or(now + timing::BRIEF_REMOVAL, |(_, earlier)| earlier);
@@ -133,7 +135,7 @@ mod tests {
         let missing = vec![Tombstone { run: RunId(1), copies: 2 }];
         let digest = Tombstones::from_iter(missing.clone()).digest();
         deleter.take_answer(Duration::ZERO, &TombstoneAnswer { digest, missing, next_page: None });
-        assert!(matches!(deleter.next_task(Duration::ZERO), Some(Task::KeepTombstones(_))));
+        assert!(matches!(deleter.next_task(Duration::ZERO), Some(Task::KeepTombstones { .. })));
         deleter.note_written(Duration::ZERO, Some(digest));
         outbox.push(deleter.next_task(Duration::ZERO).expect("the removal").for_epoch(EpochId::default()));
         assert_ne!(deleter.written(), digest);

@@ -91,7 +91,8 @@ fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let mut cancels = Cancels::default();
     found().for_each(|found| cancels.merge(&found.cancels, lineage));
-    let latest = latest(found(), &cancels)?;
+    // Each may show a cancel that only another has lifted.
+    let latest = latest(found(), &cancels).unwrap_or(furthest);
     let copies = found().filter(|found| found.id == furthest.id).count();
     // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
     let (outcome, standing) =

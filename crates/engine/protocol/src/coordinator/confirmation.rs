@@ -8,7 +8,6 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Outcome, RunId};
 
 use super::Coordinator;
-use crate::message::DiskFault;
 use crate::{AgentHeartbeat, Refusal, RunHoldings, timing};
 
 pub struct Confirmation {
@@ -40,10 +39,8 @@ impl Coordinator {
         let (what, disks, copies) = if let Some(tombstone) = self.tombstone(run) {
             let with_it = self.tombstones.contains(run).then(|| self.tombstones.digest());
             let disks = count(&|heartbeat, _| Some(heartbeat.tombstones_written) == with_it);
-            // A new record may hear only the hosts. One whose disk is full has at least removed the run's files.
-            let knows = |it: &AgentHeartbeat| {
-                Some(it.tombstones_written) == with_it || matches!(it.disk_fault, Some(DiskFault::Refused(_)))
-            };
+            // A new record may hear only the hosts.
+            let knows = |it: &AgentHeartbeat| Some(it.tombstones_written) == with_it;
             let hosts = self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
             if !hosts.filter(is_fresh).any(knows) {
                 let absent = self.roster.absent();

@@ -63,13 +63,14 @@ impl Suspects {
         }
     }
 
-    /// Those that the run is to do without: the worst, and fewer than half of all the `machines`.
-    pub fn shunned(&self, now: Duration, machines: impl FnOnce() -> usize) -> Shunned {
+    /// Those that the run is to do without: all, if enough of the `machines` are left for its copies. Otherwise the fault
+    /// is more likely its own, and they are the worst, and fewer than half.
+    pub fn shunned(&self, now: Duration, copies: usize, machines: impl FnOnce() -> usize) -> Shunned {
         let is_out = |it: &Suspect| it.points >= MOST_POINTS && it.back_at.is_none_or(|then| now < then);
         let mut out: Vec<_> = self.by_machine.iter().filter(|(_, it)| is_out(it)).collect();
-        if !out.is_empty() {
+        if let Some(machines) = (!out.is_empty()).then(machines).filter(|&all| all < out.len() + copies) {
             out.sort_by_key(|(_, it)| Reverse(it.points));
-            out.truncate(machines().saturating_sub(1) / 2);
+            out.truncate(machines.saturating_sub(1) / 2);
         }
         out.into_iter().map(|(machine, it)| (machine.clone(), !it.cannot_keep)).collect()
     }
@@ -94,7 +95,7 @@ mod tests {
     use super::*;
 
     fn shunned_at(suspects: &Suspects, seconds: u64) -> Vec<Address> {
-        suspects.shunned(Duration::from_secs(seconds), || 3).into_keys().collect()
+        suspects.shunned(Duration::from_secs(seconds), 2, || 3).into_keys().collect()
     }
 
     #[test]

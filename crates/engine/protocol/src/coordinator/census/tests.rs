@@ -167,6 +167,18 @@ fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
 }
 
 #[test]
+fn a_run_is_found_though_each_disk_shows_a_cancel_that_another_has_lifted() {
+    let lifting = |(lifted, other): (u32, u32)| {
+        let mut manifest = stopped(lifted, 50);
+        manifest.cancels.add(Lineage(lifted), 5);
+        manifest.cancels.lift(Lineage(lifted), Lineage(lifted));
+        manifest.cancels.add(Lineage(other), 5);
+        manifest
+    };
+    assert_eq!(census(Record::new(NEW), &[(11, 12), (12, 11)].map(lifting)).runs.len(), 1);
+}
+
+#[test]
 fn a_machine_with_a_run_that_it_cannot_read_is_not_heard_out() {
     let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
     for host in HOSTS {

@@ -1,0 +1,12 @@
+# A run stopped when half of the machines killed its workers
+
+**How it showed.** Every worker on two machines of four was killed after 3 s. The run stopped after 67 s, beside two healthy machines.
+
+**The cause.** Fewer than half of the machines could be [shunned](workers-that-die-slowly-are-never-left-out.md), and those counted as slow,
+which stay if they are many.
+
+**The fix.** All are left out, if the rest are enough for the run's copies. The same run then saved a checkpoint after 26 s.
+
+**The tests.** `most_machines_kill_a_runs_workers_and_the_rest_are_enough` in `testing/simulator/tests/sim/blame.rs`.
+
+**The cost.** A run that is itself at fault may be tried on fewer machines before it stops.
