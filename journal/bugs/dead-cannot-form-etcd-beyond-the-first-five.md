@@ -10,3 +10,5 @@ If none has it, the cluster's answers say where to install it.
 **The test.** `a_declaration_passes_over_hosts_that_have_no_etcd`, in `crates/cluster/register/tests/simulated/main.rs`.
 
 **The cost.** With only two such hosts left, etcd has one member.
+
+**Tried against it.** With the first, second, fourth and eighth of ten hosts dead, `resume --dead` finished the run.

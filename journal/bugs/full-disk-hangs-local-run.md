@@ -10,3 +10,5 @@ its value is superseded. An agent can also open the register without writing. Th
 **The test.** `the_record_in_a_folder_can_be_written_on_a_full_disk`, in `crates/cluster/register/tests/processes/full_disk.rs`.
 
 **The cost.** Half a mebibyte in `local/register`. An earlier build takes a value in a spare for damaged, and rebuilds the record.
+
+**Tried against it.** The change was only read, and nothing was found beyond the limit above.

@@ -10,3 +10,5 @@ agent's end removes them, or else the next member on that machine does. Members 
 **The test.** `a_supervised_etcd_answers_on_a_full_disk_and_leaves_nothing_in_memory`, in `crates/cluster/register/tests/processes/full_disk.rs`.
 
 **The cost.** That memory, on such a machine. Where `/dev/shm` has no room either, nothing has changed.
+
+**Tried against it.** The change was only read, and nothing was found beyond the limit above.

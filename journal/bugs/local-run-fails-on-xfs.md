@@ -8,3 +8,5 @@
 comparison of an error's kind was read, and each has only one error that the system may give.
 
 **The test.** `a_run_finishes_with_the_errors_of_xfs`, in `crates/cli/tests/end_to_end/file_systems.rs`. The fix cost nothing.
+
+**Tried against it.** The change was read and its test rerun, and nothing was found. No real XFS was tried.

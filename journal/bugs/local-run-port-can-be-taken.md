@@ -9,3 +9,5 @@ callers, so a death is noticed as soon as before. It also keeps the token's file
 lock before each request, so it sends nothing to the ports of one that was killed, whatever `cluster.json` still says.
 
 **The tests.** `crates/cli/tests/end_to_end/ports.rs`. The fix cost one more option of `agent`.
+
+**Tried against it.** Reading found no moment at which a live token can go to a free port. `cluster.json` did [outlive a kill](cluster-file-outlives-a-kill.md), which is mended.

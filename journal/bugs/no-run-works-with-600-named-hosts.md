@@ -11,3 +11,5 @@ name, and a supervisor's report two bytes for each host.
 **The test.** `a_run_finishes_however_many_hosts_are_listed`, in `crates/cli/tests/cluster/long_lists.rs`.
 
 **The cost.** curl no longer accepts one host under the name of another.
+
+**Tried against it.** A run finished in one epoch with 600 names of about 190 characters each.

@@ -7,3 +7,5 @@
 **The fix.** It takes the run that was submitted last, which is the order in which agents list them.
 
 **The test.** `it_is_not_an_older_run_that_was_repaired_since`, in `crates/cli/tests/cluster/salvaging.rs`. It now reads one manifest of each run.
+
+**Tried against it.** The change was only read, and nothing was found. Among the disks of several clusters, epochs do not say which run was last, so use `--run` there.

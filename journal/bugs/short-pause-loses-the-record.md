@@ -11,3 +11,5 @@ agent. No wait can cover every pause: a paused machine looks like a dead one, an
 in `crates/cluster/register/tests/simulated/main.rs`.
 
 **The cost.** If one of three machines is switched off and another restarts, the cluster answers 18 s later than it did.
+
+**Tried against it.** With real agents the record outlasted a pause of 10 s during another host's restart. One of 35 s still loses it, which is a known issue.

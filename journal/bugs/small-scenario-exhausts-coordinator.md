@@ -10,3 +10,5 @@ A limit on the memory that is asked for was tried first. It refused a scenario w
 
 The tests are in `crates/cli/tests/cluster/scenarios.rs`. The cost is a process for each run and each new coordinator, and that a cluster refuses a model
 which takes over a minute or over the agents' `--memory` to build.
+
+**Tried against it.** With every builder of a saved run's model killed, the run went on under a new coordinator. One that was frozen [stalled it](frozen-builder-stalls-a-saved-run.md), which is mended.

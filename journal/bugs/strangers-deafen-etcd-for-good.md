@@ -13,3 +13,6 @@ on one that hangs.
 
 **The cost.** Traffic between members passes through a thread of the agent, so a member is out of reach while its agent alone is paused.
 Every listed host now listens on port 7402.
+
+**Tried against it.** Each of three agents was restarted in turn while strangers came to all four of their ports, and one while 30,000 a second came to each port 7402.
+Each time it had a member again and the run went on, during the flood.

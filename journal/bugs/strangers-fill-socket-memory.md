@@ -8,3 +8,5 @@ together. It keeps its place until it hangs up or its time is over, and its sock
 reset too. On the API's port they may take an eighth of the files that the agent may open, and as many on a relay's.
 
 The test is `a_stranger_gets_one_answer_and_leaves_nothing_in_the_systems_buffers`. The cost is a new connection for each `/health` and `/live`.
+
+**Tried against it.** Some 80,000 strangers began a handshake on the four ports of three agents, and went no further. No agent passed 57 MiB, and the run went on. The system's buffers were not measured.

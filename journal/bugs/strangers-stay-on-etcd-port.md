@@ -5,3 +5,5 @@
 **The cause.** etcd limits only the time between two reads.
 
 **The fix.** The port is [behind the supervisor's gate](strangers-deafen-etcd-for-good.md). That entry has the test and the cost too.
+
+**Tried against it.** Only the floods of that entry, in which members still got through.

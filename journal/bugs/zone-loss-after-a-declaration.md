@@ -12,3 +12,5 @@ found two etcds when dead hosts returned together. Now only a voter of an agreed
 **The test.** `after_a_declaration_etcd_is_spread_over_the_zones_that_remain_and_over_one_that_returns`, in `crates/cluster/register/tests/simulated/main.rs`.
 
 **The cost.** An exchange forms a new etcd, so a run that is under way catches up. That now also happens when a zone that was declared dead returns.
+
+**Tried against it.** The rule was read, and tried only [with zones given in turn](zones-given-in-turn-never-spread-etcd.md). Nothing was found.

@@ -48,3 +48,19 @@ fn it_is_not_a_run_whose_deletion_one_disk_missed() {
     command(&cluster, Method::DELETE, &format!("/runs/{deleted}"), Vec::new());
     assert_salvages(cluster, &kept);
 }
+
+#[test]
+fn it_is_not_a_deleted_run_after_the_hosts_have_changed() {
+    let mut cluster = Cluster::start(3);
+    let (kept, deleted) = (finished(&cluster, &[]), finished(&cluster, &["seed=6"]));
+    cluster.kill(2);
+    command(&cluster, Method::DELETE, &format!("/runs/{deleted}"), Vec::new());
+    (0..2).for_each(|machine| cluster.kill(machine));
+
+    let after = cluster.beside(2);
+    for machine in 0..3 {
+        fs::create_dir_all(after.data(machine)).unwrap();
+        fs::rename(cluster.data(machine).join("saved"), after.data(machine).join("saved")).unwrap();
+    }
+    assert_salvages(after.booted(), &kept);
+}

@@ -44,9 +44,11 @@ fn put(cluster: &Cluster, path: &str, body: Vec<u8>) -> (StatusCode, String) {
 }
 
 fn builders(cluster: &Cluster) -> Vec<Pid> {
-    let threads =
-        fs::read_dir(format!("/proc/{}/task", cluster.agent_pid(cluster.coordinator()).as_raw_nonzero()))
-            .unwrap();
+    builders_of(cluster.agent_pid(cluster.coordinator()))
+}
+
+fn builders_of(agent: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", agent.as_raw_nonzero())).unwrap();
     let lists = threads.flatten().flat_map(|thread| fs::read_to_string(thread.path().join("children")));
     let children = lists.collect::<Vec<_>>().join(" ");
     let is_builder =
@@ -143,4 +145,30 @@ fn a_builder_that_is_killed_is_no_fault_of_the_scenario() {
             slow.is_finished().then_some(())
         });
     });
+}
+
+#[test]
+fn a_saved_run_does_not_wait_for_a_builder_that_is_frozen() {
+    let mut cluster = Cluster::start(3);
+    // The comment makes the build long enough to be caught.
+    let text = format!(
+        "model = 'phold'\nseed = 1\n[phold]\nlps = 64\nend = {}\n#{}",
+        1u64 << 50,
+        "x".repeat(16 << 20)
+    );
+    assert_eq!(submit(&cluster, "/runs/1", &text).0, StatusCode::NO_CONTENT);
+    cluster.kill(cluster.coordinator());
+    let survivors = cluster.running();
+    let agents = Vec::from_iter(survivors.iter().map(|&machine| cluster.agent_pid(machine)));
+    let began = std::time::Instant::now();
+    while began.elapsed() < Duration::from_secs(60) {
+        if let Some(builder) = agents.iter().find_map(|&agent| builders_of(agent).pop()) {
+            rustix::process::kill_process(builder, Signal::STOP).ok();
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let gvt = || cluster.api.json(survivors[0], "/runs/1")?["published_gvt"].as_u64();
+    let before = eventually("its GVT", gvt);
+    eventually("it to rise", || gvt().filter(|&now| now > before));
 }

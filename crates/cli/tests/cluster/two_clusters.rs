@@ -103,3 +103,58 @@ fn under_other_hosts_the_disks_keep_their_runs_and_one_that_missed_a_deletion_do
     assert_eq!(status_of(&after, KEPT), StatusCode::OK);
     assert!(status_of(&after, RUN).is_client_error());
 }
+
+#[test]
+fn under_other_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it() {
+    let mut before = Cluster::start(3);
+    finish(&before, RUN);
+    before.kill(2);
+    delete(&before, RUN);
+    (0..2).for_each(|machine| before.kill(machine));
+
+    let mut after = before.beside(3);
+    [0, 2].into_iter().for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    (1..3).for_each(|machine| after.boot(machine));
+    let is_listed = |cluster: &Cluster| Some(!cluster.api.json(1, "/runs")?.as_array()?.is_empty());
+    eventually("the old disk's run", || is_listed(&after).filter(|&is_listed| is_listed));
+    after.boot(0);
+    eventually("its files to go", || (!has_file(&after, 2, &RUN["/runs/".len()..])).then_some(()));
+    eventually("an empty list", || is_listed(&after).filter(|&is_listed| !is_listed));
+}
+
+#[test]
+fn disks_that_come_from_another_cluster_one_at_a_time_delete_nothing() {
+    let mut first = Cluster::start(3);
+    let mut second = first.beside(2).booted();
+    [&first, &second].iter().for_each(|cluster| finish(cluster, RUN));
+    delete(&second, RUN);
+    (0..2).for_each(|machine| second.kill(machine));
+    for machine in 0..2 {
+        first.kill(1 + machine);
+        move_disk((&second, machine), (&first, 1 + machine));
+        first.boot(1 + machine);
+        first.wait_until_healthy(1 + machine);
+        eventually("a verdict", || (!has_file(&first, 1 + machine, "came-from")).then_some(()));
+        assert!(!has_file(&first, 1 + machine, "heir-of"));
+    }
+    assert!(!has_file(&first, 0, "tombstones"));
+}
+
+#[test]
+fn disks_that_come_back_together_do_not_bring_the_deletion_of_a_run_that_stayed_at_home() {
+    let mut first = Cluster::start(3);
+    finish(&first, RUN);
+    (0..3).for_each(|machine| first.kill(machine));
+    let second = first.beside(2);
+    (0..2).for_each(|machine| move_disk((&first, 1 + machine), (&second, machine)));
+    let mut second = second.booted();
+    assert_eq!(status_of(&second, RUN), StatusCode::OK);
+    delete(&second, RUN);
+    (0..2).for_each(|machine| second.kill(machine));
+
+    (0..2).for_each(|machine| move_disk((&second, machine), (&first, 1 + machine)));
+    let first = first.booted();
+    eventually("a verdict", || (1..3).all(|machine| !has_file(&first, machine, "came-from")).then_some(()));
+    assert!((1..3).all(|machine| !has_file(&first, machine, "heir-of")));
+    assert!(has_file(&first, 0, &RUN["/runs/".len()..]));
+}

@@ -39,6 +39,9 @@ fn nothing_is_sent_to_the_ports_of_a_command_that_was_killed() {
     follower.process().signal(Signal::STOP);
     run.process().signal(Signal::KILL);
     run.wait();
+    // After a power cut the file would still be there.
+    poll(|| (!rig.path("out/cluster.json").exists()).then_some(())).unwrap();
+    rig.write("out/cluster.json", &cluster.0.to_string());
     let thieves = [0, 1].map(|machine| poll(|| take_port(&cluster, machine)).unwrap());
     follower.process().signal(Signal::CONT);
     follower.wait();
@@ -50,4 +53,12 @@ fn nothing_is_sent_to_the_ports_of_a_command_that_was_killed() {
         thief.set_nonblocking(true).unwrap();
         assert!(thief.accept().is_err(), "a client called");
     }
+}
+
+#[test]
+fn the_file_that_names_them_does_not_outlive_a_command_that_was_killed() {
+    let rig = Rig::new();
+    let (run, _) = endless_run(&rig);
+    run.process().signal(Signal::KILL);
+    poll(|| (!rig.path("out/cluster.json").exists()).then_some(())).expect("it is removed");
 }

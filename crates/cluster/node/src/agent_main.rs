@@ -67,7 +67,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     };
     PieceStore(&*disk).remove_leftovers().context("cannot read what this agent has saved")?;
     // A local run's disks never leave it, and its ports differ at each launch.
-    let former_cluster = match options.local {
+    let origin = match options.local {
         Some(_) => None,
         None => moved_disk::take_over(&*disk, identity.cluster)
             .context("cannot take over another cluster's disk")?,
@@ -169,9 +169,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         });
         io::Result::Ok(())
     })?;
-    if let Some(former) = former_cluster.filter(|_| !summary.shares.is_empty()) {
-        PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(former)))?;
-        summary = PieceStore(&*disk).summary(&config.address)?;
+    if let Some(origin) = origin {
+        if !origin.is_inherited && !summary.shares.is_empty() {
+            PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(origin.cluster)))?;
+            summary = PieceStore(&*disk).summary(&config.address)?;
+        }
+        transfer.spawn(server.inherit_deletions(origin));
     }
     let agent = Agent::new(config, summary, Duration::ZERO);
     main.block_on(async {

@@ -20,6 +20,12 @@ pub trait Storage {
     fn list(&self) -> io::Result<Vec<String>>;
     fn delete(&self, name: &str) -> io::Result<()>;
 
+    /// If it is cut short, the file may have both names. On a disk it needs no room.
+    fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.put(to, &self.get(from)?)?;
+        self.delete(from)
+    }
+
     /// Remembers whether a file was intact, for as long as this process lives, since a later one may have an older disk.
     fn note_check(&self, _name: &str, _is_intact: bool) {}
     /// What was last noted of a file. Writing to one that has been listed or checked gives `false`, but decay does not.
@@ -53,6 +59,10 @@ impl<D: Disk> Storage for D {
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.remove(name)
+    }
+
+    fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.rename(from, to)
     }
 
     fn note_check(&self, name: &str, is_intact: bool) {

@@ -135,6 +135,11 @@ impl PieceStore<'_> {
         }
     }
 
+    /// Earlier builds kept each in a file of its own, which [`Self::keep_tombstones`] gathers in.
+    pub fn has_loose_tombstones(self) -> io::Result<bool> {
+        Ok(self.0.list()?.iter().any(|name| Tombstone::parse(name).is_some()))
+    }
+
     /// From a copy of their file under another name.
     pub fn tombstones_in(self, name: &str) -> Result<Tombstones, StoreError> {
         Ok(TOMBSTONES.unpack::<Vec<_>>(&self.read_checked(name)?)?.into_iter().collect())

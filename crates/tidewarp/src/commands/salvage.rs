@@ -1,5 +1,5 @@
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of};
+use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of, tombstones_set_aside};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
@@ -172,6 +172,11 @@ impl Disks {
                     deletions.push(deleted);
                 }
             }
+        }
+        // The hosts may have changed since, and the disks that know of a deletion may have left its cluster.
+        for cluster in deletions.iter().filter_map(|it| it.cluster).collect::<HashSet<_>>() {
+            let set_aside = disks.iter().filter_map(|(disk, _)| tombstones_set_aside(&**disk, cluster).ok());
+            deletions.extend(set_aside.map(|tombstones| Deletions { cluster: Some(cluster), tombstones }));
         }
         for ((_, contents), own) in disks.iter_mut().zip(&deletions) {
             contents.manifests.retain(|&(run, _)| !deletions.iter().any(|it| it.cover(run, own.cluster)));

@@ -33,6 +33,8 @@ const QUICK_TRIES_AT_ONCE: u64 = 4;
 const CLOCK_SECONDS_FOR_EACH: u64 = 10;
 /// A model that was only just within the limits must not stop its run when the coordinator changes.
 const LEEWAY_FOR_A_SAVED_RUN: u64 = 2;
+/// Of the builder of a saved run, which stands still meanwhile.
+const LONGEST_FREEZE_SECONDS: u32 = 3;
 const MOST_TRIES: u32 = 4;
 const REST_AFTER_LOSS: Duration = Duration::from_millis(100);
 
@@ -41,7 +43,7 @@ type Built = Result<ModelInfo, StopReason>;
 enum Setback {
     Memory,
     Time,
-    /// The process could not be started, or was killed from outside. That says nothing of the scenario.
+    /// The process could not be started, or was killed or frozen from outside. That says nothing of the scenario.
     Lost(String),
 }
 
@@ -132,6 +134,7 @@ impl Builders {
 async fn run(order: &ModelOrder, limits: Limits) -> Result<Built, Setback> {
     let lost = |error: io::Error| Setback::Lost(error.to_string());
     let (mut child, mut socket) = spawn().map_err(lost)?;
+    let pid = child.id().unwrap_or_default();
     let talk = async {
         let conversation = async {
             let built = converse(&mut socket, order, limits).await;
@@ -160,15 +163,25 @@ async fn run(order: &ModelOrder, limits: Limits) -> Result<Built, Setback> {
     };
     // Counted in steps, so that a pause of the whole machine is not held against the model.
     let deadline = async {
+        let mut frozen_for = 0;
         for _ in 0..limits.cpu_seconds * CLOCK_SECONDS_FOR_EACH {
             sleep(Duration::from_secs(1)).await;
+            frozen_for = if order.is_saved && is_frozen(pid) { frozen_for + 1 } else { 0 };
+            if frozen_for == LONGEST_FREEZE_SECONDS {
+                return Setback::Lost("it was frozen".into());
+            }
         }
+        Setback::Time
     };
     tokio::select! {
         biased;
         outcome = talk => outcome,
-        () = deadline => Err(Setback::Time),
+        setback = deadline => Err(setback),
     }
+}
+
+fn is_frozen(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
 }
 
 fn spawn() -> io::Result<(tokio::process::Child, UnixStream)> {

@@ -7,10 +7,10 @@ use tidewarp_checkpoint::Address;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The part of the list that must not change while any agent runs.
-const FIRST_HOSTS: usize = 5;
+pub(crate) const FIRST_HOSTS: usize = 5;
 
 /// It comes from the command line alone, so an agent knows it before it speaks to anyone, whatever its disk holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(u64);
 
 impl ClusterId {

@@ -15,6 +15,7 @@ pub(crate) use workers::trial::stand_trial;
 
 pub(crate) use builders::Builders;
 pub use cluster_id::ClusterId;
+pub(crate) use cluster_id::FIRST_HOSTS;
 pub(crate) use coordination::Coordination;
 pub(crate) use driver::{Driver, Io};
 pub(crate) use handle::Handle;

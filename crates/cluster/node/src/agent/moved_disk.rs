@@ -1,63 +1,143 @@
 //! A disk that has served another cluster, or this one under another list of hosts.
 //!
-//! Nothing tells those two cases apart, so the disk brings its runs along. It must not bring its tombstones, which would
-//! spread to every disk, and destroy any run that has the same id here. They are set aside until it returns.
+//! The disk alone cannot tell those two cases apart, so it brings its runs along. It must not bring its tombstones, which
+//! would spread to every disk, and destroy any run that has the same id here. They are set aside until it returns, or until
+//! most of the first hosts turn out to have come with it.
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
 
 use super::ClusterId;
 
-/// Begins the name of the empty file that says whose the disk is.
+// These begin the names of empty files. They are renamed, and not written anew, since the disk may be full.
 const LABEL: &str = "cluster-";
+const CAME_FROM: &str = "came-from-";
+const HEIR_OF: &str = "heir-of-";
+const ONCE_IN: &str = "once-in-";
+
+/// The cluster that a disk served last, unless it is known to have left that one as a stray.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub cluster: ClusterId,
+    /// Whether the present cluster is known to be that one under other hosts.
+    pub is_inherited: bool,
+    /// Whether the disk has served the present cluster before, which shows that there were two.
+    pub is_back: bool,
+}
 
 fn set_aside_for(cluster: ClusterId) -> String {
     format!("{TOMBSTONES_FILE}-of-{cluster}")
 }
 
-fn labels_among(names: &[String]) -> Vec<ClusterId> {
-    names.iter().filter_map(|name| ClusterId::parse(name.strip_prefix(LABEL)?)).collect()
+fn marked<'a>(names: &'a [String], mark: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
+    names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(mark)?))
 }
 
 /// The cluster whose tombstones a disk has, unless it is a local run's or an earlier build's.
 pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
-    Ok(labels_among(&disk.list()?).pop())
+    Ok(marked(&disk.list()?, LABEL).last())
 }
 
-/// Makes the disk this cluster's, and says whose it was if it has moved. It may be cut short at any point. A disk with
-/// no label is new, or of an earlier build, and is taken to be at home.
-pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Option<ClusterId>> {
+pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Option<Origin>> {
     let names = disk.list()?;
-    let labels = labels_among(&names);
-    let former = labels.iter().copied().find(|&label| label != cluster);
-    if let Some(former) = former {
+    let is_back = marked(&names, ONCE_IN).any(|cluster| cluster == present);
+    let find = |mark, is_inherited| {
+        let cluster = marked(&names, mark).find(|&cluster| cluster != present)?;
+        Some(Origin { cluster, is_inherited, is_back })
+    };
+    Ok(find(HEIR_OF, true).or(find(CAME_FROM, false)))
+}
+
+/// Makes the disk this cluster's, and says where it came from. It may be cut short at any point. A disk with no label is
+/// new, or of an earlier build, and is taken to be at home.
+pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Option<Origin>> {
+    let names = disk.list()?;
+    if let Some(former) = marked(&names, LABEL).find(|&label| label != cluster) {
+        for mark in [CAME_FROM, HEIR_OF] {
+            marked(&names, mark).try_for_each(|earlier| remark(disk, earlier, mark, ONCE_IN))?;
+        }
         let tombstones = PieceStore(disk).tombstones()?;
         if tombstones.count() > 0 {
-            // This gathers in those that earlier builds kept in files of their own.
-            PieceStore(disk).keep_tombstones(&tombstones)?;
-            PieceStore(disk).remove_runs(&tombstones)?;
-            move_file(disk, TOMBSTONES_FILE, &set_aside_for(former))?;
+            if PieceStore(disk).has_loose_tombstones()? {
+                PieceStore(disk).keep_tombstones(&tombstones)?;
+            }
+            disk.move_file(TOMBSTONES_FILE, &set_aside_for(former))?;
         }
-        disk.delete(&format!("{LABEL}{former}"))?;
+        remark(disk, former, LABEL, CAME_FROM)?;
     }
-    if !labels.contains(&cluster)
+    if !marked(&names, LABEL).any(|label| label == cluster)
         && let Err(error) = disk.put(&format!("{LABEL}{cluster}"), &[])
     {
         // An agent must start on a disk that takes no writes, since it may hold the last copy of something.
         tracing::warn!(%error, "cannot note on the disk which cluster it serves");
     } else if names.contains(&set_aside_for(cluster)) {
-        move_file(disk, &set_aside_for(cluster), TOMBSTONES_FILE)?;
+        disk.move_file(&set_aside_for(cluster), TOMBSTONES_FILE)?;
     }
-    Ok(former)
+    origin(disk, cluster)
 }
 
-fn move_file(disk: &dyn Storage, from: &str, to: &str) -> io::Result<()> {
-    disk.put(to, &disk.get(from)?)?;
-    disk.delete(from)
+/// A stray no longer says where it came from, so that strays which come one at a time never add up to a majority.
+pub(crate) fn settle(disk: &dyn Storage, origin: Origin) -> io::Result<()> {
+    remark(disk, origin.cluster, CAME_FROM, if origin.is_inherited { HEIR_OF } else { ONCE_IN })
+}
+
+fn remark(disk: &dyn Storage, cluster: ClusterId, from: &str, to: &str) -> io::Result<()> {
+    disk.move_file(&format!("{from}{cluster}"), &format!("{to}{cluster}"))
 }
 
 /// What a cluster had deleted when this disk left it.
-pub(crate) fn tombstones_set_aside(disk: &dyn Storage, cluster: ClusterId) -> Option<Tombstones> {
-    PieceStore(disk).tombstones_in(&set_aside_for(cluster)).ok()
+pub fn tombstones_set_aside(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Tombstones> {
+    match PieceStore(disk).tombstones_in(&set_aside_for(cluster)) {
+        Err(error) if error.leaves_doubt() => Err(io::Error::other(error)),
+        read => Ok(read.unwrap_or_default()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tidewarp_checkpoint::{RunId, Tombstone};
+
+    use super::*;
+    use crate::RealDisk;
+
+    struct Full(RealDisk);
+
+    impl Storage for Full {
+        fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+            if bytes.is_empty() { self.0.put(name, bytes) } else { Err(io::ErrorKind::StorageFull.into()) }
+        }
+        fn get(&self, name: &str) -> io::Result<Bytes> {
+            self.0.get(name)
+        }
+        fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+            self.0.get_start(name, bytes)
+        }
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.0.list()
+        }
+        fn delete(&self, name: &str) -> io::Result<()> {
+            self.0.delete(name)
+        }
+        fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.move_file(from, to)
+        }
+    }
+
+    #[test]
+    fn a_full_disk_can_move_and_remembers_where_from_after_a_crash() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Full(RealDisk::inside(folder.path()));
+        let [home, away] = ["a", "b"].map(|host| ClusterId::of(&[host.into()], None));
+        take_over(&disk, home).unwrap();
+        PieceStore(&disk.0)
+            .keep_tombstones(&[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect())
+            .unwrap();
+        for (cluster, former, tombstones) in [(away, home, 0), (away, home, 0), (home, away, 1)] {
+            assert_eq!(take_over(&disk, cluster).unwrap().unwrap().cluster, former);
+            assert_eq!(PieceStore(&disk).tombstones().unwrap().count(), tombstones);
+        }
+    }
 }

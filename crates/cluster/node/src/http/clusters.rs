@@ -1,25 +1,30 @@
 //! Keeps apart clusters that have the same credentials, and so the same token.
 
+use std::io;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::{Path, Request, State};
 use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::join_all;
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{Tombstone, Tombstones};
+use tidewarp_checkpoint::{Storage, Tombstone, Tombstones};
 use tidewarp_format::TOMBSTONES;
+use tidewarp_protocol::AgentInput;
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Failure, Shared};
-use crate::agent::{ClusterId, moved_disk};
+use crate::agent::moved_disk::{self, Origin};
+use crate::agent::{ClusterId, FIRST_HOSTS};
 
 /// Every disk that was up has every tombstone, so a few will do.
 const MOST_HOSTS_ASKED: usize = 16;
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// How long an agent whose disk has moved waits for the cluster to form, before it offers the disk's runs.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
+const ASKING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A request that names another cluster was meant for an agent that had this address before.
 pub(super) async fn demand_own(State(api): Shared, request: Request, next: Next) -> Response {
@@ -38,13 +43,72 @@ pub(super) async fn tombstones_set_aside(
     Path(cluster): Path<String>,
 ) -> Result<Vec<u8>, Failure> {
     let cluster = ClusterId::parse(&cluster).ok_or_else(|| Failure::not_found("there is no such cluster"))?;
-    let disk = api.context.disk.clone();
-    let read = tokio::task::spawn_blocking(move || moved_disk::tombstones_set_aside(&*disk, cluster));
-    let tombstones = read.await.map_err(Failure::unsure)?.unwrap_or_default();
+    let read = api.on_disk(move |disk| moved_disk::tombstones_set_aside(disk, cluster));
+    let tombstones = read.await.map_err(Failure::unsure)?;
     Ok(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter())))
 }
 
+pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, Failure> {
+    let cluster = api.context.identity.cluster;
+    api.on_disk(move |disk| moved_disk::origin(disk, cluster)).await.map(Json).map_err(Failure::unsure)
+}
+
 impl Api {
+    /// If this cluster is the disk's former one under other hosts, that one's deletions hold here, however late the disk comes.
+    pub(super) async fn inherit_deletions(&self, mut origin: Origin) {
+        let former = origin.cluster;
+        if !origin.is_inherited {
+            origin.is_inherited = self.have_others_come_along(origin).await;
+            // If this fails, the others are asked again at the next start.
+            self.on_disk(move |disk| moved_disk::settle(disk, origin)).await.ok();
+        }
+        if !origin.is_inherited {
+            return;
+        }
+        loop {
+            match self.on_disk(move |disk| moved_disk::tombstones_set_aside(disk, former)).await {
+                Ok(tombstones) => return self.context.agent.tell(AgentInput::Inherited(tombstones)).await,
+                Err(_) => sleep(ASKING_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Whether most of the first hosts' disks have. If one of those is only coming back, all must have, since the others may
+    /// hold runs of their own that were deleted as strays over there. It waits until enough hosts have answered.
+    async fn have_others_come_along(&self, own: Origin) -> bool {
+        let identity = &self.context.identity;
+        let first = &identity.hosts[..identity.hosts.len().min(FIRST_HOSTS)];
+        let mut unheard = Vec::from_iter(first.iter().filter(|&host| *host != identity.address).cloned());
+        let (mut fellows, mut is_any_back) = (first.len() - unheard.len(), own.is_back);
+        let decode = |body: bytes::Bytes| serde_json::from_slice::<Option<Origin>>(&body).ok();
+        loop {
+            let needed = if is_any_back { first.len() } else { first.len() / 2 + 1 };
+            if fellows >= needed || fellows + unheard.len() < needed {
+                return fellows >= needed;
+            }
+            let host = unheard.remove(0);
+            match timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], "/origin", decode)).await {
+                Ok(Some(Some(theirs))) if theirs.cluster == own.cluster => {
+                    fellows += 1;
+                    is_any_back |= theirs.is_back;
+                }
+                Ok(Some(_)) => {}
+                _ => {
+                    unheard.push(host);
+                    sleep(ASKING_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Storage) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let disk = self.context.disk.clone();
+        tokio::task::spawn_blocking(move || work(&*disk)).await?
+    }
+
     /// What a cluster had deleted, as far as the disks know that have come here from it. Its word holds for this agent's
     /// own disk, which has just left it, and for no other.
     pub(super) async fn deletions_missed_in(&self, former: ClusterId) -> Tombstones {

@@ -101,6 +101,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/timeline", get(watching::timeline))
         .route("/pieces/{name}", get(pieces::serve))
         .route("/tombstones/{cluster}", get(clusters::tombstones_set_aside))
+        .route("/origin", get(clusters::origin))
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))

@@ -18,6 +18,7 @@ use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
 use crate::agent::ClusterId;
+use crate::agent::moved_disk::Origin;
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -84,6 +85,10 @@ impl Server {
 
     pub(crate) async fn deletions_missed_in(&self, former: ClusterId) -> Tombstones {
         self.api.deletions_missed_in(former).await
+    }
+
+    pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin) {
+        self.api.inherit_deletions(origin).await;
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

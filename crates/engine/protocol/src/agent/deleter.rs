@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{RunId, TombstoneDigest, Tombstones};
+use tidewarp_checkpoint::{RunId, Tombstone, TombstoneDigest, Tombstones};
 
 use crate::task::Task;
 use crate::timing;
@@ -64,14 +64,18 @@ impl Deleter {
 
     /// Says whether the comparison has come to another page.
     pub fn take_answer(&mut self, now: Duration, answer: &TombstoneAnswer) -> bool {
-        for &tombstone in &answer.missing {
+        self.learn(now, answer.missing.iter().copied());
+        let first = answer.next_page.or(self.comparing_from).unwrap_or(RunId(0));
+        let next = (self.known.digest() != answer.digest).then_some(first);
+        std::mem::replace(&mut self.comparing_from, next) != next
+    }
+
+    pub fn learn(&mut self, now: Duration, tombstones: impl Iterator<Item = Tombstone>) {
+        for tombstone in tombstones {
             if self.known.insert(tombstone) {
                 self.delete_again(now);
             }
         }
-        let first = answer.next_page.or(self.comparing_from).unwrap_or(RunId(0));
-        let next = (self.known.digest() != answer.digest).then_some(first);
-        std::mem::replace(&mut self.comparing_from, next) != next
     }
 
     pub fn delete_again(&mut self, now: Duration) {
@@ -124,7 +128,7 @@ impl Deleter {
 
 #[cfg(test)]
 mod tests {
-    use tidewarp_checkpoint::{EpochId, Tombstone};
+    use tidewarp_checkpoint::EpochId;
 
     use super::*;
     use crate::outbox::Outbox;

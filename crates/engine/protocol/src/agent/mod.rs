@@ -35,7 +35,7 @@ use holdings::Holdings;
 use member::Member;
 use prober::Prober;
 use scrubber::Scrubber;
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId, Tombstones};
 use tidewarp_model::WorkerId;
 
 use crate::coordinator::Holders;
@@ -51,6 +51,8 @@ use crate::{
 
 #[derive(Clone)]
 pub enum AgentInput {
+    /// What this cluster had deleted under an earlier list of hosts.
+    Inherited(Tombstones),
     Message {
         from: Address,
         message: Message,
@@ -197,6 +199,13 @@ impl Agent {
         self.settle(now);
     }
 
+    fn forget_deleted(&mut self, run: RunId) {
+        self.holdings.forget(run);
+        if let Some(mut member) = self.members.remove(&run) {
+            member.leave(&mut self.outbox);
+        }
+    }
+
     /// To its own epoch, a message that is dropped is as bad as a broken link. No other epoch has lost anything.
     fn miss_message(&mut self, from: &Address, message: &Message) {
         let (&Message::ToAgent { epoch, .. } | &Message::ToCoordinator { epoch, .. }) = message else {
@@ -247,6 +256,10 @@ impl Agent {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
+            AgentInput::Inherited(tombstones) => {
+                self.deleter.learn(now, tombstones.iter());
+                tombstones.iter().for_each(|tombstone| self.forget_deleted(tombstone.run));
+            }
             AgentInput::DamageFound { piece } => {
                 // The reader's failure may have been a passing one, which the next scrub will show.
                 self.holdings.note_doubt(FileId::Piece(piece));
@@ -450,12 +463,7 @@ impl Agent {
         if self.deleter.take_answer(now, &heartbeat.tombstones) && self.deleter.is_comparing() {
             self.heartbeat.bring_forward(now);
         }
-        for tombstone in heartbeat.tombstones.missing {
-            self.holdings.forget(tombstone.run);
-            if let Some(mut member) = self.members.remove(&tombstone.run) {
-                member.leave(&mut self.outbox);
-            }
-        }
+        heartbeat.tombstones.missing.iter().for_each(|tombstone| self.forget_deleted(tombstone.run));
         for member in self.members.values_mut() {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
                 member.leave(&mut self.outbox);

@@ -2,6 +2,7 @@
 
 mod agent_process;
 pub mod files;
+mod janitor;
 
 use std::convert::Infallible;
 use std::fs::{self, File, Permissions};
@@ -21,6 +22,7 @@ use tidewarp_results::{Folder, Writer};
 use tokio::time::{sleep, timeout};
 
 use self::agent_process::AgentProcess;
+use self::janitor::Janitor;
 use super::cluster_file::{ClusterFile, Machine};
 use crate::options::Access;
 use crate::progress::note;
@@ -43,6 +45,8 @@ pub struct LocalCluster {
     /// They listen from first to last, and each life of an agent is handed its own. A port that was free for a moment
     /// could be taken by any user of the machine, who would then be sent the token.
     ports: Vec<TcpListener>,
+    /// A machine may have no shell.
+    _janitor: Option<Janitor>,
 }
 
 impl LocalCluster {
@@ -75,8 +79,9 @@ impl LocalCluster {
         _launch_lock.lock()?;
 
         let file = ClusterFile { token, machines: Vec::new() };
+        let _janitor = Janitor::start(&folder.place(""), &file.token).ok();
         let mut cluster =
-            Self { folder: folder.clone(), file, agent_processes: Vec::new(), _launch_lock, ports };
+            Self { folder: folder.clone(), file, agent_processes: Vec::new(), _launch_lock, ports, _janitor };
         let budget = agents_budget(&folder.place(""));
         for (index, name) in hosts.iter().enumerate() {
             let data = Path::new(files::MACHINES).join(index.to_string());
@@ -112,7 +117,7 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// The agents of the command that is at work in a folder, for another command. If that one was killed, its
+    /// The agents of the command that is at work in a folder, for another command. After a power cut, its
     /// `cluster.json` stays, and names ports that may now be anyone's.
     pub fn agents_in(folder: &Folder, access: &Access) -> anyhow::Result<Option<Agents>> {
         let Some(file) = ClusterFile::read(folder)? else { return Ok(None) };

@@ -17,6 +17,7 @@ const FEWEST_PLACES: u64 = 256;
 pub(super) const LONGEST_IDLENESS: Duration = Duration::from_secs(120);
 /// A reader that has taken nothing for this long has stalled.
 pub(super) const STALL: Duration = Duration::from_secs(1);
+const LONGEST_HOLD_ON_ALL_THE_ROOM: Duration = Duration::from_secs(20);
 
 pub(in crate::http) struct Connections {
     places: usize,
@@ -50,15 +51,21 @@ impl Connections {
         open.push(Arc::downgrade(newcomer));
     }
 
-    /// Cuts the readers that have stalled, and with `is_urgent` the one that has had its answer longest. Says whether any
-    /// connection holds an answer.
+    /// Cuts the readers that have stalled, and with `is_urgent` the one that has had its answer longest but for one. That one
+    /// is spared, or readers that all need longer than a jam lasts would cut each other for ever. Says whether any connection
+    /// holds an answer.
     pub(super) fn win_back_room(&self, is_urgent: bool) -> bool {
         let open = self.open.lock().expect("nothing panics while holding the lock");
-        let holders: Vec<_> =
+        let mut holders: Vec<_> =
             open.iter().filter_map(Weak::upgrade).filter(|it| it.activity().unsent > 0).collect();
         holders.iter().filter(|it| it.activity().moved_at.elapsed() > STALL).for_each(|it| it.cut());
-        if is_urgent && let Some(slowest) = holders.iter().min_by_key(|it| it.activity().changed_at) {
-            slowest.cut();
+        if is_urgent {
+            holders.sort_by_cached_key(|it| it.activity().changed_at);
+            match &holders[..] {
+                [_, next, ..] => next.cut(),
+                [only] if only.activity().changed_at.elapsed() > LONGEST_HOLD_ON_ALL_THE_ROOM => only.cut(),
+                _ => {}
+            }
         }
         !holders.is_empty()
     }

@@ -125,6 +125,24 @@ async fn a_reader_that_only_sips_does_not_keep_its_room_from_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn steady_readers_that_do_not_fit_together_all_finish() {
+    let Budget { answers, connections, .. } = Budget::new(1000);
+    let try_to_read = async || {
+        let (reader, turn) = (enter(&connections), answers.turn(Source::Here, Size::Any).await.ok()?);
+        let _held = reader.track(answers.count(vec![0; 300].into()));
+        drop(turn);
+        for _ in 0..150 {
+            reader.note_written();
+            sleep(STALL / 10).await;
+            (!reader.is_cut()).then_some(())?;
+        }
+        Some(())
+    };
+    let readers = (0..5).map(async |_| while try_to_read().await.is_none() {});
+    assert!(tokio::time::timeout(200 * STALL, futures_util::future::join_all(readers)).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_newcomer_takes_the_place_of_the_idlest_connection() {
     let connections = Connections::new(512 << 20, 12);
     let mut open = Vec::new();

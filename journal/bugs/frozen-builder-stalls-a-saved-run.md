@@ -1,0 +1,9 @@
+# A frozen builder stalled a saved run
+
+**How it showed.** The process that built a running run's model for a new coordinator got `SIGSTOP`. The run stood still for the 40 s that it was watched.
+
+**The cause.** A builder that uses no processor time had twenty minutes by the clock, after which the scenario would have been blamed.
+
+**The fix.** A saved run's builder that is frozen for three seconds counts as lost, and another is started.
+
+**The test.** `a_saved_run_does_not_wait_for_a_builder_that_is_frozen`, in `crates/cli/tests/cluster/scenarios.rs`. The fix cost nothing.
