@@ -9,3 +9,6 @@
 **Test.** `a_link_that_a_project_adds_is_shut_by_the_circle_that_it_passes_through`, in `crates/cli/tests/end_to_end/closures.rs`.
 
 **Cost.** A worker that holds an added link keeps the nodes' coordinates, 24 bytes each, if an incident is a circle.
+
+**Tried against it.** Of three added links, the two that pass through the circle saved nothing, and the one that goes round it saved
+1,293 vehicle-hours. Nothing was found.

@@ -11,3 +11,6 @@
 
 **Cost.** `network.bin` is now version 8. Version 7 is still read, but has no marks, so a scenario that was imported with
 `--without-link` must be imported again.
+
+**Tried against it.** Projects that widen the barred link or speed it up save nothing, one that closes the only other way is refused,
+and drivers held by an incident do not take a barred detour. Nothing was found.

@@ -9,3 +9,5 @@ capacity that means no limit, are no longer scaled.
 
 **Test.** `capacities_in_another_unit_give_the_same_roads_once_they_are_scaled`, in
 `crates/models/traffic/import/tests/import/tntp.rs`.
+
+**Tried against it.** Scales of 0.1, 4 and 1/24 gave the lanes of the unscaled network. Nothing was found.

@@ -8,3 +8,7 @@
 like times is refused.
 
 **Test.** `counts_keep_their_periods_under_any_usual_heading_or_are_refused`, in `crates/cli/tests/end_to_end/study_figures.rs`.
+
+**Tried against it.** Periods under `from_s` and `to_s` or `HR`, and cells such as `AM` or `0715_0730`, got past the fix, and are now
+refused. The fix also refused sound files with `start_node` or `travel_time`, which are read again. The test has these cases. Bare
+numbers under a heading that gives no hint of time are still passed over.

@@ -9,3 +9,7 @@ too few names fitted both columns for a guess.
 guess, so a stray row with trips is not silent either.
 
 **Test.** `a_stray_zone_does_not_move_the_others_in_silence`, in `crates/models/traffic/import/tests/import/zones.rs`.
+
+**Tried against it.** A zero row with a stray destination, with an unknown zone, with ids such as `4.0`, and with a volume of 1e-12
+moved nothing. A stray row that has trips, even 0.01 or within one zone, still makes the names mean nodes, with a guess; as zones they
+could not be read at all.

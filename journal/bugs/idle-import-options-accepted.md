@@ -8,3 +8,5 @@ exit code 0.
 **Fix.** They are refused. So are `--matrix` and `--lookup` in any format, if no OMX file is left for them to choose in.
 
 **Test.** `an_option_that_would_have_no_effect_is_refused`, in `crates/models/traffic/import/tests/import/caveats.rs`.
+
+**Tried against it.** `--lookup` with a CSV table and `--matrix` with `--gravity` were refused. Nothing was found.

@@ -11,3 +11,6 @@ finished or not.
 **Test.** `trips_outside_the_run_are_left_out_and_are_not_called_unfinished`, in `crates/cli/tests/end_to_end/study_figures.rs`.
 
 **Cost.** A run that an earlier build made with such a start no longer verifies, since its rows were wrong.
+
+**Tried against it.** Studies and comparisons that start or end in the middle of the trips, a sample, and a run and a study with no
+trip left gave the right counts and savings. Nothing was found.

@@ -8,3 +8,7 @@
 means metres, and anything else is a guess.
 
 **Test.** `a_link_is_measured_in_the_unit_that_the_others_show`, in `crates/models/traffic/import/tests/import/coordinates.rs`.
+
+**Tried against it.** A drawing in kilometres whose system is called `local` or `Cartesian` was taken for a real map, which can only be
+in metres or feet. That is mended with [degrees](degrees-taken-for-metres.md). A large map with no lengths showed [another
+bug](import-is-quadratic-in-degrees.md).

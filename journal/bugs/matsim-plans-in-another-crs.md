@@ -10,3 +10,5 @@
 **Test.** `plans_in_another_coordinate_system_are_refused_or_noted`, in `crates/models/traffic/import/tests/import/matsim.rs`.
 
 **Cost.** Kelheim gains a guess, for 666 of its 3,396 ends.
+
+**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.

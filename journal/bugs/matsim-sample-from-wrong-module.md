@@ -10,4 +10,8 @@ be read is refused with its line.
 
 **Test.** `only_the_engine_that_is_run_gives_the_sample`, in `crates/models/traffic/import/tests/import/matsim_configs.rs`.
 
-**Cost.** Every configuration in the folder is now read, so a malformed one stops the import.
+**Cost.** Every configuration in the folder is now read, and the import stops if the first of them is malformed.
+
+**Tried against it.** `hermes` with and without a factor of its own, a module given twice, and a factor in a comment were read rightly
+or guessed aloud. But a draft beside the plans' own configuration, malformed or with `${FLOW}` for a factor, stopped an import that
+used to work. It is now listed as not used (`drafts_beside_the_plans_own_configuration_do_not_stop_the_import`).

@@ -9,3 +9,5 @@ directory.
 choice is a guess.
 
 **Test.** `a_path_that_leads_to_two_files_is_a_guess`, in `crates/cli/tests/end_to_end/study_figures.rs`.
+
+**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.

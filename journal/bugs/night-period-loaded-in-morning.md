@@ -8,3 +8,7 @@
 do not list still gets the first of several periods, but as a guess.
 
 **Test.** `a_table_leaves_in_its_own_period_even_across_midnight`, in `crates/models/traffic/import/tests/import/zones.rs`.
+
+**Tried against it.** `2200_0000`, `2200_2400`, `2330_0030` and `2500_2600` were right, and a period of no length was refused. But
+`--demand` with another spelling of a listed table's path lost its period, and a table listed for two periods got the first with no
+guess. Both are mended, and are in the test.

@@ -8,3 +8,6 @@
 zone share an id, the skims call the node `node 1`.
 
 **Test.** `each_column_names_what_its_heading_says`, in `crates/models/traffic/import/tests/import/zones.rs`.
+
+**Tried against it.** On an extract with a `zone.csv`, a table by zones, one by nodes and one from nodes to zones, all with the same
+ids, gave trips of the right lengths, and a study wrote skims with `node 1` apart from zone 1. Nothing was found.

@@ -9,3 +9,7 @@ passed over in silence.
 barred roads are counted.
 
 **Test.** `cars_keep_off_the_ways_and_directions_that_are_barred_to_them`, in `crates/models/traffic/import/tests/import/osm.rs`.
+
+**Tried against it.** `access=no` with `motor_vehicle=delivery`, or with a value that is not understood, opened the road to every car.
+Such a value now leaves the decision to the more general tag. Rules for single lanes, such as `motor_vehicle:lanes`, were passed over,
+and are now listed as not used. The test has these cases.

@@ -8,3 +8,6 @@
 exempt from `oneway`.
 
 **Test.** `a_lane_that_runs_against_a_one_way_street_is_not_for_cars`, in `crates/models/traffic/import/tests/import/osm.rs`.
+
+**Tried against it.** The lane was still the cars' if it was shown only by `bus:backward`, by `psv:lanes:backward`, or by
+`oneway:motorcar` on a street that is otherwise two-way. These are now read, and are in the tests.

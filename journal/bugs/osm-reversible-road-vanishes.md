@@ -7,3 +7,5 @@
 **Fix.** It is opened both ways with its lanes shared out, and its hours are listed as not used.
 
 **Test.** `a_reversible_road_is_kept_and_its_hours_are_listed_as_not_used`, in `crates/models/traffic/import/tests/import/osm.rs`.
+
+**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.

@@ -9,3 +9,7 @@ junction.
 back through the splits, within the same 30 m.
 
 **Test.** `signals_are_kept_at_slanted_crossings_and_on_split_ways`, in `crates/models/traffic/import/tests/import/osm.rs`.
+
+**Tried against it.** Crossings at 15 to 46 degrees, T and Y junctions, five arms, two splits and a split on the stop line kept their
+signals. A way split a few metres *before* the stop line lost all four, since the signal was then nearer to the start of its stretch.
+It is now measured along the whole road, and the test has that case.

@@ -7,3 +7,6 @@
 **Fix.** An incident with both is refused.
 
 **Test.** `an_incident_has_links_or_a_circle_and_never_both`, in `crates/models/traffic/import/tests/import/scenarios.rs`.
+
+**Tried against it.** `links` with only `x`, an empty `links` beside a circle, and a circle whose radius is `nan` were all refused.
+Nothing was found.

@@ -7,3 +7,6 @@
 **Fix.** The lines of studies and comparisons are too, and so are the counts in their warnings.
 
 **Test.** `the_lines_of_a_sample_are_scaled_as_its_summary_is`, in `crates/cli/tests/end_to_end/study_figures.rs`.
+
+**Tried against it.** With a sample and an early end, the line, the summary and the warning of unfinished trips agreed. Nothing was
+found.

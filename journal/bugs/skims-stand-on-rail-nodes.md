@@ -10,3 +10,5 @@ grid spans those nodes.
 **Test.** `the_zones_of_a_grid_stand_on_the_main_network`, in `crates/cli/tests/end_to_end/skims.rs`.
 
 **Cost.** The zones of a grid may be other nodes than before.
+
+**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.

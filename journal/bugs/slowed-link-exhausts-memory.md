@@ -9,3 +9,5 @@ earlier moment of leaving, which wrapped, and marks were then made up to that ti
 ever faster than when empty.
 
 **Test.** `a_project_may_make_a_congested_link_take_longer_than_the_time_of_day`, in `crates/cli/tests/end_to_end/closures.rs`.
+
+**Tried against it.** Slowing a link that an incident shuts to 1 km/h ended, and cost exactly the 4,425 vehicle-hours that it should.

@@ -11,3 +11,5 @@ the one into that node which it can drive soonest. `benchmarks/check-gap.py` fol
 `crates/cli/tests/end_to_end/study_figures.rs`.
 
 **Cost.** Studies of plans with such trips, as Berlin's, have other digests.
+
+**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.

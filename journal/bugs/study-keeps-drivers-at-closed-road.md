@@ -29,3 +29,8 @@ this is near a true equilibrium, though a poor one for all.
 **Cost.** Studies with incidents have other digests. Moving a whole queue at once can overshoot: with the example town's bridge at half
 its capacity, the study takes 49 iterations for 33, and ends at 689 vehicle-hours for 692. Drivers go round for a few minutes before a
 closure begins. An unfinished study with incidents that an earlier build began may lack the new table, and then needs `resume --recompute`.
+
+**Tried against it.** Studies of 53 random grids, with one to three busy links shut or narrowed for 40 minutes, never ended with more
+hours than with those links shut all day. Four did not converge in 60 iterations, and said so; nor did they before the fix. With no way
+round, the study converges at once, and a project that adds one saves 1,293 of 1,475 hours. Closing the fork's road for good still
+saves 1 vehicle-hour of 181 against closing it for an hour, which is within the gap.

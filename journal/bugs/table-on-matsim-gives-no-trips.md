@@ -8,3 +8,6 @@
 plans is refused.
 
 **Test.** `a_table_may_stand_in_for_plans`, in `crates/models/traffic/import/tests/import/matsim.rs`.
+
+**Tried against it.** A `.txt` with semicolons, and `OD.CSV` given as `--plans` with `--sample`, were read as tables, and a
+configuration's sample was not applied to a table. Nothing was found.

@@ -12,3 +12,8 @@ the tables allow only an estimate of that.
 **Test.** `the_report_shows_where_trips_queue_at_their_origin`, in `crates/cli/tests/end_to_end/study_figures.rs`.
 
 **Cost.** The report reads one more column of `trips`.
+
+**Tried against it.** The hours were still missing from the link. They are now charged to it exactly wherever they are recorded: in
+every study's report, and in that of a run with `output.delays` (`recorded_waits_at_an_origin_are_charged_to_their_link`). A plain run
+and a comparison still leave them out, and say so. What is left to try is to write `origin_waits` in every run of an imported network,
+which would change those runs' tables and digests.

@@ -57,13 +57,23 @@ fn counts_keep_their_periods_under_any_usual_heading_or_are_refused() {
         rig.assign("--counts counts.csv", out);
         assert_eq!(rig.page(out)["counts"]["share_of_good_geh"], 1.0, "{heading}");
     }
-    for counts in ["link_id,count,von,bis\nmain,150,07:15,07:30", "link_id,count,hour\nmain,600,7"] {
+    for counts in [
+        "link_id,count,von,bis\nmain,150,07:15,07:30",
+        "link_id,count,hour\nmain,600,7",
+        "link_id,count,from_s,to_s\nmain,150,26100,27000",
+        "link_id,count,HR\nmain,600,7",
+        "link_id,count,when\nmain,600,AM",
+        "link_id,count,when\nmain,150,0715_0730",
+    ] {
         rig.write("counts.csv", counts);
         rig.start("assign roads/scenario.toml --counts counts.csv --out c")
             .exits_with(2)
             .says("counts.csv:1");
     }
-    rig.write("counts.csv", "link_id,count,street\nmain,600,High Street");
+    rig.write(
+        "counts.csv",
+        "link_id,count,street,start_node,from_node_id,travel_time\nmain,600,High Street,2,2,180",
+    );
     rig.assign("--counts counts.csv", "d");
 }
 
@@ -78,6 +88,20 @@ fn the_report_shows_where_trips_queue_at_their_origin() {
         worst["place"]["name"] == "1" && (worst["delay_ms"].as_f64().unwrap() / 3.6e6 - 1800.0).abs() < 5.0,
         "{worst}"
     );
+}
+
+#[test]
+fn recorded_waits_at_an_origin_are_charged_to_their_link() {
+    let rig = fork(3000, 3600);
+    rig.import("");
+    rig.ok("run roads/scenario.toml --set output.delays=true --sequential --out run");
+    rig.assign("", "study");
+    rig.assign("--set output.delays=true", "both");
+    for out in ["run", "study", "both"] {
+        let worst = &rig.page(out)["traffic"]["mornings"][0]["bottlenecks"][0];
+        let hours = worst["delay_ms"].as_f64().unwrap() / 3.6e6;
+        assert!(worst["name"]["id"] == "in" && (hours - 1800.0).abs() < 5.0, "{worst}");
+    }
 }
 
 #[test]

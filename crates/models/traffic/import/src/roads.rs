@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use tidewarp_model::Time;
 use tidewarp_traffic::Signal;
 
-use crate::crs::is_in_degrees;
+use crate::crs::{is_in_degrees, look_like_degrees};
 use crate::link_names::{are_one_road, long_name};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Place, Result};
@@ -265,20 +265,13 @@ impl Roads {
     }
 
     /// Whether the coordinates are longitudes and latitudes: by the coordinate system if that is known,
-    /// and otherwise if they are in range, span no more than a country, and are not all whole numbers.
+    /// and otherwise by their look. It goes through all the nodes.
     pub fn in_degrees(&self) -> bool {
         let positions = || self.nodes.iter().filter_map(|node| node.position);
         if let Some(crs) = &self.crs {
             return is_in_degrees(crs, positions());
         }
-        if self.coordinates == Coordinates::Flat {
-            return false;
-        }
-        let Some(first) = positions().next() else { return false };
-        let plausible = |[x, y]: Point| {
-            x.abs() <= 180.0 && y.abs() <= 90.0 && (x - first[0]).abs() < 20.0 && (y - first[1]).abs() < 20.0
-        };
-        positions().all(plausible) && positions().any(|[x, _]| (x * 10.0).fract() != 0.0)
+        self.coordinates != Coordinates::Flat && look_like_degrees(positions())
     }
 }
 
@@ -323,7 +316,7 @@ pub fn metres_per_degree(latitude: f64) -> Point {
 /// A coordinate system's name in the form that mapping tools take, if it names a real one.
 pub fn standard_crs(name: &str) -> Option<String> {
     let code = match name.trim().to_uppercase().as_str() {
-        "" | "ATLANTIS" => return None,
+        "" | "ATLANTIS" | "NONE" | "UNKNOWN" | "0" => return None,
         "WGS84" => "4326".into(),
         "GK4" | "DHDN_GK4" => "31468".into(),
         "CH1903_LV03" => "21781".into(),

@@ -116,9 +116,11 @@ class TrafficReport {
   /** Trips queue for their first link off the road, so that time is in their delay and in no link's. */
   originWaits() {
     const { trips, linkDelayMs, unfinished } = this.morning;
+    if (this.morning.has_origin_waits) return "This includes the time that trips waited for a link at their origins.";
     const waitedMs = sum(trips.sums, (sums) => sums.delay_ms) - linkDelayMs;
     const amount = unfinished === 0 && waitedMs >= 3_600_000 ? `: ${format.hours(waitedMs)} vehicle-hours` : "";
-    return `This leaves out the time that trips waited at their origins for a full first link${amount}.`;
+    const cure = "A run with output.delays charges it to those links.";
+    return `This leaves out the time that trips waited at their origins for a full first link${amount}. ${cure}`;
   }
 
   showOrigins() {

@@ -33,10 +33,23 @@ impl<T: Ord> Greatest<T> {
     }
 }
 
+/// A link is charged with the wait for it at its origin too, if the run recorded that.
 pub fn worst(morning: &Morning, map: &Map) -> Vec<Value> {
-    let mut worst = Greatest::new(WORST_LISTED);
-    morning.links.for_each_delayed(|link, totals| worst.offer((totals.delay_ms, link)));
-    worst.iter().filter_map(|&(_, link)| describe(morning, link, map)).collect()
+    let (mut worst, waits) = (Greatest::new(WORST_LISTED), morning.waits.by_link(&morning.roads));
+    morning.links.for_each_delayed(|link, totals| {
+        if !waits.contains_key(&link) {
+            worst.offer((totals.delay_ms, link));
+        }
+    });
+    waits
+        .iter()
+        .for_each(|(&link, wait_ms)| worst.offer((morning.links.totals(link).delay_ms + wait_ms, link)));
+    let with_waits = |&(delay_ms, link): &(u64, u32)| {
+        let mut row = describe(morning, link, map)?;
+        row["delay_ms"] = delay_ms.into();
+        Some(row)
+    };
+    worst.iter().filter_map(with_waits).collect()
 }
 
 /// The links with the greatest excess of delay in one run over another. A link that the other lacks had none.

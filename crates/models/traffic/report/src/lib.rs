@@ -7,6 +7,7 @@ mod bottlenecks;
 mod geometry;
 mod link_tally;
 mod map;
+mod origin_waits;
 mod parts;
 mod periods;
 mod roads;
@@ -14,9 +15,11 @@ mod scale;
 mod tallies;
 mod trip_tally;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use origin_waits::OriginWaits;
 pub use roads::{LinkName, Roads};
 use tallies::{Tallies, cores};
 use tidewarp_results::Folder;
@@ -38,6 +41,13 @@ impl Summed {
         let tallies = Tallies::plan(run, baseline)?.context("it is not a run of road traffic")?;
         tallies.read_the_rest()?;
         Ok(Self(tallies))
+    }
+
+    /// For a run whose waits at origins are known from elsewhere: the milliseconds for each link.
+    pub fn with_origin_waits(mut self, waits: &HashMap<u32, u64>) -> Self {
+        let subject = &mut self.0.subject;
+        (subject.waits, subject.has_waits) = (OriginWaits::of_links(waits, &subject.roads), true);
+        self
     }
 
     pub fn roads(&self) -> &Roads {

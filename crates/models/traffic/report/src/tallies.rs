@@ -10,6 +10,7 @@ use tidewarp_web::report::{Run, join};
 use crate::bottlenecks;
 use crate::link_tally::LinkTally;
 use crate::map::Map;
+use crate::origin_waits::OriginWaits;
 use crate::parts::Parts;
 use crate::roads::Roads;
 use crate::trip_tally::TripTally;
@@ -27,7 +28,10 @@ pub struct Tallies {
 pub struct Morning {
     pub roads: Roads,
     pub links: LinkTally,
+    pub waits: OriginWaits,
+    pub has_waits: bool,
     trips: Mutex<TripTally>,
+    wait_parts: Parts,
     link_parts: Parts,
     trip_parts: Parts,
 }
@@ -69,6 +73,9 @@ impl Morning {
         Self {
             links: LinkTally::new(&roads, map),
             trips: TripTally::new(&roads).into(),
+            waits: OriginWaits::default(),
+            has_waits: run.spec.tables.iter().any(|table| table.name == OriginWaits::TABLE),
+            wait_parts: Parts::new(&run.folder, OriginWaits::TABLE, OriginWaits::COLUMNS),
             link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
             trip_parts: Parts::new(&run.folder, "trips", TripTally::COLUMNS),
             roads,
@@ -77,13 +84,15 @@ impl Morning {
 
     /// Sums parts until none is left, or `goes_on` says to stop.
     pub fn read_while(&self, threads: usize, goes_on: &(dyn Fn() -> bool + Sync)) -> Result<()> {
-        if !self.link_parts.has_next() && !self.trip_parts.has_next() {
+        let has_wait_parts = self.has_waits && self.wait_parts.has_next();
+        if !self.link_parts.has_next() && !self.trip_parts.has_next() && !has_wait_parts {
             return Ok(());
         }
         let read = || {
             let mut trips = TripTally::new(&self.roads);
             while goes_on() && self.link_parts.read_next(|batch| self.links.add(batch))? {}
             while goes_on() && self.trip_parts.read_next(|batch| trips.add(batch))? {}
+            while self.has_waits && goes_on() && self.wait_parts.read_next(|batch| self.waits.add(batch))? {}
             self.trips.lock().absorb(trips);
             Ok(())
         };
@@ -97,6 +106,7 @@ impl Morning {
     fn to_json(&self, map: &Map) -> Value {
         let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
         json["expansion"] = self.roads.expansion().into();
+        json["has_origin_waits"] = self.has_waits.into();
         let mut worst = Vec::new();
         thread::scope(|scope| {
             scope.spawn(|| worst = bottlenecks::worst(self, map));

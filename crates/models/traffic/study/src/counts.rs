@@ -15,7 +15,12 @@ use crate::names::{links_named, roads_of};
 const HOUR_MS: f64 = 3_600_000.0;
 /// The usual standard is that 85% of counts have a GEH under this.
 const GOOD_GEH: f64 = 5.0;
-const WORDS_OF_TIME: [&str; 7] = ["time", "period", "hour", "minute", "interval", "start", "begin"];
+/// A heading may hold one of the first anywhere, and one of the second only as a word of its own.
+const PARTS_OF_TIME: [&str; 5] = ["time", "period", "hour", "minute", "interval"];
+const WORDS_OF_TIME: [&str; 12] =
+    ["from", "start", "begin", "hr", "hh", "hhmm", "tod", "bin", "slot", "peak", "t", "t0"];
+/// Beside one of these, such a word says where a link begins.
+const PLACES: [&str; 9] = ["node", "id", "name", "street", "road", "x", "y", "lon", "lat"];
 
 pub struct Counts {
     counts: Vec<Count>,
@@ -140,12 +145,8 @@ fn standard_headings(text: &[u8]) -> Result<csv::StringRecord> {
         return Ok(headings);
     }
     let rows = Vec::from_iter(reader.records().flatten());
-    let has_clock = |cell: &str| {
-        cell.as_bytes().windows(3).any(|three| matches!(three, [b'0'..=b'9', b':', b'0'..=b'9']))
-    };
     for (column, heading) in headings.iter().enumerate().filter(|(_, heading)| *heading != "link_id") {
-        let is_time = WORDS_OF_TIME.iter().any(|word| heading.contains(word))
-            || rows.iter().any(|row| has_clock(&row[column]));
+        let is_time = names_time(heading) || rows.iter().any(|row| is_time_of_day(&row[column]));
         ensure!(
             !is_time,
             "the column `{}` seems to say when the counts were made; expected that as the columns from and to",
@@ -153,6 +154,21 @@ fn standard_headings(text: &[u8]) -> Result<csv::StringRecord> {
         );
     }
     Ok(headings)
+}
+
+fn names_time(heading: &str) -> bool {
+    let has = |words: &[&str]| heading.split('_').any(|word| words.contains(&word));
+    if PARTS_OF_TIME.iter().any(|part| heading.contains(part)) {
+        return !has(&["travel", "factor"]);
+    }
+    has(&WORDS_OF_TIME) && !has(&PLACES)
+}
+
+/// Such as `07:15`, `0700_0715`, `7am` or `PM`.
+fn is_time_of_day(cell: &str) -> bool {
+    let shape = cell.to_lowercase().replace(|c: char| c.is_ascii_digit(), "0");
+    let word = shape.trim_matches(['0', ' ']);
+    shape.contains("0:0") || shape == "0000_0000" || shape == "00h00" || word == "am" || word == "pm"
 }
 
 /// It must be made of whole bins.

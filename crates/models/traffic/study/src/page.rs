@@ -16,7 +16,7 @@ use tidewarp_report::Summed;
 use crate::changed_links::ChangedLink;
 use crate::comparison::{BASE, ComparisonRecord, PROJECT};
 use crate::counts::Counts;
-use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, link_confidence};
+use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, ORIGIN_WAITS, link_confidence};
 use crate::study::{FINAL, StudyRecord};
 
 const GAP_PERIOD_MS: i64 = 900_000;
@@ -33,7 +33,7 @@ pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
         .transpose()?;
     let driven_gaps: Vec<f64> = record.history.iter().map(|iteration| iteration.driven_gap()).collect();
     let data = json!({ "study": record, "driven_gaps": driven_gaps, "gap_by_period": gap_by_period(folder)?, "counts": counts });
-    write(folder, &Summed::read(&last, None)?, &[&last], data)
+    write(folder, &Summed::read(&last, None)?.with_origin_waits(&origin_waits(folder)?), &[&last], data)
 }
 
 pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
@@ -76,6 +76,19 @@ fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
         }
     }
     Ok(sums.into_iter().map(|(middle, [own, best])| (middle, (own - best) / best.max(1.0))).collect())
+}
+
+/// The milliseconds that trips waited for each link at its start.
+fn origin_waits(folder: &Folder) -> Result<HashMap<u32, u64>> {
+    let mut sums = HashMap::new();
+    for batch in batches(folder, ORIGIN_WAITS)? {
+        let times =
+            numbers::<Int64Type>(&batch, "depart")?.iter().zip(numbers::<Int64Type>(&batch, "entered")?);
+        for (&link, (depart, &entered)) in numbers::<UInt32Type>(&batch, "link")?.iter().zip(times) {
+            *sums.entry(link).or_default() += depart.abs_diff(entered);
+        }
+    }
+    Ok(sums)
 }
 
 /// Where the map shows each of the links that a project changes.

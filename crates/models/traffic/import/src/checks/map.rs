@@ -6,6 +6,7 @@ use clap::ValueEnum;
 
 use super::readings::Readings;
 use super::{Check, Sample};
+use crate::crs::is_a_drawing;
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
 use crate::roads::{Coordinates, Roads, distance_along};
@@ -65,7 +66,8 @@ impl MapScale {
         let ratios = Sample::of(links.iter().filter_map(ratio))?;
         let far_out =
             roads.nodes.iter().filter_map(|node| node.position).any(|[x, y]| x.abs() + y.abs() > 1e5);
-        let map_units = match (degrees, roads.crs.is_some() || far_out) {
+        let has_system = roads.crs.as_deref().is_some_and(|crs| !is_a_drawing(crs));
+        let map_units = match (degrees, has_system || far_out) {
             (true, _) => &[Metres][..],
             (false, true) => &[Metres, Feet],
             (false, false) => units,
@@ -76,7 +78,7 @@ impl MapScale {
         let fitting: Vec<LengthUnit> = units.iter().copied().filter(fits).collect();
         let weight = match () {
             _ if ratios.len() < ENOUGH_LINKS => Weight::Hint,
-            _ if degrees || roads.crs.is_some() => Weight::Proof,
+            _ if degrees || has_system => Weight::Proof,
             _ => Weight::Likely,
         };
         let telling = ratios.spread(0.25) < WIDEST_SPREAD

@@ -5,7 +5,8 @@ mod trees;
 
 use std::collections::BTreeMap;
 
-pub use hierarchy::Router;
+use fast_paths::PathCalculator;
+use hierarchy::Router;
 use rayon::prelude::*;
 use tidewarp_model::hash::mix;
 pub use trees::Trees;
@@ -45,6 +46,30 @@ impl Method {
         match self {
             Self::Trees => Trees::new(roads, seconds).routes(journeys),
             Self::Hierarchy(order) => Router::new(roads, seconds, Some(order)).routes(journeys),
+        }
+    }
+}
+
+/// Fastest paths on empty roads, for journeys that become known one at a time.
+pub enum OneByOne<'a> {
+    Trees(Trees<'a>),
+    Hierarchy(Box<(Router<'a>, PathCalculator)>),
+}
+
+impl<'a> OneByOne<'a> {
+    pub fn new(roads: &'a Roads) -> Self {
+        if has_hub(roads) {
+            return Self::Trees(Trees::new(roads, roads.links.iter().map(Link::empty_s)));
+        }
+        let router = Router::free_flow(roads);
+        let calculator = router.calculator();
+        Self::Hierarchy(Box::new((router, calculator)))
+    }
+
+    pub fn route(&mut self, journey: Journey) -> Option<Vec<usize>> {
+        match self {
+            Self::Trees(trees) => trees.routes(&[journey]).pop()?,
+            Self::Hierarchy(both) => both.0.route(&mut both.1, journey),
         }
     }
 }
@@ -181,6 +206,9 @@ mod tests {
             (link.from, link.to) = if spoke < 300 { (spoke, 1) } else { (1, spoke - 300) };
         }
         assert!(matches!(Method::cheapest(&roads, 1000, 1), Method::Trees));
+        let mut router = OneByOne::new(&roads);
+        assert!(matches!(router, OneByOne::Trees(_)));
+        assert_eq!(router.route(Journey { origin: 2, target: Target::Link(305) }), Some(vec![2, 305]));
     }
 
     #[test]

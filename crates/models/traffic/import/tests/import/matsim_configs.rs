@@ -60,3 +60,35 @@ fn the_sample_is_that_of_the_plans_that_are_read() {
         with_plans("run.output_plans.xml").with("run.output_config.xml", config("plans.xml", "0.5"));
     assert_eq!(sample(&of_a_run, &["--plans", "run.output_plans.xml"]), (0.5, false));
 }
+
+fn naming_no_plans(flow: &str) -> String {
+    format!("<config>{}</config>", module("qsim", "flowCapacityFactor", flow))
+}
+
+#[test]
+fn a_configuration_that_names_no_plans_is_not_taken_for_theirs_in_silence() {
+    let own = format!("<config>{}</config>", module("plans", "inputPlansFile", "plans.xml"));
+    let files = ring().with("test.xml", naming_no_plans("0.01"));
+    assert_eq!(sample(&files.with("config.xml", own), &[]), (1.0, true));
+    let files = ring().without("plans.xml").with("config.xml", naming_no_plans("0.1"));
+    assert_eq!(
+        sample(&files.with("in/few.xml", population(2, COMMUTE)), &["--plans", "in/few.xml"]),
+        (0.1, true)
+    );
+}
+
+#[test]
+fn a_configuration_may_come_from_windows() {
+    let files = ring()
+        .with("many.xml", population(50, COMMUTE))
+        .with("config.xml", config(r"C:\in\plans.xml", "0.1"));
+    assert_eq!((files.import(&[]).summary.trips, sample(&files, &[])), (2, (0.1, false)));
+}
+
+#[test]
+fn drafts_beside_the_plans_own_configuration_do_not_stop_the_import() {
+    for draft in [naming_no_plans("${FLOW}"), "<config><module></config>".into()] {
+        let files = ring().with("config.xml", config("plans.xml", "0.1")).with("draft.xml", draft);
+        assert!(sample(&files, &[]) == (0.1, false) && files.import(&[]).has_note("draft.xml"));
+    }
+}

@@ -32,6 +32,10 @@ fn cars_keep_off_the_ways_and_directions_that_are_barred_to_them() {
     for (tags, expected) in [
         ("motor_vehicle=agricultural;forestry", [0.0, 0.0]),
         ("access=private; delivery", [0.0, 0.0]),
+        ("access=no,motor_vehicle=delivery", [0.0, 0.0]),
+        ("vehicle=private,motorcar=sometimes", [0.0, 0.0]),
+        ("motor_vehicle=delivery", [1.0, 1.0]),
+        ("lanes=2,oneway:motorcar=yes", [1.0, 0.0]),
         ("access=military", [0.0, 0.0]),
         ("access=agricultural;destination", [1.0, 1.0]),
         ("oneway:motor_vehicle=yes", [1.0, 0.0]),
@@ -44,6 +48,7 @@ fn cars_keep_off_the_ways_and_directions_that_are_barred_to_them() {
         assert_eq!(import.has_note("cars may not use them: 1"), expected == [0.0; 2], "{tags}");
     }
     assert!(block("access=sometimes").import(&[]).has_note("not used: in the map: rules of access"));
+    assert!(block("motor_vehicle:lanes=no|yes").import(&[]).has_note("rules of access for single lanes"));
 }
 
 #[test]
@@ -60,6 +65,8 @@ fn a_lane_that_runs_against_a_one_way_street_is_not_for_cars() {
         ("lanes:backward=1", 2.0),
         ("oneway:bus=no", 2.0),
         ("lanes:psv:backward=2", 1.0),
+        ("bus:backward=designated", 2.0),
+        ("psv:lanes:backward=designated|designated", 1.0),
         ("oneway:bicycle=no", 3.0),
     ] {
         assert_eq!(
@@ -76,12 +83,16 @@ fn signals(degrees: &[f64], splits_m: &[f64]) -> usize {
     let (mut nodes, mut ways) = (vec![(1, [0.0; 2], "")], Vec::new());
     for (angle, arm) in degrees.iter().map(|degrees| degrees.to_radians()).zip((10..).step_by(10)) {
         let place = |metres: f64| [metres * angle.cos(), metres * angle.sin()];
-        nodes.extend([(arm, place(800.0), ""), (arm + 1, place(20.0), "highway=traffic_signals")]);
-        let mut way = vec![arm, arm + 1];
-        for (&metres, id) in splits_m.iter().zip(arm + 2..) {
-            nodes.push((id, place(metres), ""));
+        nodes.push((arm, place(800.0), ""));
+        let mut stops = Vec::from_iter(splits_m.iter().map(|&metres| (metres, "")));
+        stops.insert(splits_m.partition_point(|&metres| metres > 20.0), (20.0, "highway=traffic_signals"));
+        let mut way = vec![arm];
+        for ((metres, tags), id) in stops.into_iter().zip(arm + 1..) {
+            nodes.push((id, place(metres), tags));
             way.push(id);
-            ways.push((id as u64, std::mem::replace(&mut way, vec![id]), MAIN_ROAD));
+            if tags.is_empty() {
+                ways.push((id as u64, std::mem::replace(&mut way, vec![id]), MAIN_ROAD));
+            }
         }
         ways.push((arm as u64, [way, vec![1]].concat(), MAIN_ROAD));
     }
@@ -90,7 +101,7 @@ fn signals(degrees: &[f64], splits_m: &[f64]) -> usize {
 
 #[test]
 fn signals_are_kept_at_slanted_crossings_and_on_split_ways() {
-    for splits_m in [&[][..], &[10.0], &[15.0, 5.0]] {
+    for splits_m in [&[][..], &[10.0], &[15.0, 5.0], &[25.0], &[35.0]] {
         for degrees in [90.0, 40.0, 15.0] {
             assert_eq!(
                 signals(&[0.0, degrees, 180.0, 180.0 + degrees], splits_m),

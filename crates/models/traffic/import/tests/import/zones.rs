@@ -59,6 +59,14 @@ fn a_table_leaves_in_its_own_period_even_across_midnight() {
             "{times}"
         );
     }
+    let by_another_path = with_night("1900_0600").with("sub/keep", "").import(&["--demand", "sub/../nt.csv"]);
+    assert!(by_another_path.run("")[0].depart >= at("19:00"));
+    let twice = with_night("1900_0600").edit(
+        "settings.yml",
+        "files:\n",
+        "files:\n- {file_name: nt.csv, period: AM, agent_type: auto}\n",
+    );
+    assert!(twice.import(&["--demand", "nt.csv"]).has_note("guess: the trips of nt.csv leave in 06:00:00"));
     let error = with_night("late").try_import(&[]).err().unwrap();
     assert!(error.place.path.ends_with("settings.yml") && error.problem.contains("`nt`"), "{error}");
     let unlisted =

@@ -114,7 +114,7 @@ impl LastLoading {
             column("depart", &waits, |&(_, [depart, _])| depart as i64),
             column("entered", &waits, |&(_, [_, entered])| entered as i64),
         ];
-        write(folder, "origin_waits.parquet", columns)
+        write(folder, super::ORIGIN_WAITS, columns)
     }
 
     /// Returns the minutes, counted from the start, in which trips depart.

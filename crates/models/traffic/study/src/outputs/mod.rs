@@ -12,13 +12,8 @@ pub use iterations::write_iterations;
 pub use last_loading::{GAP_SAMPLE, write_last_iteration};
 pub use link_volumes::{LINK_VOLUMES, link_confidence, write_link_volumes};
 
-pub const OF_A_STUDY: [&str; 6] = [
-    "iterations.parquet",
-    "links.parquet",
-    "link_times.parquet",
-    "origin_waits.parquet",
-    "routes",
-    GAP_SAMPLE,
-];
+pub const ORIGIN_WAITS: &str = "origin_waits.parquet";
+pub const OF_A_STUDY: [&str; 6] =
+    ["iterations.parquet", "links.parquet", "link_times.parquet", ORIGIN_WAITS, "routes", GAP_SAMPLE];
 pub const OF_SKIMS: [&str; 3] = ["zones.parquet", "skims.parquet", "skims.omx"];
 pub const OF_A_COMPARISON: [&str; 3] = ["iterations.parquet", LINK_VOLUMES, "link_changes.parquet"];

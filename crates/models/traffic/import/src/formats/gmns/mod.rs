@@ -10,7 +10,7 @@ mod zones;
 use std::path::{Path, PathBuf};
 
 use super::demand_tables::{self, DemandFile};
-use super::input::Folder;
+use super::input::{Folder, is_same_file};
 use super::table::Table;
 use crate::demand::Demand;
 use crate::notes::{Notes, file_name};
@@ -61,16 +61,25 @@ fn demand_files(
     } else if options.period.is_some() {
         files.iter_mut().for_each(|file| file.period = None);
     }
-    let listed = |path: &Path| settings.demand_files.iter().find(|file| file.path == path);
+    let listed = |path: &Path| {
+        let listings = settings.demand_files.iter().filter(|file| is_same_file(&file.path, path));
+        Vec::from_iter(listings.filter_map(|file| file.period))
+    };
     let has_own_period =
         |file: &DemandFile| file.period.is_some() && demand_tables::are_chosen(folder, options);
     for file in files.iter_mut().filter(|file| options.period.is_none() && !has_own_period(file)) {
-        if let Some((_, error)) = settings.unknown_periods.iter().find(|(path, _)| *path == file.path) {
+        if let Some((_, error)) =
+            settings.unknown_periods.iter().find(|(path, _)| is_same_file(path, &file.path))
+        {
             return Err(error.clone());
         }
-        let own = file.period.or_else(|| listed(&file.path)?.period);
-        file.period = own.or(settings.periods.first().copied());
-        if let (None, [first, _, ..]) = (own, &settings.periods[..]) {
+        let mut periods = file.period.map_or_else(|| listed(&file.path), |own| vec![own]);
+        if periods.is_empty() {
+            periods.clone_from(&settings.periods);
+        }
+        periods.dedup();
+        file.period = periods.first().copied();
+        if let [first, _, ..] = periods[..] {
             let name = file_name(&file.path);
             notes.guess(format!(
                 "the trips of {name} leave in {first}, the first of the settings' periods (--period)"

@@ -51,15 +51,16 @@ impl Units {
         Evidence { rows: &rows, settings, map: map.as_ref(), place }.narrow(&mut readings, notes)?;
 
         // Links without a length are measured on the map, whose unit follows that of the lengths unless it is degrees.
+        let is_flat = !roads.in_degrees();
         let matters = [
-            links.iter().any(|row| row.length.is_some() || (row.miles.is_none() && !roads.in_degrees())),
+            links.iter().any(|row| row.length.is_some() || (row.miles.is_none() && is_flat)),
             links.iter().any(|row| row.speed.is_some()),
         ];
         let stated = (settings.long_length, settings.speed);
         readings.explain(stated, ("speeds", Unit::Speed), SpeedUnit::name, matters, notes);
         let (length, speed) = readings.first();
         map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
-        let map_m = (!roads.in_degrees()).then(|| {
+        let map_m = is_flat.then(|| {
             map_unit_by_links(&rows, length, roads).unwrap_or_else(|| {
                 let usual = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
                 let by_system =

@@ -46,7 +46,8 @@ impl Config {
             let name = xml.get("name").unwrap_or_default();
             if let Some(value) = xml.get("value").filter(|value| !["", "null"].contains(value)) {
                 let module = open.last().cloned().unwrap_or_default();
-                parameters.insert([module, name.into()], (value.trim().into(), xml.place()));
+                // Its paths may have been written on Windows.
+                parameters.insert([module, name.into()], (value.trim().replace('\\', "/"), xml.place()));
             }
             open.push(if element == "module" { name.to_lowercase() } else { String::new() });
         }
@@ -112,38 +113,38 @@ impl Config {
 }
 
 /// The factors of the configuration that goes with the plans, or else those for the customary `10pct` in their name.
-/// `are_alone` says that no other plans are at hand, for which a configuration might have been written.
+/// `are_alone` says that they are the folder's only plans, so that a configuration can hardly be for others.
 pub fn sample(configs: &[Config], plans: &Path, are_alone: bool, notes: &mut Notes) -> Result<Factors> {
     let mut stated = Vec::new();
-    for config in configs.iter().filter(|config| config.fit(plans) != Fit::NamesOthers) {
-        stated.extend(config.factor("flowCapacityFactor")?.map(|flow| (config, config.fit(plans), flow)));
+    let fit = configs.iter().map(|config| config.fit(plans)).fold(Fit::Unknown, Fit::max);
+    for config in configs.iter().filter(|config| config.fit(plans) == fit) {
+        stated.extend(config.factor("flowCapacityFactor")?.map(|flow| (config, flow)));
     }
-    let best = stated.iter().map(|&(_, fit, _)| fit).max();
-    stated.retain(|&(_, fit, _)| Some(fit) == best);
     let by_name = share_in(plans);
-    let is_theirs = |config: &Config, fit| {
+    let is_theirs = |config: &Config| {
         fit == Fit::NamesThem || (are_alone && config.get("plans", "inputPlansFile").is_none())
     };
-    let chosen = stated.first().filter(|&&(config, fit, _)| is_theirs(config, fit) || by_name.is_none());
-    let Some(&(config, fit, flow)) = chosen else {
+    let chosen = stated.first().filter(|&&(config, _)| is_theirs(config) || by_name.is_none());
+    let Some(&(config, flow)) = chosen else {
         notes.guess(match by_name {
             Some(share) => format!("by their file's name, the plans are a sample of {share} (--sample)"),
             None => "the plans are taken for the whole population, since nothing says that they are a sample (--sample)".into(),
         });
         return Ok(Factors::for_sample(by_name.unwrap_or(1.0)));
     };
-    let doubt = if let Some((other, _, flow)) = stated.iter().find(|&&(.., other)| other != flow) {
+    let doubt = if let Some((other, flow)) = stated.iter().find(|&&(_, other)| other != flow) {
         Some(format!("{} says {flow}", file_name(&other.path)))
     } else if let Some(share) = by_name.filter(|share| (share / flow - 1.0).abs() > 1e-6) {
         Some(format!("their file's name says {share}"))
     } else {
-        (!is_theirs(config, fit)).then(|| "it does not name them".into())
+        (!is_theirs(config)).then(|| "it does not name them".into())
     };
     let text = format!("by {}, the plans are a sample of {flow}", file_name(&config.path));
     match doubt {
         Some(doubt) => notes.guess(format!("{text}, although {doubt} (--sample)")),
         None => notes.remark(format!("{text} (--sample)")),
     }
+    notes.mark_read(&config.path);
     let storage = config.factor("storageCapacityFactor")?.unwrap_or(1.0);
     if flow >= 1.0 {
         return Ok(Factors { flow, storage });

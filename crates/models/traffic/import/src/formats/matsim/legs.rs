@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use fast_paths::PathCalculator;
 use tidewarp_model::Time;
 
 use super::nearest::Nearest;
@@ -13,7 +12,7 @@ use crate::demand::{Demand, Journey, Leg, Period, Reason, Target, Trip};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Place, Result};
 use crate::roads::{Point, Roads};
-use crate::routing::Router;
+use crate::routing::OneByOne;
 use crate::units::LATEST;
 
 pub struct Legs<'a> {
@@ -29,7 +28,7 @@ pub struct Legs<'a> {
     left_out: HashMap<&'a str, Option<Point>>,
     /// These two are built when first needed.
     map: Option<Nearest>,
-    router: Option<(Router<'a>, PathCalculator)>,
+    router: Option<OneByOne<'a>>,
 }
 
 impl<'a> Legs<'a> {
@@ -130,12 +129,8 @@ impl<'a> Legs<'a> {
         let travel = match &given {
             Some(links) => roads.free_flow_ms(links),
             None => {
-                let (router, calculator) = self.router.get_or_insert_with(|| {
-                    let router = Router::free_flow(roads);
-                    let calculator = router.calculator();
-                    (router, calculator)
-                });
-                roads.free_flow_ms(&router.route(calculator, journey).unwrap_or_default())
+                let router = self.router.get_or_insert_with(|| OneByOne::new(roads));
+                roads.free_flow_ms(&router.route(journey).unwrap_or_default())
             }
         };
         let route = given.map(|links| self.demand.add_route(links));

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use super::input::{Folder, Input, is_same_file, plain_name};
 use super::{Factors, demand_tables};
 use crate::demand::Demand;
-use crate::notes::Notes;
+use crate::notes::{Notes, file_name};
 use crate::od_table::Zone;
 use crate::options::Options;
 use crate::problem::{Place, Result};
@@ -31,9 +31,7 @@ pub fn read(
     factors: &mut Factors,
     notes: &mut Notes,
 ) -> Result<Demand> {
-    let mut paths = with_root(folder, &["config"]);
-    paths.sort_by_key(|path| plain_name(path) != "config.xml");
-    let mut configs = paths.iter().map(|path| Config::read(path)).collect::<Result<Vec<_>>>()?;
+    let mut configs = read_configs(folder, notes)?;
     let populations = with_root(folder, &PLANS_ROOTS);
     let plans = (!takes_tables(folder, options)).then(|| {
         let named = configs.first().and_then(|config| config.get("plans", "inputPlansFile"));
@@ -56,7 +54,7 @@ pub fn read(
 
     let Some(plans) = plans else { return trips_of_tables(folder, options, roads, notes) };
     if options.sample.is_none() {
-        let are_alone = populations.iter().all(|other| is_same_file(other, &plans));
+        let are_alone = matches!(&populations[..], [only] if is_same_file(only, &plans));
         *factors = config::sample(&configs, &plans, are_alone, notes)?;
     }
     let mut legs = legs::Legs::new(roads, notes);
@@ -64,6 +62,23 @@ pub fn read(
     let mut demand = legs.finish(crs.or_else(|| standard_crs(configured("plans", "inputCRS")?)))?;
     demand.trips.sort_by_key(|trip| trip.leg.map(|leg| id_order(&demand.legs[leg].person)));
     Ok(demand)
+}
+
+/// The usual name comes first. A broken file beside a sound one may well be a draft.
+fn read_configs(folder: &Folder, notes: &mut Notes) -> Result<Vec<Config>> {
+    let (mut paths, mut configs) = (with_root(folder, &["config"]), Vec::new());
+    paths.sort_by_key(|path| plain_name(path) != "config.xml");
+    for path in paths {
+        match Config::read(&path) {
+            Ok(config) => configs.push(config),
+            Err(error) if configs.is_empty() => return Err(error),
+            Err(error) => {
+                notes.mark_read(&path);
+                notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error.problem));
+            }
+        }
+    }
+    Ok(configs)
 }
 
 /// Whether the demand is origin-destination tables, given or made up, in place of plans.

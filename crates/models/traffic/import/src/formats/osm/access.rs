@@ -37,7 +37,9 @@ impl Access {
 pub fn admits_cars(tags: &HashMap<&str, &str>) -> [bool; 2] {
     SIDES.map(|side| {
         let rule = |mode: &&str| tags.get(format!("{mode}:{side}").as_str()).or(tags.get(*mode)).copied();
-        MODES.iter().find_map(rule).is_none_or(|list| Access::of(list) != Access::Barred)
+        // A value that does not speak of all cars leaves them to the more general tag.
+        let mut rules = MODES.iter().filter_map(rule).map(Access::of);
+        rules.find(|&access| access <= Access::Barred) != Some(Access::Barred)
     })
 }
 

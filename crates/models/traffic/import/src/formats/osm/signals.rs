@@ -107,8 +107,8 @@ fn approaches_by_junction(stretches: &[Stretch], extract: &Extract) -> impl Iter
     approaches.into_values()
 }
 
-/// Ways are often split where a turning lane begins. These are the nodes from a stop line to its junction, where such
-/// a split lies between the two.
+/// Ways are often split where a turning lane begins. These are the nodes from a stop line to its junction, wherever
+/// the road to that junction is split.
 fn beyond_stop_lines(
     stretches: &[Stretch],
     entering: &HashMap<i64, Vec<usize>>,
@@ -133,8 +133,7 @@ fn beyond_stop_lines(
                 (1..stretch.nodes.len()).rfind(|&at| extract.nodes[&stretch.nodes[at]].has_signals)
             {
                 after_m += distance_along(&stretch.shape[at..], true);
-                let is_ours =
-                    count > 0 && after_m <= REACH_M && (2.0 * after_m <= length_m || stretch.is_one_way());
+                let is_ours = after_m <= REACH_M && (2.0 * after_m <= length_m || stretch.is_one_way());
                 return is_ours
                     .then(|| Vec::from_iter(road[..=count].iter().map(|stretch| stretch.ends()[1])));
             }
@@ -142,7 +141,7 @@ fn beyond_stop_lines(
         }
         None
     };
-    let last = stretches.iter().filter(|stretch| stretch.length_m <= REACH_M && !is_split(stretch.ends()[1]));
+    let last = stretches.iter().filter(|stretch| !is_split(stretch.ends()[1]));
     last.filter_map(from_stop_line).flatten().collect()
 }
 

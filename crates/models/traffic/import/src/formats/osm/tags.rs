@@ -64,9 +64,17 @@ impl Road {
             let has_buses = ["oneway:bus", "oneway:psv"].into_iter().any(|key| tag(key) == Some("no"))
                 || ["busway", "busway:left", "busway:right"]
                     .into_iter()
-                    .any(|key| tag(key) == Some("opposite_lane"));
-            let stated =
-                ["bus", "psv"].into_iter().find_map(|mode| count(&format!("lanes:{mode}:{}", SIDES[side])));
+                    .any(|key| tag(key) == Some("opposite_lane"))
+                || ["bus", "psv"].into_iter().any(|mode| {
+                    matches!(tag(&format!("{mode}:{}", SIDES[side])), Some("yes" | "designated"))
+                })
+                // It is one-way for cars alone.
+                || (tag("oneway:motorcar").is_some() && tag("oneway").is_none_or(|value| value == "no"));
+            let listed =
+                |mode| Some(tag(&format!("{mode}:lanes:{}", SIDES[side]))?.split('|').count() as f64);
+            let stated = ["bus", "psv"]
+                .into_iter()
+                .find_map(|mode| count(&format!("lanes:{mode}:{}", SIDES[side])).or_else(|| listed(mode)));
             stated.unwrap_or(f64::from(has_buses))
         };
         let shared_out = |side: usize| {

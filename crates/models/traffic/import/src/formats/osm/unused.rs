@@ -26,6 +26,9 @@ pub fn of_tags<'a>(tags: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<&'stat
             _ => access::directions(value).is_none().then_some("rules of direction that are not understood"),
         },
         _ if key.ends_with(":conditional") => Some("rules for certain times"),
+        _ if key.split_once(":lanes").is_some_and(|(mode, _)| MODES.contains(&mode)) => {
+            Some("rules of access for single lanes")
+        }
         _ if key.starts_with("turn:lanes") => Some("turning lanes"),
         _ if ["hov", "lanes:bus", "lanes:psv", "bus:lanes", "psv:lanes", "busway"]
             .iter()

@@ -1,0 +1,50 @@
+//! Sums `origin_waits`, if the run wrote it: the time for which trips stood off the road, by the link that they waited for.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use arrow_array::RecordBatch;
+use arrow_array::types::UInt32Type;
+use parking_lot::Mutex;
+use tidewarp_model::LpId;
+
+use crate::parts::column;
+use crate::roads::Roads;
+
+/// By origin and exit.
+#[derive(Default)]
+pub struct OriginWaits(Mutex<HashMap<(LpId, u32), u64>>);
+
+impl OriginWaits {
+    pub const TABLE: &str = "origin_waits";
+    pub const COLUMNS: &[&str] = &["lp", "exit", "wait_ms"];
+
+    pub fn add(&self, batch: &RecordBatch) -> Result<()> {
+        let numbers = |name| column::<UInt32Type>(batch, name);
+        let mut sums = self.0.lock();
+        for ((&origin, &exit), &wait_ms) in
+            numbers("lp")?.iter().zip(numbers("exit")?).zip(numbers("wait_ms")?)
+        {
+            *sums.entry((origin, exit)).or_default() += u64::from(wait_ms);
+        }
+        Ok(())
+    }
+
+    /// From milliseconds of simulated vehicles, by link.
+    pub fn of_links(waits: &HashMap<u32, u64>, roads: &Roads) -> Self {
+        let sums =
+            roads.links().filter_map(|link| Some(((link.from, link.exit.into()), *waits.get(&link.id)?)));
+        Self(Mutex::new(sums.collect()))
+    }
+
+    /// In milliseconds of real vehicles.
+    pub fn by_link(&self, roads: &Roads) -> HashMap<u32, u64> {
+        let sums = self.0.lock();
+        if sums.is_empty() {
+            return HashMap::new();
+        }
+        let waited =
+            |from, exit: u16| Some((*sums.get(&(from, exit.into()))? as f64 * roads.expansion()) as u64);
+        roads.links().filter_map(|link| Some((link.id, waited(link.from, link.exit)?))).collect()
+    }
+}
