@@ -44,7 +44,7 @@ impl JobContext<'_> {
         let mut out =
             triage::to_leave_out(&Vec::from_iter(machines.iter().map(|it| self.ailment_of(it))), least);
         // Slow machines stay if they are many, but on these the run gets nowhere.
-        let is_left = |at: &usize| self.shunned.contains(machines[*at]) && !out.contains(at);
+        let is_left = |at: &usize| self.shunned.contains_key(machines[*at]) && !out.contains(at);
         out.extend(Vec::from_iter((0..machines.len()).filter(is_left)));
         out.truncate(machines.len().saturating_sub(least));
         out
