@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use bytes::Bytes;
 use tidewarp_checkpoint::{Outcome, Part};
-use tidewarp_client::{Agents, Run, Trust};
+use tidewarp_client::{Agents, Error, Run, Trust};
 use tidewarp_credentials::ClientCredentials;
 use tidewarp_model::EarlierRuns;
 use tidewarp_rows::{PartReader, PartStore};
@@ -50,23 +50,31 @@ struct Parts {
 impl PartStore for Parts {
     fn count(&mut self, run: &str, table: &str) -> Result<usize, String> {
         match (0..).take_while(|&part| self.files.contains_key(&attachment_key(run, table, part))).count() {
-            0 => self.ask(|connection| Ok(connection.parts(run, table)?.len())),
+            0 => self.ask(run, |connection| Ok(connection.parts(run, table)?.len())),
             attached => Ok(attached),
         }
     }
 
     fn fetch(&mut self, run: &str, table: &str, part: usize) -> Result<Bytes, String> {
         let attached = self.files.get(&attachment_key(run, table, part)).cloned();
-        attached.map_or_else(|| self.ask(|connection| connection.fetch(run, table, part)), Ok)
+        attached.map_or_else(|| self.ask(run, |connection| connection.fetch(run, table, part)), Ok)
     }
 }
 
 impl Parts {
-    fn ask<T>(&mut self, question: impl FnOnce(&mut Connection) -> anyhow::Result<T>) -> Result<T, String> {
+    fn ask<T>(
+        &mut self,
+        run: &str,
+        question: impl FnOnce(&mut Connection) -> anyhow::Result<T>,
+    ) -> Result<T, String> {
         let agent = self.agent.as_ref().ok_or("it did not come with the scenario")?;
         let connection = self.connection.take().map_or_else(|| Connection::open(agent), Ok);
         connection.and_then(|connection| question(self.connection.insert(connection))).map_err(|error| {
-            format!("{error:#}. If it is lost, `resume --recompute` starts from the first run")
+            let reason = format!("{error:#}. If it is lost, `resume --recompute` starts from the first run");
+            if matches!(error.downcast_ref(), Some(Error::NotFound(_) | Error::Stopped(_))) {
+                tidewarp_node::end_for_want_of_input(&format!("its input, run {run}, is gone: {reason}"));
+            }
+            reason
         })
     }
 }
@@ -98,12 +106,11 @@ impl Connection {
     fn parts(&mut self, run: &str, table: &str) -> anyhow::Result<&[Part]> {
         if !self.parts.contains_key(run) {
             let manifest = self.runtime.block_on(self.run(run)?.manifest())?;
-            let (state, reason) = manifest.outcome.state_and_reason();
-            ensure!(
-                manifest.outcome == Outcome::Finished,
-                "it is {state}: {}",
-                reason.unwrap_or("it has not finished".into())
-            );
+            match &manifest.outcome {
+                Outcome::Finished => {}
+                Outcome::Running => bail!("it has not finished"),
+                Outcome::Stopped { reason } => bail!(Error::Stopped(format!("it is stopped: {reason}"))),
+            }
             let names = manifest.spec.tables.into_iter().map(|table| table.name);
             self.parts.insert(run.into(), names.zip(manifest.parts).collect());
         }

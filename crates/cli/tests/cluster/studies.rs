@@ -1,4 +1,4 @@
-//! A study on a cluster that loses a machine, and its disk, in either phase.
+//! A study on a cluster that loses a machine, and its disk, in either phase, or that loses an input.
 
 use std::fs;
 use std::path::Path;
@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use crate::rig::{Cluster, eventually};
+use crate::scenarios::submit;
 
 fn assign(cluster: &Cluster, out: &str) -> Command {
     let mut command = cluster.command("assign");
@@ -67,4 +68,15 @@ fn a_machine_is_lost_while_replanning() {
 #[test]
 fn the_coordinator_is_lost_while_replanning() {
     lose_a_machine_during("replanning", Cluster::coordinator);
+}
+
+#[test]
+fn a_run_whose_input_is_gone_stops_at_once() {
+    let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
+    let loading =
+        "model = 'traffic'\ncity.intersections = 400\ndemand.trips = 100\nloading.plans = '0000000000000002'";
+    submit(&cluster, path, loading);
+    let stopped = eventually("a stop", || cluster.api.json(0, path).filter(|it| it["state"] == "stopped"));
+    let reason = stopped["reason"].as_str().unwrap();
+    assert!(reason.starts_with("its input, run 0000000000000002, is gone"), "{reason}");
 }

@@ -24,4 +24,4 @@ pub use agent_main::run_agent;
 pub use builder::run_builder;
 pub use os::bucket::Bucket;
 pub use os::disk::RealDisk;
-pub use worker::run_worker;
+pub use worker::{end_for_want_of_input, run_worker};

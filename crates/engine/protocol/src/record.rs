@@ -282,17 +282,23 @@ impl Entry {
         }
     }
 
-    /// The entry once a manifest has been saved by an epoch that began with this standing.
+    /// The entry once a manifest has been saved by an epoch that began with this standing, and has yet to pass `ahead`.
     pub(crate) fn after_saving(
         old: Option<&Self>,
         standing: Standing,
         manifest: &Manifest,
         completeness: Completeness,
+        ahead: Option<&Manifest>,
     ) -> Self {
         let is_complete = completeness == Completeness::Complete;
         // A GVT that is named never falls, and rises only to a checkpoint that has all its copies.
         let stands = |old: &&Self| old.gvt > manifest.gvt || (old.gvt < manifest.gvt && !is_complete);
-        let kept = old.filter(|_| standing != Standing::CatchingUp).filter(stands);
+        // A run that catches up takes back no rows that it will pass again. Those of an unproved end were never offered.
+        let will_pass = |old: &&Self| {
+            let furthest = ahead.map_or(0, |ahead| ahead.gvt.min(ahead.spec.end));
+            manifest.outcome == Outcome::Running && old.gvt <= furthest
+        };
+        let kept = old.filter(|old| standing != Standing::CatchingUp || will_pass(old)).filter(stands);
         let has_caught_up = match standing {
             Standing::CatchingUp => manifest.is_final(),
             Standing::Current | Standing::Recomputing => kept.is_none(),

@@ -111,6 +111,8 @@ pub const BURST: Duration = ms(1000);
 pub const SUSPECTS_TURN: Duration = ms(6000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
+/// Each of its tries spends at most this long on copying the pieces that are in reach.
+pub const RESCUE: Duration = ms(3000);
 /// A submission that has not begun after this long must give way, if its room is needed.
 pub const SLOW_SUBMISSION: Duration = ms(10_000);
 /// Added to a run's patience while its recoveries leave out a machine that is alive.

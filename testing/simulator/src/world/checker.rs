@@ -158,6 +158,7 @@ impl World<'_> {
         self.check_prefix(&manifest);
         self.check_stop(entry, record);
         old.iter().for_each(|old| self.check_stop_is_final(old, entry, record));
+        old.iter().for_each(|old| self.check_rows_stay(old, entry));
         self.check_finish_on_too_few(old.as_ref(), entry, &manifest);
         if entry.outcome == Outcome::Finished {
             self.story.finished_at.get_or_insert(self.now);
@@ -248,6 +249,17 @@ impl World<'_> {
             was_found || !is_whole(&self.checker.manifests[&old.manifest], is_held),
             "a stopped run has gained rows"
         );
+    }
+
+    /// One record offers fewer rows than it did only if their manifest is out of reach, or the run has stopped short of them.
+    fn check_rows_stay(&self, old: &Entry, new: &Entry) {
+        let was_offered = old.gvt <= self.plan.subject.truth.spec.end || old.published_gvt().is_some();
+        if was_offered && new.gvt < old.gvt && new.outcome == Outcome::Running {
+            let (name, epoch) = (manifest_name(RUN, old.manifest), new.manifest.epoch);
+            let has_it =
+                |&it: &MachineId| self.machines[it].disk.has_held(&name, self.checker.epochs_up_to(epoch));
+            assert!(!self.checker.members[&epoch].iter().any(has_it), "rows were taken back");
+        }
     }
 
     /// A run is called finished with no GVT only if it was found so, and no two sound machines show its last manifest.

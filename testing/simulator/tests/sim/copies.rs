@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewarp_phold::Phold;
 use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script, Subject, Unscripted};
 
-use crate::wire::{finish, quiet_plan};
+use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
 
 /// The victim and the length in seconds of each fault in turn.
 struct Aims(std::vec::IntoIter<(usize, u64)>);
@@ -149,5 +149,22 @@ fn a_coordinator_that_keeps_restarting_does_not_hold_up_the_repair_of_a_finished
         assert!(story.finished_at < Some(Duration::from_secs(30)), "the run was too long: {story:?}");
         let wait = script.kills_before_repair.expect("the run is repaired") as u64 * life;
         assert!(wait <= 15_000, "with seed {seed} and lives of {life} ms, the repair took {wait} ms");
+    }
+}
+
+/// Of six machines, 0 and 3 keep copies together, and so do 1 and 4. The run is at work at first, or long finished.
+#[test]
+fn while_some_pieces_are_out_of_reach_the_others_are_copied_again() {
+    for (seed, start) in (1..=6).zip([5000, 90_000].into_iter().cycle()) {
+        let blows = [
+            (Fault::PowerCut, 0, start, 40_000),
+            (Fault::PowerCut, 3, 0, 40_000),
+            (Fault::DestroyedMachine, 1, 0, 1),
+            (Fault::EmptyDisk, 4, 20_000, 1000),
+        ];
+        let story = finish_after(seed, 6, &blows, |plan| {
+            (plan.settings.patience, plan.settings.workers) = (Duration::from_secs(60), Some(6));
+        });
+        assert!(!needed_an_operator(&story), "{story:?}");
     }
 }

@@ -30,6 +30,8 @@ use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
 use crate::transport::{descriptors, framing};
 
+/// The exit code that `sysexits.h` has for it.
+pub(crate) const INPUT_GONE: i32 = 66;
 const READ_BYTES: usize = 64 << 10;
 /// How soon a full inbox, or a full socket to the agent, is tried again.
 const RETRY: Duration = Duration::from_micros(300);
@@ -60,6 +62,12 @@ pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Resul
     std::panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
     let serve = std::panic::AssertUnwindSafe(|| serve_epochs(catalog));
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
+}
+
+/// Ends a worker whose model reads an earlier run that is gone. Its run then stops, and does not try again.
+pub fn end_for_want_of_input(reason: &str) -> ! {
+    eprintln!("{reason}");
+    std::process::exit(INPUT_GONE)
 }
 
 /// Each epoch has a socket and shared memory of its own, so nothing that was sent in one can reach the next. All that stays

@@ -196,6 +196,7 @@ impl Member {
             Notice::Trouble(reason) | Notice::RelayFailed(RelayFailure::Other(reason)) => {
                 self.complain(format!("worker {worker} failed: {reason}"))
             }
+            Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
             Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
                 let reason = format!("the channel to {peer} broke");
                 self.blame(TroubleSource::Channel(peer), reason)

@@ -97,7 +97,7 @@ impl Epoch {
         );
 
         let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some(), context.roster);
-        copies.repair(&tree, &manifest, &holders, context.outbox);
+        copies.repair(id, &tree, &manifest, &holders, context.outbox);
         if let Some(bytes) = &scenario_piece {
             context.outbox.spread(&tree.members, id, manifest.scenario.id, bytes);
         }
@@ -210,7 +210,9 @@ impl Epoch {
             self.saving = Saving::Publishing(Publication::new(manifest));
         }
         let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
-        let Some(manifest) = publication.advance(tree, &mut self.copies, self.standing, context) else {
+        let Some(manifest) =
+            publication.advance(tree, &mut self.copies, self.standing, self.ahead.as_deref(), context)
+        else {
             return Ok(None);
         };
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Address, CheckpointId, Completeness, Manifest, PieceId, PieceKind};
+use tidewarp_checkpoint::{Address, CheckpointId, Completeness, EpochId, Manifest, PieceId, PieceKind};
 
 use super::context::{JobContext, JobEvent};
 use super::roster::Roster;
@@ -45,6 +45,7 @@ impl Copies {
     /// Has every piece that is short of copies or zones sent to more members, within its holder's copyset if it can.
     pub fn repair(
         &self,
+        epoch: EpochId,
         tree: &Tree,
         manifest: &Manifest,
         found: &BTreeMap<PieceId, Vec<Address>>,
@@ -64,7 +65,7 @@ impl Copies {
                 let lacks_a_zone = Rule::new(self.rule.copies, self.zones_of(&taken)).zones < self.rule.zones;
                 let to = choices.find(|it| !lacks_a_zone || is_elsewhere(it));
                 let (Some(to), Some(source)) = (to, sources.next()) else { break };
-                outbox.tell(source, manifest.id.epoch, ToAgent::Copy { piece, to: to.clone() });
+                outbox.tell(source, epoch, ToAgent::Copy { piece, to: to.clone() });
                 taken.insert(to.clone());
             }
         }
@@ -78,7 +79,7 @@ impl Copies {
         if self.lost.is_empty() { Completeness::Complete } else { Completeness::Incomplete }
     }
 
-    fn are_enough(&self, piece: PieceId) -> bool {
+    pub fn are_enough(&self, piece: PieceId) -> bool {
         self.lost.contains(&piece) || self.holders.get(&piece).is_some_and(|it| self.meet_the_rule(piece, it))
     }
 
@@ -142,6 +143,7 @@ impl Publication {
         tree: &Tree,
         copies: &mut Copies,
         standing: Standing,
+        ahead: Option<&Manifest>,
         context: &mut JobContext,
     ) -> Option<Arc<Manifest>> {
         let (run, id) = (self.manifest.run(), self.manifest.id);
@@ -159,6 +161,7 @@ impl Publication {
                     standing,
                     &self.manifest,
                     copies.completeness(),
+                    ahead,
                 );
                 context.events.push(JobEvent::Enter(entry));
                 context.telemetry.note_saving(context.now, id, SaveStep::ManifestKept);

@@ -38,7 +38,7 @@ pub type Shunned = BTreeMap<Address, bool>;
 impl Suspects {
     pub fn note(&mut self, machine: &Address, source: &TroubleSource) {
         match source {
-            TroubleSource::Link => {}
+            TroubleSource::Link | TroubleSource::Input => {}
             TroubleSource::Channel(peer) => {
                 self.strike(machine, BROKEN_CHANNEL / 2);
                 self.strike(peer, BROKEN_CHANNEL);

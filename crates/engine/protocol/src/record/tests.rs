@@ -24,11 +24,27 @@ fn a_named_gvt_never_falls_and_rises_only_with_all_its_copies() {
     ];
     for (standing, saved, completeness, expected) in cases {
         let old = entry(&manifest(2, 50), standing);
-        let new = Entry::after_saving(Some(&old), standing, &saved, completeness);
+        let new = Entry::after_saving(Some(&old), standing, &saved, completeness, None);
         assert_eq!((new.gvt, new.standing), expected, "{standing:?} {} {completeness:?}", saved.gvt);
         assert_eq!(new.manifest, if new.gvt == saved.gvt { saved.id } else { old.manifest });
         assert_eq!((new.settled, new.outcome), (saved.id, saved.outcome));
     }
+}
+
+#[test]
+fn a_run_that_catches_up_offers_the_rows_that_it_has_offered_while_their_manifest_is_in_reach() {
+    let offered = |gvt| {
+        let found = manifest(2, gvt);
+        Entry::after_saving(
+            Some(&entry(&found, CatchingUp)),
+            CatchingUp,
+            &manifest(3, 30),
+            Complete,
+            Some(&found),
+        )
+        .gvt
+    };
+    assert_eq!([50, FINAL].map(offered), [50, 30]);
 }
 
 #[test]

@@ -52,6 +52,8 @@ pub enum Notice {
     /// The worker cannot go on in this epoch.
     Trouble(String),
     RelayFailed(crate::RelayFailure),
+    /// An earlier run that the model reads is gone, so no worker could go on in any epoch.
+    InputGone(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

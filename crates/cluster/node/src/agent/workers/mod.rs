@@ -30,8 +30,6 @@ use crate::transport::shared::{Layout, Rendezvous, Segment, Signal};
 use crate::transport::{framing, net};
 use crate::worker::Setup;
 
-const MOST_PORTS_TRIED: usize = 64;
-
 /// What is the same for every epoch.
 pub(crate) struct Site {
     pub agent_url: String,
@@ -50,8 +48,7 @@ pub(crate) enum Reach {
 
 /// Another run's relay may have the port, or the last epoch's may not yet have let go of it, and then a later one will do.
 fn listen_from(first: SocketAddr) -> io::Result<TcpListener> {
-    let ports = (first.port()..=u16::MAX).take(MOST_PORTS_TRIED);
-    let mut attempts = ports.map(|port| net::listen((first.ip(), port).into()));
+    let mut attempts = (first.port()..=u16::MAX).map(|port| net::listen((first.ip(), port).into()));
     let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
     attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
 }
@@ -208,5 +205,17 @@ impl Workers {
             })
         })?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_a_hundred_relays_finds_a_port() {
+        let first = SocketAddr::from(([127, 0, 74, 3], 7403));
+        let listeners: io::Result<Vec<_>> = (0..100).map(|_| listen_from(first)).collect();
+        listeners.unwrap();
     }
 }

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_protocol::{AgentInput, Assignment};
+use tidewarp_protocol::{AgentInput, Assignment, Notice};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::WriteHalf;
@@ -18,7 +18,7 @@ use crate::transport::descriptors;
 use crate::transport::framing::{self, LARGEST_FRAME};
 use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Segment, Signal};
-use crate::worker::Setup;
+use crate::worker::{INPUT_GONE, Setup};
 
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
@@ -94,6 +94,10 @@ impl WorkerProcess {
             }
         };
         let status = child.wait().await?;
+        if status.code() == Some(INPUT_GONE) {
+            let notice = Notice::InputGone(stderr_tail.clone());
+            self.agent.tell(AgentInput::Notice { epoch, worker, notice }).await;
+        }
         Ok(if stderr_tail.is_empty() { status.to_string() } else { stderr_tail })
     }
 

@@ -12,7 +12,8 @@ use super::base::{self, Base, Goal};
 use super::enrolment::Needs;
 use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::coordinator::roster::Roster;
-use crate::{Entry, Inventory, Standing, ToAgent, Turn};
+use crate::tree::Tree;
+use crate::{Entry, Inventory, Standing, ToAgent, Turn, copysets};
 
 /// Each member that a host is referred to will have the manifest, which names all the others.
 const MOST_REFERRALS: usize = 8;
@@ -148,6 +149,12 @@ impl Findings {
         } else {
             Ok(())
         }
+    }
+
+    pub fn tree(&self, copies: u32, roster: &Roster) -> Tree {
+        let zones: Vec<_> = self.members().map(|member| roster.zone_of(&member.address)).collect();
+        let addresses = self.members().map(|member| member.address.clone());
+        Tree::new(addresses.collect(), copysets::choose(&zones, copies as usize))
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Machine> {

@@ -6,6 +6,7 @@ mod enrolment;
 mod findings;
 mod model;
 mod plan;
+mod rescue;
 mod workers;
 
 use std::collections::BTreeSet;
@@ -17,7 +18,8 @@ pub use enrolment::Needs;
 pub use findings::Findings;
 pub use model::Model;
 pub use plan::{EpochPlan, Launch, plan_epoch};
-use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId};
+use rescue::Rescue;
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, StopReason};
 use tidewarp_model::hash::mix;
 
 use super::context::{EpochEnd, JobContext, JobEvent};
@@ -29,6 +31,8 @@ pub struct Recovery {
     history: HistoryId,
     needs: Needs,
     step: Step,
+    /// Once it has found that pieces are missing.
+    rescue: Option<Rescue>,
 }
 
 enum Step {
@@ -50,7 +54,7 @@ impl Recovery {
         let number = context.record.epoch.max(context.roster.highest_epoch()).number.saturating_add(1);
         let epoch = EpochId { number, lineage: context.record.lineage() };
         context.events.push(JobEvent::Claim(epoch));
-        Self { epoch, history, needs, step: Step::Claiming }
+        Self { epoch, history, needs, step: Step::Claiming, rescue: None }
     }
 
     pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
@@ -65,6 +69,9 @@ impl Recovery {
             (ToCoordinator::Scenario(scenario), Step::Fetching { findings, .. }) => {
                 findings.scenario = Some(scenario)
             }
+            (ToCoordinator::Kept(piece), _) => {
+                self.rescue.iter_mut().for_each(|it| it.note_copy(piece, from))
+            }
             _ => {}
         }
     }
@@ -77,6 +84,7 @@ impl Recovery {
 
     pub fn link_broke(&mut self, peer: &Address, reason: String) {
         if let Step::Fetching { findings, .. } = &self.step
+            && self.rescue.is_none()
             && findings.machines.iter().any(|machine| machine.address == *peer)
         {
             self.step = Step::Failed(reason);
@@ -97,6 +105,9 @@ impl Recovery {
 
     /// Gives what it has found, once that is everything, and again at each call.
     pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<&Findings>, EpochEnd> {
+        if let Some(rescue) = &self.rescue {
+            return rescue.check(context).map(|()| None);
+        }
         if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
             self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
         }
@@ -128,6 +139,17 @@ impl Recovery {
             return Err(EpochEnd::Failure("the last checkpoint could not be fetched".into()));
         }
         Ok(awaited.is_empty().then_some(findings))
+    }
+
+    /// Ends the epoch, but not before the other pieces have their copies if some are missing even from the sick machines.
+    pub fn end(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<(), EpochEnd> {
+        if let (EpochEnd::Shortage(StopReason::MissingPieces { .. }), Step::Fetching { findings, .. }) =
+            (&end, &self.step)
+            && self.needs.their_pieces
+        {
+            self.rescue = Rescue::begin(findings, end.clone(), context);
+        }
+        self.rescue.as_ref().map_or(Err(end), |rescue| rescue.check(context))
     }
 }
 
@@ -167,7 +189,7 @@ mod tests {
             let needs = Needs { least_members: 2, copies: 2, their_pieces: false };
             let findings = Findings::new(epoch(1), HISTORY, needs, vec![machine]).into();
             let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
-            Recovery { epoch: epoch(1), history: HISTORY, needs, step }.left_out(&roster)
+            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None }.left_out(&roster)
         };
         assert_eq!([full.clone(), None].map(left_out), [0, 1]);
     }

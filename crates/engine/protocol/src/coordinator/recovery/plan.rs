@@ -18,7 +18,7 @@ use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
 use crate::message::DiskFault;
 use crate::model_info::ModelInfo;
 use crate::tree::Tree;
-use crate::{Record, Source, Standing, Turn, Work, copysets};
+use crate::{Record, Source, Standing, Turn, Work};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
@@ -131,17 +131,13 @@ pub fn plan_epoch(
             .map_err(|reason| EpochEnd::no_room(reason, working, context.roster))?;
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
-    let zones: Vec<_> = members.iter().map(|member| context.roster.zone_of(&member.address)).collect();
     Ok(EpochPlan {
         start: start
             .map(|(launch, workers)| share_out(launch, &manifest, &members, workers, &findings.holders)),
         manifest,
         standing: base.standing,
         ahead: base.ahead,
-        tree: Tree::new(
-            members.iter().map(|member| member.address.clone()).collect(),
-            copysets::choose(&zones, copies as usize),
-        ),
+        tree: findings.tree(copies, context.roster),
         incarnations: members.iter().map(|member| member.incarnation).collect(),
         working,
         least_members: findings.needs.least_members.max(copies as usize),

@@ -12,7 +12,8 @@ const WORKER_BYTES: u64 = 8 << 20;
 /// Every worker knows where every tile is.
 const BYTES_FOR_ANY_TILE: u64 = 8;
 
-/// A machine runs as many workers as was planned, however many others have left or joined.
+/// A machine runs as many workers as was planned, however many others have left. Those that join share the number that was
+/// asked for, and add to it only if they would otherwise have none.
 pub fn workers_per_machine(
     manifest: &Manifest,
     members: &[&Machine],
@@ -25,12 +26,13 @@ pub fn workers_per_machine(
     let is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize);
     // A queued run has no plan yet.
     let planned = if manifest.machines_planned == 0 { wanted } else { manifest.machines_planned };
+    let planned = planned.max(wanted.min(manifest.settings.workers.unwrap_or(0)));
     let mut workers_per_machine = vec![0; members.len()];
     for (place, rank) in (0..).zip((0..working).filter(|&rank| is_chosen[rank])) {
         workers_per_machine[rank] = match manifest.settings.workers {
             None => members[rank].cores.clamp(1, MOST_WORKERS_ON_A_MACHINE),
             Some(workers) if place < planned => workers / planned + u32::from(place < workers % planned),
-            Some(workers) => (workers / planned).max(1),
+            Some(_) => 1,
         };
     }
     workers_per_machine
@@ -60,4 +62,37 @@ pub fn check_fit(launch: &Launch, members: &[&Machine], workers_per_machine: &[u
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::findings::Role;
+    use super::*;
+    use crate::coordinator::queue::ALL_MACHINES;
+    use crate::fixtures::manifest;
+
+    #[test]
+    fn machines_that_join_share_the_workers_that_were_asked_for() {
+        let mut planned_on_two = manifest(1, 10);
+        planned_on_two.settings.workers = Some(8);
+        let shares = |machines: usize| {
+            let machine = |rank: usize| Machine {
+                address: rank.to_string().as_str().into(),
+                incarnation: 1,
+                cores: 16,
+                memory_bytes: 0,
+                inventory: Default::default(),
+                role: Role::Works,
+            };
+            let all: Vec<_> = (0..machines).map(machine).collect();
+            workers_per_machine(
+                &planned_on_two,
+                &Vec::from_iter(&all),
+                machines,
+                ALL_MACHINES,
+                &Queue::default(),
+            )
+        };
+        assert_eq!([1, 2, 6, 9].map(shares), [vec![4], vec![4, 4], vec![2, 2, 1, 1, 1, 1], vec![1; 9]]);
+    }
 }
