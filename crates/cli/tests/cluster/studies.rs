@@ -73,8 +73,7 @@ fn the_coordinator_is_lost_while_replanning() {
 #[test]
 fn a_run_whose_input_is_gone_stops_at_once() {
     let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
-    let loading =
-        "model = 'traffic'\ncity.intersections = 400\ndemand.trips = 100\nloading.plans = '0000000000000002'";
+    let loading = "model = 'traffic'\nseed = 1\nstart = '07:00'\nend = '08:00'\ncity.intersections = 400\ndemand.trips = 100\nloading.plans = '0000000000000002'";
     submit(&cluster, path, loading);
     let stopped = eventually("a stop", || cluster.api.json(0, path).filter(|it| it["state"] == "stopped"));
     let reason = stopped["reason"].as_str().unwrap();

@@ -6,7 +6,7 @@
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::pki_types::ServerName;
 
@@ -37,6 +37,7 @@ pub(crate) fn issue(authority: &Identity, hosts: &[impl AsRef<str>]) -> Result<I
     }
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = common_name(NODE_NAME);
+    params.not_before = authority_params().not_before;
     params.is_ca = IsCa::ExplicitNoCa;
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -51,6 +52,8 @@ pub(crate) fn issue(authority: &Identity, hosts: &[impl AsRef<str>]) -> Result<I
 fn authority_params() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = common_name("Tidewarp cluster authority");
+    // A machine that has lost the time starts its clock in 1970.
+    params.not_before = date_time_ymd(1970, 1, 1);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

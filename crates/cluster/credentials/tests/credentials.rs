@@ -5,8 +5,11 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, thread};
 
+use rustls::pki_types::UnixTime;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection, StreamOwned};
 use tidewarp_credentials::{AUTHORITY_FILE, ClientCredentials, Credentials, Error, TOKEN_FILE, Token};
 
@@ -120,4 +123,20 @@ print(opener.open(sys.argv[2]).read().decode(), end='')";
             client.args(&command[1..]).arg(folder.path().join(AUTHORITY_FILE)).arg(&url).output().unwrap();
         assert_eq!(output.stdout, b"hello", "{}", String::from_utf8_lossy(&output.stderr));
     }
+}
+
+#[test]
+fn a_clock_that_starts_in_1970_shuts_nobody_out() {
+    #[derive(Debug)]
+    struct JustBooted;
+    impl TimeProvider for JustBooted {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(Duration::from_secs(20)))
+        }
+    }
+    let ours = Credentials::generate(&HOSTS).unwrap();
+    let (mut client, mut server) =
+        (ClientConfig::clone(&ours.node_client()), ServerConfig::clone(&ours.node_server()));
+    (client.time_provider, server.time_provider) = (Arc::new(JustBooted), Arc::new(JustBooted));
+    handshake(client.into(), server.into()).unwrap();
 }

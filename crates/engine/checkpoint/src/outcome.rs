@@ -113,6 +113,13 @@ pub struct Machines {
     others: u32,
 }
 
+impl Machines {
+    /// The first few.
+    pub fn named(&self) -> &[Address] {
+        &self.named
+    }
+}
+
 impl FromIterator<Address> for Machines {
     fn from_iter<I: IntoIterator<Item = Address>>(machines: I) -> Self {
         let mut machines = machines.into_iter().fuse();

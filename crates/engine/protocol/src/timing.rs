@@ -113,6 +113,8 @@ pub const SUSPECTS_TURN: Duration = ms(6000);
 pub const REST_WHILE_SHORT: Duration = ms(1000);
 /// Each of its tries spends at most this long on copying the pieces that are in reach.
 pub const RESCUE: Duration = ms(3000);
+/// An agent of another build greets the coordinator at least this often, as it keeps trying to reach it.
+pub const GREETINGS: Duration = ms(15_000);
 /// A submission that has not begun after this long must give way, if its room is needed.
 pub const SLOW_SUBMISSION: Duration = ms(10_000);
 /// Added to a run's patience while its recoveries leave out a machine that is alive.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewarp_simulator::{Fault, Mark, PlannedFault, Story, Unscripted};
 
-use crate::wire::{finish, quiet_plan};
+use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
 
 fn finish_despite(fault: Fault, seed: u64) -> Story {
     let mut plan = quiet_plan(seed);
@@ -28,4 +28,14 @@ fn an_agent_of_another_build_gives_way() {
 #[test]
 fn a_record_of_an_unknown_version_is_never_overwritten() {
     (0..100).for_each(|seed| drop(finish_despite(Fault::UnknownRecord, seed)));
+}
+
+/// Of six machines, 0 and 3 keep copies together.
+#[test]
+fn a_finished_run_is_not_stopped_while_its_holders_run_another_build() {
+    for seed in 1..=3 {
+        let blows = [(Fault::OtherBuild, 0, 90_000, 70_000), (Fault::OtherBuild, 3, 0, 70_000)];
+        let story = finish_after(seed, 6, &blows, |plan| plan.settings.workers = Some(6));
+        assert!(!needed_an_operator(&story), "{story:?}");
+    }
 }

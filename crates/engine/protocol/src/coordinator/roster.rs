@@ -14,8 +14,8 @@ use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, Record,
 
 pub struct Roster {
     pub build: u64,
-    /// Machines that ran another build when they were last heard, each with that build.
-    other_builds: BTreeMap<Address, u64>,
+    /// Machines that ran another build when they were last heard, each with that build and that time.
+    other_builds: BTreeMap<Address, (u64, Duration)>,
     /// The machines that it has learnt of since the census last asked: from their own word, or from another's disk.
     mentioned: BTreeSet<Address>,
     hosts: Vec<Address>,
@@ -165,7 +165,7 @@ impl Roster {
     }
 
     pub fn hear_other_build(&mut self, from: &Address, build: u64) {
-        if self.other_builds.insert(from.clone(), build).is_none() {
+        if self.other_builds.insert(from.clone(), (build, self.last_tick)).is_none() {
             self.mentioned.insert(from.clone());
         }
     }
@@ -410,12 +410,18 @@ impl Roster {
     /// Whether more machines have greeted it from some one other build than it hears on its own.
     pub fn is_outnumbered(&self) -> bool {
         let mut machines = BTreeMap::<u64, usize>::new();
-        self.other_builds.values().for_each(|&build| *machines.entry(build).or_default() += 1);
+        self.other_builds.values().for_each(|&(build, _)| *machines.entry(build).or_default() += 1);
         machines.into_values().max().is_some_and(|most| most > self.alive().len())
     }
 
     pub fn runs_other_build(&self, machine: &Address) -> bool {
         self.other_builds.contains_key(machine)
+    }
+
+    pub fn is_up_on_other_build(&self, machine: &Address) -> bool {
+        self.other_builds
+            .get(machine)
+            .is_some_and(|&(_, heard_at)| self.last_tick < heard_at + timing::GREETINGS)
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {

@@ -1,0 +1,11 @@
+# A machine whose clock said 1970 was shut out
+
+**How it showed.** The check of the promises set an agent's clock to 1970, as on a machine that has lost the time. It got no link and no work: "certificate not valid yet" (E8).
+
+**The cause.** Certificates began in 1975, which is their library's default.
+
+**The fix.** They begin in 1970. A folder of credentials that was made earlier still begins in 1975, and must be made anew for such a machine, since etcd checks the date too.
+
+**The test.** `a_clock_that_starts_in_1970_shuts_nobody_out` in `crates/cluster/credentials/tests/credentials.rs`.
+
+**The cost.** None.

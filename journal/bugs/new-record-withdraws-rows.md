@@ -1,0 +1,14 @@
+# A new record offered rows, and then withdrew them
+
+**How it showed.** After etcd was lost, a run's status could show fewer rows than it had shown a moment before, under the same record (N8, G23).
+
+**The cause.** While a run caught up, its entry followed whichever checkpoint the latest epoch began from, even an earlier one.
+
+**The fix.** The entry keeps its checkpoint until the run has passed it again, as in a recomputation, so long as that checkpoint's manifest is in reach.
+A reader waits for a piece that is missing. Rows are still withdrawn if the manifest is out of reach, or if the run is stopped short of them, since
+nothing could then be read at all. Nor can a new record know what an earlier one offered.
+
+**The tests.** `check_rows_stay` in the simulator's checker, and `a_run_that_catches_up_offers_the_rows_that_it_has_offered_while_their_manifest_is_in_reach`
+in `crates/engine/protocol/src/record/tests.rs`.
+
+**The cost.** If the later checkpoint lacks a part or tail, the rows in it cannot be read until the run has passed it, though the earlier one has some of them.
