@@ -23,6 +23,8 @@ pub struct Case {
     #[serde(default)]
     runs_ahead: u64,
     zones: usize,
+    #[serde(default)]
+    other_copies: Option<u32>,
     cluster: Cluster,
     settings: Settings,
     scenario: String,
@@ -59,8 +61,9 @@ impl Case {
     pub fn capture(seed: u64) -> Self {
         let mut recorder = Recorder(Vec::new());
         catch_unwind(AssertUnwindSafe(|| simulate(Plan::draw(seed), &mut recorder, false))).ok();
-        let Plan { subject, settings, cluster, faults, earlier_runs, runs_ahead, zones, .. } =
-            Plan::draw(seed);
+        let Plan {
+            subject, settings, cluster, faults, earlier_runs, runs_ahead, zones, other_copies, ..
+        } = Plan::draw(seed);
         let faults = faults.into_iter().zip(recorder.0).map(|(planned, Aim { victim, length, chance })| {
             let PlannedFault { after, delay, fault, may_follow_finish } = planned;
             AimedFault { fault, victim, length, after, delay, may_follow_finish, chance }
@@ -72,6 +75,7 @@ impl Case {
             earlier_runs,
             runs_ahead,
             zones,
+            other_copies,
             cluster,
             settings,
             scenario,
@@ -98,6 +102,7 @@ impl Case {
             runs_ahead: self.runs_ahead,
             awaits_other_runs: true,
             zones: self.zones,
+            other_copies: self.other_copies,
         };
         // A nanosecond is enough to draw every delay afresh.
         plan.cluster.latency += Duration::from_nanos(number);

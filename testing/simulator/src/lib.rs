@@ -22,7 +22,7 @@ pub use campaign::{Campaign, Failure, try_seed};
 pub use case::Case;
 pub use marks::{Ending, Mark, Stop};
 pub use models::{Stress, Subject};
-pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, Plan, PlannedFault};
+pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Plan, PlannedFault};
 pub use recording::Recording;
 pub use script::{Aim, Hop, Script, Unscripted};
 pub use world::{Story, record, simulate};

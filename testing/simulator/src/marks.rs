@@ -115,6 +115,10 @@ pub enum Mark {
     NoHostInReach,
     /// A run was found finished on fewer machines than it has copies.
     FinishedOnTooFew,
+    /// The run saved a manifest with other copies than it was submitted with.
+    CopiesChanged,
+    OtherRunCancelled,
+    OtherRunResumed,
     OtherRunSaved,
     OtherRunFinished,
     Queued,

@@ -16,6 +16,9 @@ use crate::rng::Rng;
 /// Every seed that is a multiple of this has 600 workers on 100 machines.
 pub const FULL_SIZE_EVERY: u64 = 5000;
 
+/// Tests and planted bugs rely on the plans of the seeds up to this one, so [`Plan::add_rarities`] leaves them alone.
+pub const LAST_PINNED_SEED: u64 = 20_000;
+
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
 
@@ -34,6 +37,8 @@ pub struct Plan {
     pub awaits_other_runs: bool,
     /// 0 if the agents name none.
     pub zones: usize,
+    /// What two in three of the other runs ask for, if not what the watched one does.
+    pub other_copies: Option<u32>,
 }
 
 /// The durations are usual ones. Machines differ, and each use varies.
@@ -105,7 +110,7 @@ pub enum Fault {
     OtherRun,
     /// An agent is restarted on a build that no other runs, and later on the usual one.
     OtherBuild,
-    /// Two agents are, on the same one, so that they have enough disks for a run of their own. It is never drawn.
+    /// Two agents are, on the same one, so that they have enough disks for a run of their own.
     OtherBuildOnTwo,
     /// The record is of a version that no agent reads, until the operator puts the old one back or deletes it.
     UnknownRecord,
@@ -153,6 +158,13 @@ pub enum Fault {
     DoomedWorkers,
     /// Nothing reaches a machine's relay, though its agent can be reached.
     FilteredRelay,
+    /// Somebody cancels one of the other runs, or resumes one, and asks until that is acknowledged or refused.
+    OtherCancel,
+    OtherResume,
+    /// The run is resumed with more copies than it was submitted with, or fewer.
+    ResumeWithOtherCopies,
+    /// The register can be read but takes no write, as when the record is too large for it.
+    FullRegister,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -244,7 +256,43 @@ impl Plan {
             let planned = draw_fault(rng, &[Fault::DoomedWorkers, Fault::FilteredRelay]);
             plan.faults.insert(rng.below(plan.faults.len().min(2) + 1), planned);
         }
+        if seed > LAST_PINNED_SEED {
+            plan.add_rarities(&mut Rng::new(seed.rotate_left(32) ^ 2));
+        }
         plan
+    }
+
+    /// Commands to other runs, differing copies, a long patience, two agents of another build, or a full register.
+    fn add_rarities(&mut self, rng: &mut Rng) {
+        let mut kinds = Vec::new();
+        let (has_commands, has_other_copies) = (rng.one_in(5), rng.one_in(5) && self.cluster.machines > 2);
+        if (has_commands || has_other_copies) && self.cluster.machines <= 8 {
+            self.earlier_runs = self.earlier_runs.max(rng.within(0..=1));
+            self.runs_ahead = self.runs_ahead.max(1);
+        }
+        if has_commands {
+            let commands = [Fault::OtherCancel, Fault::OtherResume, Fault::OtherCancel, Fault::OtherResume];
+            kinds.extend((0..rng.within(2..=6)).map(|_| rng.pick(&commands)));
+            kinds.extend(rng.one_in(2).then_some(Fault::Deletion));
+        }
+        if has_other_copies {
+            self.other_copies = Some(self.copies_instead(rng));
+            kinds.extend((0..rng.below(3)).map(|_| Fault::ResumeWithOtherCopies));
+        }
+        if rng.one_in(8) {
+            self.settings.patience = Duration::from_secs(rng.pick(&[45, 120]));
+        }
+        kinds.extend(rng.one_in(10).then_some(Fault::OtherBuildOnTwo));
+        kinds.extend(rng.one_in(10).then_some(Fault::FullRegister));
+        for kind in kinds {
+            self.faults.insert(rng.below(self.faults.len() + 1), draw_fault(rng, &[kind]));
+        }
+    }
+
+    /// A number of copies that the hosts could keep, other than the plan's own if there is one.
+    pub(crate) fn copies_instead(&self, rng: &mut Rng) -> u32 {
+        let possible = 2..=self.cluster.machines.min(4) as u32;
+        rng.pick_any(possible.filter(|&it| it != self.settings.copies)).unwrap_or(self.settings.copies)
     }
 
     /// Cancels and resumptions in turn, among the other faults, and then a late copy of one.
@@ -341,6 +389,7 @@ impl Plan {
             runs_ahead: 0,
             awaits_other_runs: true,
             zones: 0,
+            other_copies: None,
         }
     }
 
@@ -422,8 +471,8 @@ impl fmt::Display for Plan {
         writeln!(formatter, "{}\n{:?}\n{:?}", self.subject.scenario.text, self.cluster, self.settings)?;
         writeln!(
             formatter,
-            "{} earlier runs, {} ahead, {} zones",
-            self.earlier_runs, self.runs_ahead, self.zones
+            "{} earlier runs, {} ahead, {} zones, other copies {:?}",
+            self.earlier_runs, self.runs_ahead, self.zones, self.other_copies
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "{fault:?}"))
     }

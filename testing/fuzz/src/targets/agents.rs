@@ -46,6 +46,7 @@ fn plan(seed: u64) -> Plan {
         runs_ahead: 0,
         awaits_other_runs: false,
         zones: 0,
+        other_copies: None,
     }
 }
 

@@ -5,9 +5,9 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_protocol::{Census, Command, NoAnswer, Record, Refusal, RunList};
 
+use super::World;
 use super::machine::{Machine, MachineId, machine_at};
 use super::stops::SETTLING;
-use super::{RUN, World};
 use crate::Mark;
 
 impl World<'_> {
@@ -40,15 +40,16 @@ impl World<'_> {
             })
         };
         let copies = self.machines.iter().filter(shows_command).count();
-        assert!(
-            copies >= self.plan.settings.copies as usize,
-            "a command was confirmed, but is on {copies} disks"
-        );
+        let wanted = match command {
+            Command::Resume { settings: Some(settings), .. } if self.is_running() => settings.copies as usize,
+            _ => *self.copies_of(run).start(),
+        };
+        assert!(copies >= wanted, "a command was confirmed, but is on {copies} disks");
         if matches!(command, Command::Submit { .. }) && !self.checker.acknowledged.contains(&run) {
             self.check_a_host_knows(run);
         }
-        if matches!(command, Command::Cancel { run: RUN, .. }) {
-            self.note_acknowledged_cancel();
+        if matches!(command, Command::Cancel { .. }) {
+            self.note_acknowledged_cancel(run);
         }
         self.checker.taken_on.extend(self.register.record.iter().map(|record| (run, record.lineage())));
         if !self.checker.acknowledged.contains(&run) {

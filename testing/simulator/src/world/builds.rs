@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewarp_checkpoint::RunId;
 use tidewarp_protocol::AgentInput;
 
 use super::World;
@@ -45,6 +46,7 @@ impl World<'_> {
     pub(super) fn review_builds(&mut self) {
         let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
         for life in self.living_agents().into_iter().filter(|life| life.build != USUAL_BUILD) {
+            self.machines[life.machine].other_build_seen_at = Some(self.now);
             if self.now >= self.machines[life.machine].other_build_until {
                 self.bring_down(life.machine, self.now, true);
             } else if coordinator == Some(life.machine) {
@@ -57,9 +59,21 @@ impl World<'_> {
     /// Whether the usual build surely has more of the listed hosts than any other.
     pub(super) fn is_usual_build_ahead(&self) -> bool {
         let hosts = &self.machines[..self.plan.cluster.machines];
-        let others = || hosts.iter().filter(|it| it.runs_other_build()).map(|it| it.other_build);
+        // One that is being restarted on that build may still be counted by its fellow.
+        let is_restarting = |it: &Machine| {
+            it.agent.is_none() && it.other_build_seen_at.is_some_and(|then| self.now < then + SETTLING)
+        };
+        let others =
+            || hosts.iter().filter(|it| it.runs_other_build() || is_restarting(it)).map(|it| it.other_build);
         let rival = others().map(|build| others().filter(|&it| it == build).count()).max().unwrap_or(1);
         hosts.iter().filter(|machine| self.is_sound(machine)).count() > rival
+    }
+
+    /// Whether the run has published state that the usual build cannot read, as two agents of another can bring about.
+    pub(super) fn is_saved_by_other_build(&self, run: RunId) -> bool {
+        let Some(entry) = self.register.entry_of(run) else { return false };
+        let mut published = self.checker.manifests_of(run).filter(|it| it.id == entry.manifest);
+        published.any(|it| it.build != USUAL_BUILD && !it.state.is_empty())
     }
 
     fn should_have_taken_office(&self) -> bool {

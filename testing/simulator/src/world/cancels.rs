@@ -2,41 +2,39 @@
 
 use std::collections::BTreeSet;
 
-use tidewarp_checkpoint::{CheckpointId, EpochId, manifest_name};
+use tidewarp_checkpoint::{CheckpointId, EpochId, RunId, manifest_name};
 use tidewarp_protocol::Command;
 
 use super::{RUN, World};
 use crate::Mark;
 
+/// A cancel is the last of a run's commands to have reached an agent.
 #[derive(Default)]
-pub enum Wish {
-    #[default]
-    Go,
-    /// A cancel is the last command to have reached an agent. The manifests show it, and are none until it is acknowledged.
-    Stop { shown_by: BTreeSet<CheckpointId> },
+pub struct StopWish {
+    /// These manifests show it, and are none until it is acknowledged.
+    shown_by: BTreeSet<CheckpointId>,
 }
 
 impl World<'_> {
     /// Called as a command reaches an agent, which may be long after it was sent.
     pub(super) fn note_wish(&mut self, command: &Command) {
-        match (command, &self.checker.wish) {
-            (Command::Cancel { run: RUN, .. }, Wish::Go) => {
-                self.checker.wish = Wish::Stop { shown_by: BTreeSet::new() }
+        match *command {
+            Command::Cancel { run, .. } => _ = self.checker.stop_wishes.entry(run).or_default(),
+            Command::Resume { run, .. } => {
+                self.checker.stop_wishes.remove(&run);
+                self.checker.may_be_resumed.insert(run);
             }
-            (Command::Resume { run: RUN, .. }, _) => {
-                (self.checker.wish, self.checker.may_be_resumed) = (Wish::Go, true)
-            }
-            (Command::Submit { history, .. }, _) if history.run == RUN && self.register.entry().is_none() => {
-                self.checker.wish = Wish::Go
+            Command::Submit { history, .. } if self.register.entry_of(history.run).is_none() => {
+                self.checker.stop_wishes.remove(&history.run);
             }
             _ => {}
         }
     }
 
-    pub(super) fn note_acknowledged_cancel(&mut self) {
-        if let Wish::Stop { shown_by } = &mut self.checker.wish {
-            shown_by.extend(self.register.entry().map(|entry| entry.settled));
-            self.mark(Mark::CancelConfirmed);
+    pub(super) fn note_acknowledged_cancel(&mut self, run: RunId) {
+        if let Some(StopWish { shown_by }) = self.checker.stop_wishes.get_mut(&run) {
+            shown_by.extend(self.register.entry_of(run).map(|entry| entry.settled));
+            self.mark_times(Mark::CancelConfirmed, (run == RUN).into());
         }
     }
 
@@ -50,12 +48,12 @@ impl World<'_> {
 
     /// Called as an epoch begins. If a member shows the cancel, it may only repair the run, and must pass the cancel on.
     pub(super) fn check_cancel_holds(&mut self, epoch: EpochId, has_work: bool) {
-        let since = self.checker.epochs_up_to(epoch);
-        let Wish::Stop { shown_by } = &mut self.checker.wish else { return };
+        let (run, since) = (self.checker.run_of_epoch[&epoch], self.checker.epochs_up_to(epoch));
+        let Some(StopWish { shown_by }) = self.checker.stop_wishes.get_mut(&run) else { return };
         let mut disks = self.checker.members[&epoch].iter().map(|&member| &self.machines[member].disk);
         let is_shown =
-            disks.any(|disk| shown_by.iter().any(|&id| disk.has_held(&manifest_name(RUN, id), since)));
-        if is_shown && self.checker.run_of_epoch[&epoch] == RUN {
+            disks.any(|disk| shown_by.iter().any(|&id| disk.has_held(&manifest_name(run, id), since)));
+        if is_shown {
             assert!(!has_work, "a cancelled run goes again, though a member's disk shows the cancel");
             shown_by.insert(CheckpointId { epoch, sequence: 0 });
         }

@@ -17,7 +17,7 @@ use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing, Work};
 use tidewarp_rows::RowDigest;
 
-use super::cancels::Wish;
+use super::cancels::StopWish;
 use super::machine::{Machine, MachineId, machine_at};
 use super::sharing::Allotments;
 use super::{RUN, World};
@@ -45,9 +45,11 @@ pub struct Checker {
     pub taken_on: BTreeSet<(RunId, Lineage)>,
     /// Each record, with each machine that the hosts' disks named when its census began.
     pub named: BTreeSet<(Lineage, MachineId)>,
-    pub wish: Wish,
-    /// Whether a resumption has reached an agent since the run was last seen to go.
-    pub may_be_resumed: bool,
+    pub stop_wishes: BTreeMap<RunId, StopWish>,
+    /// The runs that somebody has set out to cancel since the faults began.
+    pub cancelled: BTreeSet<RunId>,
+    /// The runs of which a resumption has reached an agent since they were last seen to go.
+    pub may_be_resumed: BTreeSet<RunId>,
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,
@@ -146,6 +148,9 @@ impl World<'_> {
         self.note_checkpoints(record);
         for other in record.runs.iter().filter(|entry| entry.run() != RUN) {
             self.check_stop(other, record);
+            self.check_last_command_holds(other, record);
+            let old = self.register.entry_of(other.run()).cloned();
+            old.iter().for_each(|old| self.check_stop_is_final(old, other, record));
             if self.check_named_gvt(other) {
                 self.check_copies(&self.checker.other_manifests[&other.manifest], false);
             }
@@ -233,10 +238,12 @@ impl World<'_> {
     /// A reader who is told of a stop has all the rows that there are. Only a resumption, the loss of the checkpoint or the
     /// finding of an earlier record's can change that.
     fn check_stop_is_final(&mut self, old: &Entry, new: &Entry, record: &Record) {
-        if new.outcome == Outcome::Running && !self.is_resuming() {
-            self.checker.may_be_resumed = false;
+        let run = new.run();
+        if new.outcome == Outcome::Running && !self.is_resuming(run) {
+            self.checker.may_be_resumed.remove(&run);
         }
-        let is_stopped = matches!(old.outcome, Outcome::Stopped { .. }) && !self.checker.may_be_resumed;
+        let is_stopped =
+            matches!(old.outcome, Outcome::Stopped { .. }) && !self.checker.may_be_resumed.contains(&run);
         if !is_stopped || new.gvt <= old.gvt || new.manifest.epoch.lineage != record.lineage() {
             return;
         }
@@ -244,11 +251,9 @@ impl World<'_> {
         let members = &self.checker.members[&new.manifest.epoch];
         let is_held = |name: String| members.iter().any(|&it| self.machines[it].disk.has_held(&name, since));
         let is_earlier = |it: &Manifest| it.gvt == new.gvt && it.id.epoch.lineage != record.lineage();
-        let was_found = self.checker.manifests_of(RUN).any(is_earlier);
-        assert!(
-            was_found || !is_whole(&self.checker.manifests[&old.manifest], is_held),
-            "a stopped run has gained rows"
-        );
+        let was_found = self.checker.manifests_of(run).any(is_earlier);
+        let last = self.checker.manifests_of(run).find(|it| it.id == old.manifest).expect("it was sent");
+        assert!(was_found || !is_whole(last, is_held), "a stopped run has gained rows");
     }
 
     /// One record offers fewer rows than it did only if their manifest is out of reach, or the run has stopped short of them.
@@ -285,7 +290,9 @@ impl World<'_> {
 
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
-        assert_eq!(saved.settings.copies, self.plan.settings.copies, "the run has lost its settings");
+        let copies = saved.settings.copies;
+        assert!(self.copies_of(RUN).contains(&(copies as usize)), "the run has lost its settings");
+        self.mark_times(Mark::CopiesChanged, (copies != self.plan.settings.copies).into());
         if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
             self.checker.complete.insert(saved.id);
         }

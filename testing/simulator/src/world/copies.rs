@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceRef, manifest_name};
 use tidewarp_protocol::Entry;
 
+use super::checker::is_whole;
 use super::machine::{MachineId, machine_at};
 use super::stops::SETTLING;
 use super::{Event, World};
@@ -16,7 +17,7 @@ use crate::Fault;
 
 /// Time to find a copy that has decayed, and then to replace it, or to use up the run's patience if it was the last.
 const LONGEST_BREACH: Duration = Duration::from_secs(180);
-/// If files have vanished from one disk and all else is well: 10 s to notice, 2 s to begin, and time for the repairs.
+/// If files have vanished and all else is well: 10 s to notice, 2 s to begin, and time for the repairs.
 const LONGEST_SIMPLE_BREACH: Duration = Duration::from_secs(20);
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -25,6 +26,8 @@ pub struct Copies {
     /// When the rule was last seen to hold, or else when the last fault ends that can keep copies from being made.
     owed_from: Duration,
     next_look: Duration,
+    /// Since when nothing has stood in the way of a repair.
+    simple_since: Option<Duration>,
     /// Whether any fault has done more than kill workers.
     has_lost_more_than_workers: bool,
     /// Those that have struck, but for other people's runs.
@@ -40,9 +43,12 @@ impl Copies {
         self.faults.extend((fault != Fault::OtherRun).then_some(fault));
     }
 
-    fn deadline(&self) -> Duration {
-        let is_simple = self.faults == [Fault::VanishedFiles];
-        self.owed_from + if is_simple { LONGEST_SIMPLE_BREACH } else { LONGEST_BREACH }
+    fn deadline(&self, further_patience: Duration) -> Duration {
+        let simple_since =
+            if self.faults == [Fault::VanishedFiles] { Some(Duration::ZERO) } else { self.simple_since };
+        let soon =
+            simple_since.map_or(Duration::MAX, |then| then.max(self.owed_from) + LONGEST_SIMPLE_BREACH);
+        soon.min(self.owed_from + LONGEST_BREACH + further_patience)
     }
 }
 
@@ -91,11 +97,28 @@ impl World<'_> {
             return;
         }
         self.copies.next_look = self.now + LOOK_INTERVAL;
-        let has_enough_machines = self.sound_machines().count() >= self.plan.settings.copies as usize;
-        match self.breach_of_copies().filter(|_| has_enough_machines) {
-            Some(breach) => assert!(self.now < self.copies.deadline(), "{breach}"),
+        let now = self.now;
+        self.copies.simple_since = self.is_repair_simple().then(|| self.copies.simple_since.unwrap_or(now));
+        match self.breach_of_copies(self.sound_machines().count()) {
+            Some(breach) => assert!(self.now < self.copies.deadline(self.further_patience()), "{breach}"),
             None => self.copies.owed_from = self.copies.owed_from.max(self.now),
         }
+    }
+
+    /// Whether the faults are over, and every file has a copy left and none that only a slow scrub would find decayed.
+    fn is_repair_simple(&self) -> bool {
+        let disks = || self.machines.iter().map(|machine| &machine.disk);
+        let is_rotten = |name: &str| disks().any(|disk| disk.has_unnoticed_rot(name));
+        let is_held = |name: &str| disks().any(|disk| disk.holds(name));
+        let is_simple = |entry| {
+            self.manifest_of(entry).is_some_and(|it| is_whole(it, |name| is_held(&name) && !is_rotten(&name)))
+        };
+        self.is_settled() && self.register.record.iter().flat_map(|record| &record.runs).all(is_simple)
+    }
+
+    fn manifest_of(&self, entry: &Entry) -> Option<&Manifest> {
+        let with_id = |id| self.checker.manifests_of(entry.run()).find(|manifest| manifest.id == id);
+        with_id(entry.settled).or_else(|| with_id(entry.manifest))
     }
 
     /// A machine need not be able to simulate to keep copies, so dying workers are no reason to leave out its zone.
@@ -105,20 +128,21 @@ impl World<'_> {
         if are_all_up && self.checker.epoch() == new.id.epoch {
             for piece in new.pieces() {
                 let zones = self.zones_of(piece.holders.iter().map(|holder| machine_at(holder)));
-                assert!(zones >= self.zones_wanted(), "{} was saved in too few zones", piece.id);
+                assert!(zones >= self.zones_wanted(new), "{} was saved in too few zones", piece.id);
             }
         }
     }
 
-    pub(super) fn breach_of_copies(&self) -> Option<String> {
-        self.register.record.iter().flat_map(|record| &record.runs).find_map(|entry| self.breach_in(entry))
+    /// In any run for whose copies so many machines are enough.
+    pub(super) fn breach_of_copies(&self, machines: usize) -> Option<String> {
+        let entries = self.register.record.iter().flat_map(|record| &record.runs);
+        entries.filter(|it| *self.copies_of(it.run()).end() <= machines).find_map(|it| self.breach_in(it))
     }
 
     /// What has no copy at all cannot be repaired, and then the run must say that it is stopped.
     fn breach_in(&self, entry: &Entry) -> Option<String> {
         let (run, is_stopped) = (entry.run(), matches!(entry.outcome, Outcome::Stopped { .. }));
-        let with_id = |id| self.checker.manifests_of(run).find(|manifest| manifest.id == id);
-        let manifest = with_id(entry.settled).or_else(|| with_id(entry.manifest))?;
+        let manifest = self.manifest_of(entry)?;
         let exists = |name: &str| self.machines.iter().any(|machine| machine.disk.holds(name));
         let own_name = manifest_name(run, manifest.id);
         if is_stopped && !exists(&own_name) {
@@ -135,13 +159,13 @@ impl World<'_> {
             if holders.len() < manifest.settings.copies as usize {
                 return Some(format!("{name} was left with too few copies, on {holders:?}"));
             }
-            (self.zones_of(holders.iter().copied()) < self.zones_wanted())
+            (self.zones_of(holders.iter().copied()) < self.zones_wanted(manifest))
                 .then(|| format!("{name} was left in too few zones, on {holders:?}"))
         })
     }
 
-    fn zones_wanted(&self) -> usize {
-        self.zones_of(self.survivors().into_iter()).min(self.plan.settings.copies as usize)
+    fn zones_wanted(&self, manifest: &Manifest) -> usize {
+        self.zones_of(self.survivors().into_iter()).min(manifest.settings.copies as usize)
     }
 
     fn zones_of(&self, machines: impl Iterator<Item = MachineId>) -> usize {

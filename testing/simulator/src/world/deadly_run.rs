@@ -10,6 +10,7 @@ use tidewarp_protocol::{AgentInput, Command, Refusal};
 
 use super::World;
 use super::machine::MachineId;
+use super::sharing::settings_of;
 use crate::Mark;
 
 pub const DEADLY_REQUEST: u64 = 1 << 61;
@@ -55,7 +56,8 @@ impl World<'_> {
             return;
         }
         self.deadly_run.next_send = self.now + RESEND_INTERVAL;
-        let (mut scenario, settings) = (self.plan.subject.scenario.clone(), self.plan.settings.clone());
+        let (mut scenario, settings) =
+            (self.plan.subject.scenario.clone(), settings_of(&self.plan, DEADLY_RUN));
         scenario.overrides.push(POISON.into());
         let history = HistoryId::of(DEADLY_RUN, &scenario);
         let command = Command::Submit { history, scenario, settings, first_tried_under: None };

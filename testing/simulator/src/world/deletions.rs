@@ -8,6 +8,7 @@ use tidewarp_checkpoint::{Disk, RunId, Tombstone, Tombstones};
 use tidewarp_protocol::{AgentInput, Census, Command, Record, Refusal, RunList};
 
 use super::machine::{Machine, MachineId};
+use super::sharing::settings_of;
 use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::Mark;
@@ -75,7 +76,7 @@ impl World<'_> {
                 };
                 let copies = self.machines.iter().filter(has_kept).count();
                 assert!(
-                    copies >= self.plan.settings.copies as usize,
+                    copies >= settings_of(&self.plan, run).copies as usize,
                     "a deletion was confirmed, but is on {copies} disks"
                 );
                 assert!(

@@ -85,6 +85,7 @@ impl World<'_> {
         self.narrate(format_args!("FAULT {fault:?} for {length:.3?} on {touched:?}"));
         self.mark(Mark::Struck(fault));
         self.mark_losses();
+        self.note_lost_settings();
 
         let until = self.now + length;
         self.injector.calm_at = self.injector.calm_at.max(until);
@@ -151,6 +152,10 @@ impl World<'_> {
                 if fault == Fault::FreshRegister {
                     register.forget();
                 }
+                return Vec::new();
+            }
+            Fault::FullRegister => {
+                extend(&mut self.register.full_until, until);
                 return Vec::new();
             }
             Fault::PausedWorker => {
@@ -254,6 +259,14 @@ impl World<'_> {
             }
             Fault::LateCommand => {
                 self.repeat_an_old_command();
+                return Vec::new();
+            }
+            Fault::OtherCancel | Fault::OtherResume => {
+                self.command_other_run(fault == Fault::OtherCancel);
+                return Vec::new();
+            }
+            Fault::ResumeWithOtherCopies => {
+                self.resume_with_other_copies();
                 return Vec::new();
             }
             Fault::ReusedId => {

@@ -45,6 +45,8 @@ pub struct Machine {
     pub writes_hang_until: Duration,
     pub other_build: u64,
     pub other_build_until: Duration,
+    /// When an agent of that build was last seen to run here.
+    pub other_build_seen_at: Option<Duration>,
     pub full_until: Duration,
     /// The failures that its reads meet, and until when.
     pub read_errors: (ReadErrors, Duration),

@@ -14,6 +14,7 @@ mod folder;
 mod machine;
 mod network;
 mod operator;
+mod other_users;
 mod quiet;
 mod register;
 mod relays;
@@ -38,6 +39,7 @@ use faults::FaultInjector;
 use machine::{Life, Machine, MachineId};
 use network::{Link, Network};
 use operator::Operator;
+use other_users::OtherUsers;
 use register::{Register, Request};
 use relays::{Channel, RelayId, Relays};
 use tidewarp_checkpoint::RunId;
@@ -123,6 +125,7 @@ struct World<'a> {
     register: Register,
     clients: [Client; 2],
     operator: Operator,
+    other_users: OtherUsers,
     deletions: Deletions,
     deadly_run: DeadlyRun,
     injector: FaultInjector,
@@ -160,6 +163,7 @@ impl<'a> World<'a> {
             register: Register::default(),
             clients: [(); 2].map(|()| Client::new(&plan.subject.truth.spec)),
             operator: Operator::new(&plan),
+            other_users: OtherUsers::default(),
             deletions: Deletions::default(),
             deadly_run,
             injector: FaultInjector::default(),

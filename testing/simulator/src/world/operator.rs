@@ -1,16 +1,19 @@
 //! The person who submits the run, and who sees it to its end once the faults are over.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    Cancels, CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
+    Address, Cancels, CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason,
+    manifest_name,
 };
 use tidewarp_protocol::{AgentInput, Command, Refusal};
 
 use super::deadly_run::DEADLY_REQUEST;
 use super::deletions::DELETION_REQUEST;
 use super::machine::{Life, Machine, MachineId, machine_at};
+use super::other_users::OTHER_USERS_REQUEST;
 use super::sharing::settings_of;
 use super::stops::{CANCELLED, SETTLING};
 use super::{Event, RUN, World};
@@ -33,7 +36,9 @@ pub struct Operator {
     errands: VecDeque<Command>,
     /// The manifest that confirmed a resumption, if no stop has been decided since.
     pub resumed_by: Option<CheckpointId>,
-    pub has_cancelled: bool,
+    /// The copies that any of its commands has asked for, and those of the last one if it has been acknowledged.
+    copies_given: BTreeSet<u32>,
+    copies_confirmed: Option<u32>,
     /// What the settings of each resumption have said of how many runs may go at once.
     pub limits_given: Vec<Option<u32>>,
     has_given_one_up: bool,
@@ -61,7 +66,8 @@ impl Operator {
         Self {
             errands: earlier.chain(ahead).chain([submission(plan, RUN)]).collect(),
             resumed_by: None,
-            has_cancelled: false,
+            copies_given: [plan.settings.copies].into(),
+            copies_confirmed: None,
             limits_given: Vec::new(),
             has_given_one_up: false,
             command: None,
@@ -82,13 +88,13 @@ fn submission(plan: &Plan, run: RunId) -> Command {
 }
 
 /// This and the next are dated when they are first sent.
-fn cancellation(run: RunId) -> Command {
+pub fn cancellation(run: RunId) -> Command {
     Command::Cancel { run, reason: CANCELLED.into(), after: Cancels::default().seen_at(Lineage::UNKNOWN, 0) }
 }
 
-fn resumption(settings: Option<Settings>, recompute: bool) -> Command {
+pub fn resumption(run: RunId, settings: Option<Settings>, recompute: bool) -> Command {
     let after = Cancels::default().seen_at(Lineage::UNKNOWN, 0);
-    Command::Resume { run: RUN, settings, recompute, dead: Vec::new(), after }
+    Command::Resume { run, settings, recompute, dead: Vec::new(), after }
 }
 
 impl World<'_> {
@@ -104,7 +110,7 @@ impl World<'_> {
     }
 
     pub(super) fn cancel(&mut self) {
-        self.operator.has_cancelled = true;
+        self.checker.cancelled.insert(RUN);
         self.give(cancellation(RUN));
     }
 
@@ -148,7 +154,33 @@ impl World<'_> {
         let workers = self.rng.pick(&[None, Some(1), Some(2), Some(5), Some(11)]);
         let settings = (!self.rng.one_in(3)).then(|| Settings { workers, ..self.plan.settings.clone() });
         let recompute = self.rng.one_in(2);
-        self.give(resumption(settings, recompute));
+        self.give(resumption(RUN, settings, recompute));
+    }
+
+    pub(super) fn resume_with_other_copies(&mut self) {
+        let copies = self.plan.copies_instead(&mut self.rng);
+        self.give(resumption(RUN, Some(Settings { copies, ..self.plan.settings.clone() }), false));
+    }
+
+    /// The fewest and the most copies that the run may now be meant to have. A new record may find an old disk's settings.
+    pub(super) fn copies_of(&self, run: RunId) -> RangeInclusive<usize> {
+        let Operator { copies_given, copies_confirmed, .. } = &self.operator;
+        let (fewest, most) = match copies_confirmed.filter(|_| !self.register.has_forgotten) {
+            _ if run != RUN => (settings_of(&self.plan, run).copies, settings_of(&self.plan, run).copies),
+            Some(copies) => (copies, copies),
+            None => copies_given.iter().fold((u32::MAX, 0), |(low, high), &it| (low.min(it), high.max(it))),
+        };
+        fewest as usize..=most as usize
+    }
+
+    /// Called when a fault has struck. Only the manifests keep a run's settings.
+    pub(super) fn note_lost_settings(&mut self) {
+        let is_held =
+            |it: &Manifest| self.machines.iter().any(|on| on.disk.holds(&manifest_name(RUN, it.id)));
+        let is_shown = |&copies: &u32| {
+            self.checker.manifests_of(RUN).any(|it| it.settings.copies == copies && is_held(it))
+        };
+        self.operator.copies_confirmed = self.operator.copies_confirmed.filter(is_shown);
     }
 
     /// An agent that was cut off passes on its copy of a command that has been carried out, and followed by another.
@@ -164,6 +196,8 @@ impl World<'_> {
         let operator = &mut self.operator;
         if let Command::Resume { settings: Some(settings), .. } = &command {
             operator.limits_given.push(settings.most_runs_at_once());
+            operator.copies_given.insert(settings.copies);
+            operator.copies_confirmed = None;
         }
         self.checker.logged.clear();
         operator.has_given_one_up |= operator.command.is_some();
@@ -214,6 +248,9 @@ impl World<'_> {
                 self.check_acknowledgement(&submission(&self.plan, RunId(request)))
             }
             (LATE_REQUEST, Err(Refusal::Overtaken(_))) => self.mark(Mark::LateCommandRefused),
+            (OTHER_USERS_REQUEST..LATE_REQUEST, _) => {
+                return self.hear_for_other_user(coordinator, request, &result);
+            }
             (DEADLY_REQUEST, _) => self.hear_of_deadly_run(&result),
             (DELETION_REQUEST..REUSED_ID_REQUEST, _) => self.hear_of_deletion(request, &result),
             (OTHER_RUN_REQUEST.., Err(refusal)) => self.check_refusal(coordinator, RunId(request), refusal),
@@ -247,6 +284,12 @@ impl World<'_> {
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
                     self.operator.has_given_one_up = false;
+                    // A run that has finished is not resumed, and so takes no new settings.
+                    if let Command::Resume { settings: Some(settings), .. } = &command
+                        && self.is_running()
+                    {
+                        self.operator.copies_confirmed = Some(settings.copies);
+                    }
                     let is_of_run =
                         matches!(command, Command::Cancel { run: RUN, .. } | Command::Resume { .. });
                     self.operator.done.extend(is_of_run.then(|| command.clone()));
@@ -266,13 +309,9 @@ impl World<'_> {
     /// It tries again, and once all is calm it declares the destroyed machines dead, as the message advises.
     fn hear_not_yet(&mut self) {
         self.operator.next_send = self.now;
-        let destroyed = self
-            .machines
-            .iter()
-            .filter(|machine| machine.is_destroyed)
-            .map(|machine| machine.address.clone());
+        let destroyed = self.destroyed();
         match (self.is_settled(), &mut self.operator.command) {
-            (true, Some(Command::Resume { dead, .. })) => *dead = destroyed.collect(),
+            (true, Some(Command::Resume { dead, .. })) => *dead = destroyed,
             (true, Some(Command::Cancel { .. })) if self.register.entry().is_none() => {
                 self.operator.command = None
             }
@@ -280,16 +319,23 @@ impl World<'_> {
         }
     }
 
+    pub(super) fn destroyed(&self) -> Vec<Address> {
+        self.machines.iter().filter(|it| it.is_destroyed).map(|it| it.address.clone()).collect()
+    }
+
     /// Whether some command has been given up for the next since one was last acknowledged, and so may still be on its way.
     pub(super) fn has_rival_command(&self) -> bool {
         self.operator.has_given_one_up
     }
 
-    pub(super) fn is_resuming(&self) -> bool {
+    pub(super) fn is_resuming(&self, run: RunId) -> bool {
+        if run != RUN {
+            return self.other_users.is_resuming(run);
+        }
         matches!(self.operator.command, Some(Command::Resume { .. })) || self.has_rival_command()
     }
 
-    fn is_running(&self) -> bool {
+    pub(super) fn is_running(&self) -> bool {
         self.register.entry().is_some_and(|entry| entry.outcome == Outcome::Running)
     }
 
@@ -301,6 +347,7 @@ impl World<'_> {
         self.after(REVIEW_INTERVAL, Event::Review);
         self.mark_coordinator();
         self.send_command();
+        self.review_other_users();
         self.review_deletions();
         self.review_deadly_run();
         let published = self.checker.published.clone();
@@ -336,8 +383,9 @@ impl World<'_> {
     fn check_liveness(&mut self) {
         let since = self.operator.progress.1.max(self.injector.struck_at);
         let waited = self.now.saturating_sub(since.max(self.injector.calm_at));
+        let longest = LONGEST_WAIT + self.further_patience();
         assert!(
-            waited < LONGEST_WAIT * (1 + u32::from(self.checker.resting_since.is_some())),
+            waited < longest * (1 + u32::from(self.checker.resting_since.is_some())),
             "the cluster is stuck"
         );
         if !self.is_running()
@@ -373,7 +421,8 @@ impl World<'_> {
             self.boot(0);
             return true;
         }
-        let wanted = (self.plan.settings.copies as usize).saturating_sub(self.survivors().len());
+        let copies = self.plan.other_copies.max(self.operator.copies_given.last().copied());
+        let wanted = (copies.unwrap_or(0) as usize).saturating_sub(self.survivors().len());
         (0..wanted).for_each(|_| self.add_machine());
         if wanted > 0 {
             self.injector.calm_at = self.now;
@@ -390,7 +439,7 @@ impl World<'_> {
             let Plan { settings, subject, .. } = &self.plan;
             let all_tiles = subject.tile_bytes * u64::from(subject.truth.spec.tiles());
             let settings = Some(Settings { memory: settings.memory + 2 * all_tiles, ..settings.clone() });
-            return self.give(resumption(settings, self.operator.refusals > 0));
+            return self.give(resumption(RUN, settings, self.operator.refusals > 0));
         }
         let lineage = self.register.record.as_ref().map(|record| record.lineage());
         let can_recompute = self
@@ -421,7 +470,9 @@ impl World<'_> {
             let was_undisturbed = self.plan.faults.is_empty() && !self.script.has_tampered();
             let epochs = self.story.marks[&Mark::Enrolment];
             let was_stopped = self.story.marks.keys().any(|mark| matches!(mark, Mark::Stopped(_)));
-            assert!(!was_undisturbed || was_stopped || epochs == 1, "{epochs} epochs with no fault");
+            // A run that is queued is saved by one epoch and started by another.
+            let most = 1 + u64::from(self.plan.runs_ahead > 0);
+            assert!(!was_undisturbed || was_stopped || epochs <= most, "{epochs} epochs with no fault");
             self.end_at_rest(Ending::Finished);
         }
     }

@@ -46,14 +46,15 @@ impl World<'_> {
         if (has_other_runs && self.plan.awaits_other_runs) || !self.are_deletions_complete() {
             return;
         }
-        if self.breach_of_copies().is_some() {
+        if self.other_users.are_waiting() || self.breach_of_copies(usize::MAX).is_some() {
             return;
         }
         if !self.plan.seed.is_multiple_of(ONE_IN) || has_other_runs {
             return self.end(ending);
         }
         let since = *self.checker.resting_since.get_or_insert(self.now);
-        assert!(self.register.written_at < since + LONGEST_UNREST, "a cluster at rest goes on writing");
+        let deadline = since + LONGEST_UNREST + self.further_patience();
+        assert!(self.register.written_at < deadline, "a cluster at rest goes on writing");
         if self.now > self.register.written_at.max(since) + SILENCE {
             self.mark(Mark::Rested);
             self.end(ending);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewarp_checkpoint::RunId;
 use tidewarp_protocol::{AgentInput, Entry, Record, Swapped};
 
 use super::machine::{Life, MachineId};
@@ -19,6 +20,7 @@ pub struct Register {
     pub down_until: Duration,
     pub flaky_until: Duration,
     pub unknown_until: Duration,
+    pub full_until: Duration,
     pub has_forgotten: bool,
     pub written_at: Duration,
 }
@@ -36,11 +38,15 @@ pub struct Request {
 
 impl Register {
     pub fn entry(&self) -> Option<&Entry> {
-        self.record.as_ref()?.entry(RUN)
+        self.entry_of(RUN)
+    }
+
+    pub fn entry_of(&self, run: RunId) -> Option<&Entry> {
+        self.record.as_ref()?.entry(run)
     }
 
     pub fn troubled_until(&self) -> Duration {
-        self.down_until.max(self.flaky_until).max(self.unknown_until)
+        self.down_until.max(self.flaky_until).max(self.unknown_until).max(self.full_until)
     }
 
     pub fn forget(&mut self) {
@@ -80,6 +86,9 @@ impl World<'_> {
         let held = if is_unknown { Some(UNKNOWN_RECORD) } else { self.register.bytes.clone() };
         let answer = match *operation {
             Operation::Read => AgentInput::RegisterRead(Ok(held)),
+            Operation::Swap { .. } if self.now < self.register.full_until => {
+                AgentInput::RegisterSwapped(Err("no space".into()))
+            }
             Operation::Swap { expected, .. } if expected != held => {
                 AgentInput::RegisterSwapped(Ok(Swapped::Conflict(held)))
             }

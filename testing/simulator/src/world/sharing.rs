@@ -38,10 +38,12 @@ struct Allotment {
 
 /// Of an even number of runs ahead, the first wants the cluster to itself, though it uses only one machine.
 pub fn settings_of(plan: &Plan, run: RunId) -> Settings {
+    let copies = plan.other_copies.filter(|_| run != RUN && !run.0.is_multiple_of(3));
+    let settings = Settings { copies: copies.unwrap_or(plan.settings.copies), ..plan.settings.clone() };
     if run.0 == plan.earlier_runs + 1 && plan.runs_ahead > 0 && plan.runs_ahead.is_multiple_of(2) {
-        Settings { runs_at_once: Some(1), machines: Some(1), ..plan.settings.clone() }
+        Settings { runs_at_once: Some(1), machines: Some(1), ..settings }
     } else {
-        plan.settings.clone()
+        settings
     }
 }
 
@@ -132,11 +134,12 @@ impl World<'_> {
         assert!(was_asked_for, "run {run} was given settings that nobody asked for");
         let is_given = limit.is_none();
         if is_given && !spare.is_empty() {
-            let is_lone =
-                self.checker.run_of_epoch.values().all(|it| *it == run || it.0 <= self.plan.earlier_runs);
+            let is_over =
+                |it: &RunId| it.0 <= self.plan.earlier_runs && !self.other_users.resumed.contains(it);
+            let is_lone = self.checker.run_of_epoch.values().all(|it| *it == run || is_over(it));
             assert!(!is_lone, "a lone run was not given {spare:?}");
             // A run that is cancelled and resumed is given a new allotment, perhaps before the record has shown the stop.
-            let may_be_new = run == RUN && self.operator.has_cancelled;
+            let may_be_new = self.checker.cancelled.contains(&run);
             if let Some(&before) = recorded.get(&(run, epoch.lineage)).filter(|_| !may_be_new) {
                 assert!(
                     machines.len() >= before,
@@ -185,7 +188,9 @@ impl World<'_> {
     /// Whether allotments may have come to add up to more than the machines that there are.
     fn may_lack_machines(&self) -> bool {
         self.story.marks.keys().any(|mark| match mark {
-            Mark::Struck(fault) => !matches!(fault, Fault::OtherRun | Fault::Deletion | Fault::Cancel),
+            Mark::Struck(fault) => {
+                !matches!(fault, Fault::OtherRun | Fault::Deletion | Fault::Cancel | Fault::OtherCancel)
+            }
             mark => *mark == Mark::MemoryLacking,
         })
     }

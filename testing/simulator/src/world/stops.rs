@@ -25,12 +25,11 @@ impl World<'_> {
         // lack nothing.
         let is_alone = !self.is_sound(&self.machines[coordinator]);
         let (lacks_machines, lacks_a_piece) =
-            (self.sound_machines().count() < self.plan.settings.copies as usize, self.lacks_a_piece(run));
+            (self.sound_machines().count() < *self.copies_of(run).end(), self.lacks_a_piece(run));
         let may_be_wrong = is_alone && (lacks_machines || lacks_a_piece);
         let (stop, is_true) = match reason {
             StopReason::Cancelled(note) => {
-                let was_asked =
-                    if run == RUN { self.operator.has_cancelled } else { run.0 <= self.plan.earlier_runs };
+                let was_asked = self.checker.cancelled.contains(&run) || run.0 <= self.plan.earlier_runs;
                 (Stop::Cancelled, was_asked && note == CANCELLED)
             }
             StopReason::ModelFault(text) => (
@@ -45,7 +44,11 @@ impl World<'_> {
             StopReason::CoordinatorsLost(count) => {
                 (Stop::CoordinatorsLost, *count >= 4 && self.coordinators_lost(run) >= *count as usize)
             }
-            StopReason::TooFewMachines { .. } => (Stop::TooFewMachines, lacks_machines || may_be_wrong),
+            StopReason::TooFewMachines { .. } => {
+                let saved_at = self.checker.advanced_at.get(&run).copied().unwrap_or_default();
+                let has_waited = self.now >= saved_at + self.plan.settings.patience;
+                (Stop::TooFewMachines, has_waited && (lacks_machines || may_be_wrong))
+            }
             StopReason::NoHost { .. } => {
                 let mut hosts = self.machines[..self.plan.cluster.machines].iter();
                 (Stop::NoHost, !hosts.any(|host| self.is_sound(host)))
@@ -66,10 +69,10 @@ impl World<'_> {
                 };
                 (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on(run))
             }
-            StopReason::OtherBuild => (
-                Stop::OtherBuild,
-                self.machines[coordinator].runs_other_build() && !self.is_usual_build_ahead(),
-            ),
+            StopReason::OtherBuild if self.machines[coordinator].runs_other_build() => {
+                (Stop::OtherBuild, !self.is_usual_build_ahead())
+            }
+            StopReason::OtherBuild => (Stop::OtherBuild, self.is_saved_by_other_build(run)),
             StopReason::BadScenario(_) | StopReason::RecomputationDiffers => {
                 panic!("the run stopped for no good reason: {reason}")
             }
@@ -110,8 +113,9 @@ impl World<'_> {
     /// Whether the machines that no fault touches have all that the run needs, so that it must not wait for the rest.
     pub(super) fn can_go_on(&self, run: RunId) -> bool {
         self.now > self.register.troubled_until()
-            && self.sound_machines().count() >= self.plan.settings.copies as usize
+            && self.sound_machines().count() >= *self.copies_of(run).end()
             && !self.lacks_a_piece(run)
+            && !self.is_saved_by_other_build(run)
             && !self.would_overfill(run, self.sound_machines().count())
     }
 
@@ -127,6 +131,12 @@ impl World<'_> {
         let workers: u32 = places.take(machines).sum();
         let tiles_each = subject.truth.spec.tiles().div_ceil(workers.max(1));
         u64::from(tiles_each) * subject.tile_bytes > work.settings.memory / 100 * FULL_PERCENT
+    }
+
+    /// The limits on waiting allow for a patience of 30 s. A longer one is used up three times: before the run stops, and
+    /// before the operator's resumption and recomputation are refused.
+    pub(super) fn further_patience(&self) -> Duration {
+        3 * self.plan.settings.patience.saturating_sub(Duration::from_secs(30))
     }
 
     pub(super) fn is_sound(&self, machine: &Machine) -> bool {

@@ -10,6 +10,7 @@ mod large;
 mod migration;
 mod orders;
 mod pacing;
+mod rarities;
 mod regressions;
 mod relays;
 mod seeds;

@@ -3,7 +3,8 @@
 use std::num::NonZero;
 
 use tidewarp_simulator::{
-    Campaign, Ending, FULL_SIZE_EVERY, Fault, Mark, Plan, Stop, Unscripted, simulate, try_seed,
+    Campaign, Ending, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Mark, Plan, Stop, Unscripted, simulate,
+    try_seed,
 };
 
 fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
@@ -54,6 +55,16 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     for mark in [&endings[..], &sharing, &balancing, &stops, &kernel, &faults, &recoveries, &struck].concat()
     {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
+    }
+}
+
+#[test]
+fn later_seeds_keep_the_promises_and_reach_the_rarities() {
+    use Mark::*;
+    let campaign = pass(LAST_PINNED_SEED + 1..=LAST_PINNED_SEED + 200);
+    let struck = [Fault::OtherBuildOnTwo, Fault::FullRegister].map(Struck);
+    for mark in [OtherRunCancelled, OtherRunResumed, CopiesChanged].iter().chain(&struck) {
+        assert!(campaign.reached.contains_key(mark), "no seed reached {mark:?}\n{campaign}");
     }
 }
 

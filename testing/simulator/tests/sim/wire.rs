@@ -77,6 +77,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
         runs_ahead: 0,
         awaits_other_runs: true,
         zones: 0,
+        other_copies: None,
     }
 }
 

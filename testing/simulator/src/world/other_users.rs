@@ -1,0 +1,145 @@
+//! The owners of the other runs, who cancel and resume them while the faults last. Each gives one command at a time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Lineage, Outcome, RunId, StopReason};
+use tidewarp_protocol::{AgentInput, Command, Entry, NoAnswer, Record, Refusal};
+
+use super::machine::MachineId;
+use super::operator::{cancellation, resumption};
+use super::{RUN, World};
+use crate::Mark;
+
+/// The requests' numbers begin here.
+pub const OTHER_USERS_REQUEST: u64 = 1 << 60;
+const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub struct OtherUsers {
+    by_run: BTreeMap<RunId, User>,
+    requests: u64,
+    /// The runs that somebody has set out to resume.
+    pub resumed: BTreeSet<RunId>,
+}
+
+#[derive(Default)]
+struct User {
+    /// The first is sent until it is carried out or refused.
+    commands: VecDeque<Command>,
+    /// The requests that carried it.
+    requests: Vec<u64>,
+    next_send: Duration,
+    /// The last that was sent, if it has been acknowledged.
+    done: Option<Command>,
+}
+
+impl OtherUsers {
+    pub fn are_waiting(&self) -> bool {
+        self.by_run.values().any(|user| !user.commands.is_empty())
+    }
+
+    pub fn is_resuming(&self, run: RunId) -> bool {
+        matches!(self.by_run.get(&run).and_then(|user| user.commands.front()), Some(Command::Resume { .. }))
+    }
+}
+
+impl World<'_> {
+    pub(super) fn command_other_run(&mut self, is_cancel: bool) {
+        let others = self.checker.acknowledged.iter().copied().filter(|&run| run != RUN);
+        let Some(run) = self.rng.pick_any(others) else { return };
+        let command = if is_cancel {
+            self.checker.cancelled.insert(run);
+            cancellation(run)
+        } else {
+            self.other_users.resumed.insert(run);
+            resumption(run, None, self.rng.one_in(3))
+        };
+        self.other_users.by_run.entry(run).or_default().commands.push_back(command);
+        self.review_other_users();
+    }
+
+    pub(super) fn review_other_users(&mut self) {
+        let is_due = |user: &User| !user.commands.is_empty() && self.now >= user.next_send;
+        let due = self.other_users.by_run.iter().filter(|(_, user)| is_due(user)).map(|(&run, _)| run);
+        Vec::from_iter(due).into_iter().for_each(|run| self.send_for_other_user(run));
+    }
+
+    fn send_for_other_user(&mut self, run: RunId) {
+        let Some((life, record)) = self.find_coordinator().zip(self.register.record.as_ref()) else { return };
+        let user = self.other_users.by_run.get_mut(&run).expect("it has a command");
+        if let Command::Cancel { after, .. } | Command::Resume { after, .. } = &mut user.commands[0]
+            && after.lineage == Lineage::UNKNOWN
+        {
+            *after = record.cancels_seen(run);
+        }
+        let (request, command) = (OTHER_USERS_REQUEST + self.other_users.requests, user.commands[0].clone());
+        self.other_users.requests += 1;
+        user.requests.push(request);
+        (user.next_send, user.done) = (self.now + RESEND_INTERVAL, None);
+        self.checker.logged.clear();
+        self.narrate(format_args!("request {request} to m{}: {command:?}", life.machine));
+        self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });
+    }
+
+    pub(super) fn hear_for_other_user(
+        &mut self,
+        coordinator: MachineId,
+        request: u64,
+        result: &Result<(), Refusal>,
+    ) {
+        let (is_settled, destroyed) = (self.is_settled(), self.destroyed());
+        let mut users = self.other_users.by_run.iter_mut();
+        let Some((&run, user)) = users.find(|(_, user)| user.requests.contains(&request)) else { return };
+        user.next_send = self.now;
+        // As the operator does, it declares the destroyed machines dead, or leaves a run that only they can have.
+        match (result, &mut user.commands[0]) {
+            (Err(Refusal::NotYet(_)), Command::Resume { dead, .. }) if is_settled => {
+                return *dead = destroyed;
+            }
+            (Err(Refusal::NotYet(_)), _) if is_settled && self.register.entry_of(run).is_none() => {}
+            (Err(Refusal::NotYet(_) | Refusal::NotCoordinator), _) => return,
+            _ => {}
+        }
+        let command = user.commands.pop_front().expect("a request carried it");
+        user.requests.clear();
+        user.done = result.is_ok().then(|| command.clone());
+        let (Command::Cancel { after, .. } | Command::Resume { after, .. }) = &command else {
+            unreachable!()
+        };
+        let record = self.register.record.as_ref();
+        match result {
+            Ok(()) | Err(Refusal::Deleted(_)) if self.deletions.recorded.contains(&run) => {}
+            Ok(()) => {
+                self.check_acknowledgement(&command);
+                let is_cancel = matches!(command, Command::Cancel { .. });
+                self.mark(if is_cancel { Mark::OtherRunCancelled } else { Mark::OtherRunResumed });
+            }
+            Err(Refusal::Stopped(reason)) => self.check_reason(coordinator, run, reason),
+            Err(Refusal::Overtaken(_)) => assert!(
+                record.is_none_or(|record| record.lineage() != after.lineage),
+                "the latest command was refused as overtaken"
+            ),
+            Err(Refusal::UnknownRun(_)) => {
+                let record = record.filter(|_| !self.deletions.recorded.contains(&run));
+                record.into_iter().for_each(|record| self.check_denial(&NoAnswer::UnknownRun, run, record));
+            }
+            Err(Refusal::NotYet(_)) => {}
+            Err(refusal) => panic!("a good command was refused: {refusal}"),
+        }
+    }
+
+    /// For as long as the record lasts under which it was given.
+    pub(super) fn check_last_command_holds(&self, entry: &Entry, record: &Record) {
+        match self.other_users.by_run.get(&entry.run()).and_then(|user| user.done.as_ref()) {
+            Some(Command::Cancel { after, .. }) if after.lineage == record.lineage() => {
+                assert!(entry.outcome != Outcome::Running, "a cancelled run goes again")
+            }
+            Some(Command::Resume { after, .. }) if after.lineage == record.lineage() => assert!(
+                !matches!(entry.outcome, Outcome::Stopped { reason: StopReason::Cancelled(_) }),
+                "a cancel from before the last resumption has come back"
+            ),
+            _ => {}
+        }
+    }
+}
