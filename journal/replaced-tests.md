@@ -312,3 +312,7 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | [The judge's slow answer](bugs/judge-blames-a-slow-answer.md) | Yes | As strict as a client can be. Its test has both sides |
 | [The four checks that could not fail](bugs/checks-that-could-not-fail.md) | They were too weak | Stricter |
 | `pacing.rs` starts its workers for debugging | It must be able to stop them | The same demands and limits |
+| `must_wait`, `check_finish_on_too_few` and `has_rival_command` as mended above, read by a third person | They were too loose | Stricter. Each only takes cases out of an allowance, or adds a demand |
+| The operator brings a host back only while a deletion is unanswered; a host must have the tombstone | | Stricter. A host's lost tombstone counts for no longer than any other disk's |
+| The simulated disk counts `.deleted` files as tombstones | Yes. It overlooked what the store reads | As strict. Only durable files count, and the demands that no tombstone is dropped or unrecorded now cover them too |
+| The planted bugs `hide-an-unwritten-tombstone`, `shun-no-machine` and `overlook-a-guest-that-a-disk-names` | | The first two plant the same bugs, but **no longer applied** after later changes, and are mended. The third must now break a promise |

@@ -12,4 +12,7 @@ The simulator checked allotments only if the settings that the coordinator sent 
 excuse itself. That limit must now be one that the operator gave. The planted bug `make-up-a-limit` is caught at the third seed.
 
 The simulator allowed 180 s to replace any copy, though a vanished file is to be noticed within 10 s. If that is the only fault, it now
-allows 20 s for both. The planted bug `scrub-too-seldom` is caught. With other faults too it still allows 180 s.
+allows 20 s for both. The planted bug `scrub-too-seldom` is caught.
+
+**Tried against it.** A second reader [found all four stricter](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs). The 20 s applied only to a plan
+with that one fault, and now apply [after any faults](faults-that-were-never-drawn.md).

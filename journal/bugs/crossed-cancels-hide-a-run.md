@@ -10,3 +10,7 @@
 `crates/engine/protocol/src/coordinator/census/tests.rs`.
 
 **The cost.** Such a run needs one more `resume`.
+
+**Tried against it.** Sixty simulated plans had two to five new records, each formed while two machines were away, with cancels and resumptions
+under each. All kept the promises, but nothing shows that any reached the crossed state. By reading, an older manifest with no cancel still
+outranks the crossed ones, so that the run goes on. That is right, since both cancels were lifted.

@@ -13,3 +13,7 @@ checker now demands it of every deletion. With real processes the run now gets 4
 
 **The cost.** While no host's disk takes even an empty file, or each is full and lacks more than 64 tombstones, a deletion frees its space
 but is not acknowledged.
+
+**Tried against it.** In sixty simulated plans one host was full and the other full, hung or down, while one run or three were deleted. Then came
+power cuts, read errors, and old, damaged or emptied disks, and last a new record that heard no guest. Each plan had a deletion acknowledged, and none
+broke a promise. More than 64 tombstones were not tried.

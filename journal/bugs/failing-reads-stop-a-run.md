@@ -13,3 +13,5 @@ If it goes on failing there, it keeps no copies either, even for its zone (seed 
 
 **Tried against it.** A simulated run went on with two such disks of four. With real processes, every read of the store failed for 80 s
 under a run at work, which stood still and then went on.
+Sixty more plans had up to seven machines of nine fail their reads, half of them with zones. The run went on, or rightly stopped for pieces
+that only those machines had.

@@ -17,3 +17,5 @@ no seed until the GVT is named.
 
 **Tried against it.** With real processes and one survivor of three, `resume --dead`, `status`, `runs`, `follow`, `verify` and Python all
 coped with the null GVT, and the GVT was named when the others returned. The folder's summary has the null too.
+Against the proof by tidied disks, sixty simulated plans slowed, hung or filled a disk as a checkpoint was saved, lost the record, and left fewer
+machines than copies. Four had a finish found on too few machines. None named a GVT that lacked its copies.

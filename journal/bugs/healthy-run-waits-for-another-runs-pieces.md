@@ -15,3 +15,5 @@ kept case `run-waits-behind-a-broken-one`.
 
 **Tried against it.** It was read, and simulated plans mixed runs that end coordinators with killed agents and sick machines. None of their
 failures was traced to it.
+Against the turn of 6 s, sixty simulated plans had two to four runs lose two or three coordinators and then meet a slow machine or a lost piece,
+half of them beside a deadly run. The watched run never stalled, and none was stopped falsely.

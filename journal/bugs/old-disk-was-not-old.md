@@ -6,3 +6,6 @@ But a checkpoint is on the disks before it is published, so the copy could hold 
 
 If the copy holds the checkpoint, the test now lets the run save one more before it kills the machine. Every demand is as before,
 including that the restored disk lacks a piece.
+
+**Tried against it.** By reading only. A second reader [found](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs) that only the setting up has changed, and that
+every demand stands.
