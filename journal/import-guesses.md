@@ -82,3 +82,4 @@ found more:
 **Left undone.** A unit that the files state wrongly is believed unless the map or the size of the numbers contradicts it. GMNS
 capacities that are the whole link's, but small enough for a lane, are read as the specification says. An overload of under three
 times for the median trip passes with a note, however bad a few links are. Subfolders are not searched for unused files.
+Some of this [was mended later](bugs/units-misread-in-silence.md).

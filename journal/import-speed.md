@@ -54,6 +54,6 @@ Each cell is the last arrival and, in brackets, the forced releases for 100 trip
 
 The usual power hides the queues that block each other, which are what the trial is for. In proportion, the morning is up to 21% short,
 so a sampled trial adds half as much again in place of a quarter. Its forced releases would warn of gridlock where there is none, so it
-gives no such warning. That is a loss: a large region learns of gridlock only from its first real run.
+gives no such warning. That was a loss, so [the whole is now run if the sample locks up](bugs/large-import-hides-gridlock.md).
 
 **Left undone.** Reading the table and the trial use one core each, so more cores speed up only the routing. MATSim's plans are still read on one.

@@ -12,3 +12,6 @@ like times is refused.
 **Tried against it.** Periods under `from_s` and `to_s` or `HR`, and cells such as `AM` or `0715_0730`, got past the fix, and are now
 refused. The fix also refused sound files with `start_node` or `travel_time`, which are read again. The test has these cases. Bare
 numbers under a heading that gives no hint of time are still passed over.
+
+**Tried again.** A column `bin_id` was taken for a place, and hours under `stunde` were passed over. Both are refused now: the second
+because its numbers tell apart the rows of one link. With one row for each link, such a column is still passed over.

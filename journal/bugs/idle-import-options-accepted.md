@@ -10,3 +10,5 @@ exit code 0.
 **Test.** `an_option_that_would_have_no_effect_is_refused`, in `crates/models/traffic/import/tests/import/caveats.rs`.
 
 **Tried against it.** `--lookup` with a CSV table and `--matrix` with `--gravity` were refused. Nothing was found.
+
+**Tried again.** `--profile` did nothing beside a list whose tables all have their own, and is now refused there.

@@ -9,3 +9,6 @@
 **Test.** `a_line_is_not_read_without_end`, in `crates/models/traffic/import/tests/import/broken_input.rs`.
 
 **Cost.** An XML file of that size with no line breaks has to be given some.
+
+**Tried against it.** Short lines got past it: a quotation in a CSV file or a comment in XML that never ends, and a GeoJSON or YAML file,
+were still held whole. The bound is now on all that is read for one row or element (`nor_is_anything_else_that_goes_on_for_many_lines`).

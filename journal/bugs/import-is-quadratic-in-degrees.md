@@ -7,3 +7,6 @@
 **Fix.** It asks once. The grid of 90,000 now takes 6 s.
 
 **Test.** `many_links_are_measured_in_degrees_in_good_time`, in `crates/models/traffic/import/tests/import/coordinates.rs`.
+
+**Tried against it.** Every other place that asks whether the coordinates are degrees was read. Each asks once for a network, or once for
+an incident. Nothing was found, and no other large network was run.

@@ -12,3 +12,6 @@ means metres, and anything else is a guess.
 **Tried against it.** A drawing in kilometres whose system is called `local` or `Cartesian` was taken for a real map, which can only be
 in metres or feet. That is mended with [degrees](degrees-taken-for-metres.md). A large map with no lengths showed [another
 bug](import-is-quadratic-in-degrees.md).
+
+**Tried again.** With no lengths at all, a map in Web Mercator was measured as if its unit were a metre or a foot. At 60 degrees north it
+is half a metre, which is now worked out (`web_mercator_is_measured_at_its_latitude`).

@@ -11,4 +11,7 @@
 
 **Cost.** Kelheim gains a guess, for 666 of its 3,396 ends.
 
-**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.
+**Tried against it.** Plans in degrees, on a map in metres that lies around its origin, were all near one road. The import gave no trips
+and exit code 0. The check `routes` now refuses them (`plans_in_degrees_are_refused_on_a_map_that_lies_around_its_origin`). And a first
+node at -9999 set the scale of a map in degrees, so that activities went to the wrong link
+(`a_stray_node_does_not_warp_the_search_for_the_nearest_link`).

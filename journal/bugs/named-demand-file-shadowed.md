@@ -10,4 +10,6 @@ choice is a guess.
 
 **Test.** `a_path_that_leads_to_two_files_is_a_guess`, in `crates/cli/tests/end_to_end/study_figures.rs`.
 
-**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.
+**Tried against it.** The rule for paths was only read again. But of two TNTP networks in one folder, `--network` for the second took the
+first one's coordinates in silence, and its trips with a guess. Files that share the network's name now come first
+(`a_network_among_others_gets_its_own_nodes_and_trips`).

@@ -12,3 +12,6 @@ do not list still gets the first of several periods, but as a guess.
 **Tried against it.** `2200_0000`, `2200_2400`, `2330_0030` and `2500_2600` were right, and a period of no length was refused. But
 `--demand` with another spelling of a listed table's path lost its period, and a table listed for two periods got the first with no
 guess. Both are mended, and are in the test.
+
+**Tried again.** A listed table lost its `scale_factor` in silence if that could not be read, or if the user chose the table. The first is
+now a guess, and the second is listed as not used. The tests of caveats have both.

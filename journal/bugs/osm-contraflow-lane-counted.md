@@ -11,3 +11,5 @@ exempt from `oneway`.
 
 **Tried against it.** The lane was still the cars' if it was shown only by `bus:backward`, by `psv:lanes:backward`, or by
 `oneway:motorcar` on a street that is otherwise two-way. These are now read, and are in the tests.
+
+**Tried again.** `oneway:bus=-1` still left the lane to the cars, and is now in the test.

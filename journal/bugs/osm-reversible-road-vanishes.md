@@ -8,4 +8,6 @@
 
 **Test.** `a_reversible_road_is_kept_and_its_hours_are_listed_as_not_used`, in `crates/models/traffic/import/tests/import/osm.rs`.
 
-**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.
+**Tried against it.** `alternating`, `yes;-1`, a reversible motorway and `oneway:motor_vehicle=reversible` were kept and listed. Two roads
+still vanished from the results: `highway=road`, which is now read as a residential street, and one with `access=no` and
+`access:conditional`, which is now listed as not used. `cars_keep_off_the_ways_and_directions_that_are_barred_to_them` has both.

@@ -8,3 +8,6 @@
 disk still grow with the square of the zones.
 
 **Test.** `skims_are_not_held_all_at_once`, in `crates/cli/tests/end_to_end/skims.rs`.
+
+**Tried against it.** By reading, nothing else that is held grows with the square of the zones; no larger study was run. Zones named `1`
+and `01` got one number in the OMX file. Such zones are now numbered from 1 (`no_two_zones_share_a_number`).

@@ -12,4 +12,5 @@ the one into that node which it can drive soonest. `benchmarks/check-gap.py` fol
 
 **Cost.** Studies of plans with such trips, as Berlin's, have other digests.
 
-**Tried against it.** The fix was read for cases that it misses, and none was found. No variant was run.
+**Tried against it.** A leg that drives round a ring to the link that it left kept its whole route through four iterations. Nothing was
+found.

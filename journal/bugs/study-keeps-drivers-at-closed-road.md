@@ -20,8 +20,8 @@ from a minute before the last moment at which it can be driven to its end, so th
 | Shut for the hour, with a detour of 500 vehicles an hour | 1,310 | 902 | 1,626 |
 | 100 m long, and narrowed to 2% | 1,226 | 108 | 107 |
 
-If that short road is narrowed to 30%, the study still ends at 789. The driver at the head would save under a minute there, so
-this is near a true equilibrium, though a poor one for all.
+If that short road is narrowed to 30%, the study still ends at 789. The full road is then faster than the detour, so this is a true
+equilibrium, though a poor one for all. [Between the two there was another bug](study-keeps-drivers-at-narrowed-road.md).
 
 **Test.** `drivers_learn_to_go_round_an_incident_whose_queue_blocks_the_way_round` and
 `closing_a_road_for_good_does_not_beat_closing_it_for_a_while`, in `crates/cli/tests/end_to_end/closures.rs`.

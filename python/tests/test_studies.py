@@ -52,6 +52,11 @@ def test_a_project_is_judged_alike_from_a_sample_once_it_is_scaled_up(town, stud
     assert sampled.summary["project_vehicle_hours"] == pytest.approx(
         whole.summary["project_vehicle_hours"], rel=0.1
     )
+    bridged = [
+        each.frame("link_changes").query("link_id == 'Garden Bridge'").change.sum()
+        for each in [sampled, whole]
+    ]
+    assert bridged[0] == pytest.approx(bridged[1], rel=0.1)
     scaled = sampled.frame("link_volumes").query("seed == 1 and project > 0").set_index("link").project
     simulated = sampled.project.frame("link_stats").groupby("link").volume.sum()
     assert scaled.to_dict() == (2 * simulated[simulated > 0]).to_dict()

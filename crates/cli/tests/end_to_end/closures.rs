@@ -23,6 +23,18 @@ fn drivers_learn_to_go_round_an_incident_whose_queue_blocks_the_way_round() {
     }
 }
 
+/// The way round saves the driver at the head some 20 s, of a trip that takes over an hour.
+#[test]
+fn drivers_learn_to_go_round_a_narrowed_link_for_a_slight_gain_each() {
+    for (main_m, capacity) in [(60, 0.15), (100, 0.2)] {
+        let rig = fork(main_m, 1500);
+        rig.import("");
+        let study = rig.assign(&incident("links=['main']", "07:00", "12:00", capacity), "study");
+        let all_go_round = 1500.0 * f64::from(main_m + 4200) / 60_000.0;
+        assert!(hours(&study) < 1.25 * all_go_round, "{main_m}: {}", hours(&study));
+    }
+}
+
 #[test]
 fn closing_a_road_for_good_does_not_beat_closing_it_for_a_while() {
     let rig = fork(3000, 1500);

@@ -22,6 +22,18 @@ fn every_period_in_which_a_trip_departs_has_skims() {
 }
 
 #[test]
+fn no_two_zones_share_a_number() {
+    let rig = fork(3000, 1);
+    rig.write("files/node.csv", "node_id\n1\n01\n");
+    rig.write("files/link.csv", "from_node_id,to_node_id,length\n1,01,500\n");
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,01,5\n");
+    rig.import("");
+    rig.assign("", "study");
+    let zones = rig.batches("study/zones.parquet").next().unwrap();
+    assert_eq!(zones["omx_zone"].as_primitive::<Int64Type>().values(), &[1, 2]);
+}
+
+#[test]
 fn the_zones_of_a_grid_stand_on_the_main_network() {
     let name = |[x, y]: [i32; 2]| format!("{x}_{y}");
     let places = || (0..20).flat_map(|x| (0..20).map(move |y| [x, y]));

@@ -63,6 +63,8 @@ fn counts_keep_their_periods_under_any_usual_heading_or_are_refused() {
         "link_id,count,from_s,to_s\nmain,150,26100,27000",
         "link_id,count,HR\nmain,600,7",
         "link_id,count,when\nmain,600,AM",
+        "link_id,count,bin_id\nmain,150,29",
+        "link_id,count,stunde\nmain,600,7\nmain,20,8",
         "link_id,count,when\nmain,150,0715_0730",
     ] {
         rig.write("counts.csv", counts);

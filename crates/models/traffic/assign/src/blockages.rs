@@ -18,6 +18,10 @@ const LEAST_SAVING_MS: u32 = 60_000;
 const LEAST_PART_OF_WAIT: u32 = 10;
 /// The wait on a narrowed link shrinks as drivers leave it, so it takes more.
 const LEAST_PART_OF_DELAY: u32 = 2;
+/// After so long in the queue, a slight saving is too small a share of the trip for the usual rule or the gap to see,
+/// though it is what keeps the queue alive. It counts if the way round has no more than that delay of its own.
+const LONG_HOLD_MS: u32 = 120_000;
+const SLIGHT_MS: u32 = 3000;
 
 /// The blockages whose first driver had a faster way, by the approach and the link of the incident. Behind one who had none,
 /// turning off gains nothing.
@@ -114,16 +118,25 @@ impl Blockages {
         };
         let time_of = |arcs: &[ArcId]| arcs.iter().fold(0, |elapsed_ms, &arc| at_the_head(arc, elapsed_ms));
         let part = if is_shut { LEAST_PART_OF_WAIT } else { LEAST_PART_OF_DELAY };
-        let least_saving_ms = LEAST_SAVING_MS.max(wait_ms(time_of(before)) / part);
-        let journey = router.journey(search, ends, depart, route.iter().copied());
-        router.fastest_for(
+        let clear_saving_ms = LEAST_SAVING_MS.max(wait_ms(time_of(before)) / part);
+        let held_ms = router.route_ms(depart, before.iter().copied())?.saturating_sub(time_of(before));
+        let least_saving_ms = if held_ms > LONG_HOLD_MS { SLIGHT_MS } else { clear_saving_ms };
+        let (own_ms, journey) = (time_of(route), router.journey(search, ends, depart, route.iter().copied()));
+        let best_ms = router.fastest_for(
             search,
             landmarks,
             journey,
-            time_of(route).checked_sub(least_saving_ms)?,
+            own_ms.checked_sub(least_saving_ms)?,
             at_the_head,
         )?;
-        Some(journey.route(search)).filter(|other| !other.contains(&link))
+
+        let other = journey.route(search);
+        let if_it_were_empty = |elapsed_ms: u32, arc: &ArcId| match route.contains(arc) {
+            true => at_the_head(*arc, elapsed_ms),
+            false => elapsed_ms.saturating_add(router.graph.arc(*arc).empty_ms),
+        };
+        let flows_freely = best_ms.saturating_sub(other.iter().fold(0, if_it_were_empty)) <= SLIGHT_MS;
+        (!other.contains(&link) && (own_ms - best_ms > clear_saving_ms || flows_freely)).then_some(other)
     }
 
     /// With the position of its link in the route. A driver came to it no sooner than on empty roads, and no

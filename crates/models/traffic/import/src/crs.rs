@@ -26,20 +26,24 @@ pub fn is_in_degrees(crs: &str, positions: impl Iterator<Item = Point> + Clone) 
 /// Those of a town may come with a few strays, as nodes whose place is not known are put at 0 or -9999.
 pub fn look_like_degrees(positions: impl Iterator<Item = Point>) -> bool {
     let positions = Vec::from_iter(positions);
-    let Some(&first) = positions.first() else { return false };
+    let Some((&first, median)) = positions.first().zip(median(&positions)) else { return false };
     let near = |centre: Point, degrees: f64| {
         positions.iter().filter(move |&&[x, y]| {
             let is_near = (x - centre[0]).abs() < degrees && (y - centre[1]).abs() < degrees;
             is_near && x.abs() <= 180.0 && y.abs() <= 90.0
         })
     };
-    let median = [0, 1].map(|axis| {
-        let mut values = Vec::from_iter(positions.iter().map(|position| position[axis]));
-        *values.select_nth_unstable_by(positions.len() / 2, f64::total_cmp).1
-    });
     [(near(first, 20.0), 4), (near(median, 1.0), 3)].into_iter().any(|(mut near, quarters)| {
         4 * near.clone().count() >= quarters * positions.len() && near.any(|[x, _]| (x * 10.0).fract() != 0.0)
     })
+}
+
+pub fn median(positions: &[Point]) -> Option<Point> {
+    let along = |axis: usize| {
+        let mut values = Vec::from_iter(positions.iter().map(|position| position[axis]));
+        *values.select_nth_unstable_by(positions.len() / 2, f64::total_cmp).1
+    };
+    (!positions.is_empty()).then(|| [0, 1].map(along))
 }
 
 /// Whether it only says that the map is flat, so that its unit may be any.
@@ -52,9 +56,14 @@ fn holds_any(crs: &str, parts: &[&str]) -> bool {
     parts.iter().any(|part| crs.to_lowercase().contains(part))
 }
 
-/// Whether it is one of the common systems of UTM zones.
-pub fn is_in_metres(crs: &str) -> bool {
-    matches!(epsg_code(crs), Some(25_828..=25_838 | 26_901..=26_923 | 32_601..=32_660 | 32_701..=32_760))
+/// Near a place, for the common systems of UTM zones, and for Web Mercator, whose metres the latitude stretches.
+pub fn metres_in_a_unit(crs: &str, [_, north]: Point) -> Option<f64> {
+    const EARTH_RADIUS_M: f64 = 6_378_137.0;
+    match epsg_code(crs)? {
+        25_828..=25_838 | 26_901..=26_923 | 32_601..=32_660 | 32_701..=32_760 => Some(1.0),
+        3857 | 900_913 => Some(1.0 / libm::cosh(north / EARTH_RADIUS_M)),
+        _ => None,
+    }
 }
 
 fn epsg_code(crs: &str) -> Option<u32> {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use tidewarp_model::Time;
 use tidewarp_traffic::Signal;
 
-use crate::crs::{is_in_degrees, look_like_degrees};
+use crate::crs::{is_in_degrees, look_like_degrees, median, metres_in_a_unit};
 use crate::link_names::{are_one_road, long_name};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Place, Result};
@@ -272,6 +272,16 @@ impl Roads {
             return is_in_degrees(crs, positions());
         }
         self.coordinates != Coordinates::Flat && look_like_degrees(positions())
+    }
+
+    /// A place among the nodes, whatever strays there are.
+    pub fn middle(&self) -> Option<Point> {
+        median(&Vec::from_iter(self.nodes.iter().filter_map(|node| node.position)))
+    }
+
+    /// The metres in a unit of a flat map, if its coordinate system tells.
+    pub fn map_unit_m(&self) -> Option<f64> {
+        metres_in_a_unit(self.crs.as_deref()?, self.middle()?)
     }
 }
 

@@ -30,11 +30,20 @@ impl Trial {
     ) -> Result<Self, Box<dyn Error>> {
         let mut scenario = Scenario::new("the trial", scenario, &["output.tables=[trips]"])?;
         scenario.files.insert(FILE_KEY.into(), compiled);
-        let mut model = ImportedTraffic::from_scenario(&scenario)?;
-        let is_whole = traversals <= MOST_TRAVERSALS;
-        if !is_whole {
-            model.network.thin(traversals.div_ceil(MOST_TRAVERSALS / 2).min(MOST_THINNING) as u32);
+        if traversals > MOST_TRAVERSALS {
+            let thinning = traversals.div_ceil(MOST_TRAVERSALS / 2).min(MOST_THINNING) as u32;
+            let sample = Self::of_one_in(thinning, &scenario, progress)?;
+            // A sample forces far more vehicles into its small links, so only the whole can confirm its gridlock.
+            if sample.warnings.is_empty() {
+                return Ok(sample);
+            }
         }
+        Self::of_one_in(1, &scenario, progress)
+    }
+
+    fn of_one_in(thinning: u32, scenario: &Scenario, progress: &Progress) -> Result<Self, Box<dyn Error>> {
+        let mut model = ImportedTraffic::from_scenario(scenario)?;
+        model.network.thin(thinning);
         let (mut engine, spec, trips) = (Oracle::new(&model)?, model.spec(), model.network.trips());
         let (mut last_arrival, mut arrived, mut running) = (spec.start, 0, true);
         while running {
@@ -49,12 +58,11 @@ impl Trial {
         let totals = || spec.totals.iter().zip(&engine.outcome().totals);
         let total =
             |name: &str| totals().find(|(total, _)| total.name == name).map_or(0, |(_, &value)| value);
-        // A sample clears somewhat sooner than the whole, and forces far more vehicles into its small links.
-        let spare_percent = if is_whole { 25 } else { 50 };
-        let warnings = is_whole.then(|| tidewarp_traffic::warnings(Some(trips.into()), total));
+        // A sample clears somewhat sooner than the whole.
+        let spare_percent = if thinning == 1 { 25 } else { 50 };
         Ok(Self {
             length: (last_arrival - spec.start) * (100 + spare_percent) / 100,
-            warnings: warnings.unwrap_or_default(),
+            warnings: tidewarp_traffic::warnings(Some(trips.into()), total),
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Traffic counts, and how well a loading matches them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -17,9 +17,9 @@ const HOUR_MS: f64 = 3_600_000.0;
 const GOOD_GEH: f64 = 5.0;
 /// A heading may hold one of the first anywhere, and one of the second only as a word of its own.
 const PARTS_OF_TIME: [&str; 5] = ["time", "period", "hour", "minute", "interval"];
-const WORDS_OF_TIME: [&str; 12] =
-    ["from", "start", "begin", "hr", "hh", "hhmm", "tod", "bin", "slot", "peak", "t", "t0"];
-/// Beside one of these, such a word says where a link begins.
+const WORDS_OF_TIME: [&str; 9] = ["hr", "hh", "hhmm", "tod", "bin", "slot", "peak", "t", "t0"];
+/// These say when a count begins, or beside one of the places, where a link does.
+const BEGINNINGS: [&str; 3] = ["from", "start", "begin"];
 const PLACES: [&str; 9] = ["node", "id", "name", "street", "road", "x", "y", "lon", "lat"];
 
 pub struct Counts {
@@ -145,8 +145,11 @@ fn standard_headings(text: &[u8]) -> Result<csv::StringRecord> {
         return Ok(headings);
     }
     let rows = Vec::from_iter(reader.records().flatten());
+    let link = headings.iter().position(|heading| heading == "link_id");
     for (column, heading) in headings.iter().enumerate().filter(|(_, heading)| *heading != "link_id") {
-        let is_time = names_time(heading) || rows.iter().any(|row| is_time_of_day(&row[column]));
+        let is_time = names_time(heading)
+            || rows.iter().any(|row| is_time_of_day(&row[column]))
+            || (heading != "count" && link.is_some_and(|link| numbers_a_series(&rows, link, column)));
         ensure!(
             !is_time,
             "the column `{}` seems to say when the counts were made; expected that as the columns from and to",
@@ -161,7 +164,14 @@ fn names_time(heading: &str) -> bool {
     if PARTS_OF_TIME.iter().any(|part| heading.contains(part)) {
         return !has(&["travel", "factor"]);
     }
-    has(&WORDS_OF_TIME) && !has(&PLACES)
+    has(&WORDS_OF_TIME) || (has(&BEGINNINGS) && !has(&PLACES))
+}
+
+/// Whether most links have several rows, which numbers in this column tell apart.
+fn numbers_a_series(rows: &[csv::StringRecord], link: usize, column: usize) -> bool {
+    let links = HashSet::<&str>::from_iter(rows.iter().map(|row| &row[link]));
+    let pairs = HashSet::<_>::from_iter(rows.iter().map(|row| (&row[link], &row[column])));
+    2 * pairs.len() > 3 * links.len() && rows.iter().all(|row| row[column].parse::<f64>().is_ok())
 }
 
 /// Such as `07:15`, `0700_0715`, `7am` or `PM`.

@@ -1,10 +1,10 @@
 //! Vehicles drive the routes that were planned for them, and iterating brings the gap down.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use tidewarp_assign::{Equilibrium, Graph, Loading, Plans, Rule};
+use tidewarp_assign::{Equilibrium, Graph, LinkChange, Loading, Plans, Rule};
 use tidewarp_model::{EarlierRun, Model};
-use tidewarp_traffic::{City, Network, SyntheticTraffic};
+use tidewarp_traffic::{City, Link, Network, SyntheticTraffic};
 
 use crate::rig::{Memory, town};
 
@@ -85,4 +85,27 @@ fn both_rules_bring_the_gap_and_the_time_on_the_road_down() {
             "{rule:?}: {last:?}"
         );
     }
+}
+
+/// They park beside it, and need none of its usual capacity.
+#[test]
+fn a_cut_in_capacity_holds_up_the_trips_that_end_on_the_link() {
+    const HEADWAY_MS: u32 = 600_000;
+    let (mut memory, scenario) = (Memory::default(), town(&["output.tables=[events]"]));
+    let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
+    let first = study.iterate(&mut memory, study.damping(0)).unwrap().clone();
+    let loading = memory.model::<Loading<City>>(&study.full_loading(&first));
+    let events = tidewarp_sequential::run(&loading).unwrap().1.remove(0);
+    let last_links: BTreeMap<u64, u64> = events.chunks(4).map(|event| (event[3], event[2])).collect();
+    let ending_on = |link: &Link| last_links.values().filter(|&&last| last == u64::from(link.id)).count();
+    let link = loading.network.all_links().max_by_key(ending_on).unwrap();
+
+    let cut = [(link.id, LinkChange { headway_ms: HEADWAY_MS, ..LinkChange::of(&link) })].into();
+    let project = study.branch(&mut memory, "project", &cut).unwrap();
+    let loading = memory.model::<Loading<City>>(&project.full_loading(&first));
+    let events = tidewarp_sequential::run(&loading).unwrap().1.remove(0);
+    let exits =
+        Vec::from_iter(events.chunks(4).filter(|event| event[2] == u64::from(link.id)).map(|event| event[0]));
+    let least_ms = u64::from(HEADWAY_MS - 2 * link.headway_ms);
+    assert!(exits.len() > 3 && exits.windows(2).all(|pair| pair[1] - pair[0] >= least_ms), "{exits:?}");
 }

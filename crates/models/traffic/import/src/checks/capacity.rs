@@ -1,5 +1,7 @@
 //! Capacities against lanes, and against the curves that go with them.
 
+use std::collections::HashSet;
+
 use super::{Check, Sample};
 use crate::caveats::Unit;
 use crate::notes::Notes;
@@ -84,6 +86,15 @@ pub fn likely_per(
     let per =
         if 5 * (too_large - even_when_shared) > wide.len() { CapacityPer::Link } else { CapacityPer::Lane };
     Ok((!wide.is_empty()).then_some(per))
+}
+
+/// Whether nearly every link of several lanes has that many times the capacity of some link of one.
+pub fn grow_with_lanes(links: impl Iterator<Item = (f64, f64)>) -> bool {
+    let (wide, narrow): (Vec<_>, Vec<_>) = links.partition(|&(_, lanes)| lanes > 1.0);
+    let of_a_lane = |&(capacity, lanes): &(f64, f64)| (capacity / lanes).round() as u64;
+    let known: HashSet<u64> = narrow.iter().map(of_a_lane).collect();
+    let in_step = wide.iter().filter(|link| known.contains(&of_a_lane(link))).count();
+    10 * in_step > 9 * wide.len()
 }
 
 pub fn note_guess(per: CapacityPer, notes: &mut Notes) {

@@ -19,8 +19,6 @@ const WINDING: Range<f64> = 0.85..1.35;
 const WIDEST_SPREAD: f64 = 1.5;
 /// Fewer links than this can agree by chance.
 const ENOUGH_LINKS: usize = 8;
-/// Its metres are stretched by the latitude.
-const WEB_MERCATOR: &str = "EPSG:3857";
 
 /// What the coordinates say of the unit of length.
 pub struct MapScale {
@@ -29,11 +27,13 @@ pub struct MapScale {
     /// The median length for each metre of a map in degrees, or for each unit of a flat one.
     ratio: f64,
     weight: Weight,
+    /// Whether a coordinate system says that the map is one of real places.
+    has_system: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Weight {
-    /// Only a few links could be measured.
+    /// Only a few links could be measured, or a flat map is stretched or fits no unit.
     Hint,
     /// The map is flat, and may be a drawing to some scale of its own.
     Likely,
@@ -67,24 +67,30 @@ impl MapScale {
         let far_out =
             roads.nodes.iter().filter_map(|node| node.position).any(|[x, y]| x.abs() + y.abs() > 1e5);
         let has_system = roads.crs.as_deref().is_some_and(|crs| !is_a_drawing(crs));
-        let map_units = match (degrees, has_system || far_out) {
-            (true, _) => &[Metres][..],
-            (false, true) => &[Metres, Feet],
-            (false, false) => units,
+        let known_m = roads.map_unit_m();
+        let in_metres = |units: &[LengthUnit]| Vec::from_iter(units.iter().map(|unit| unit.metres()));
+        let map_units_m = match known_m {
+            _ if degrees => vec![1.0],
+            // Lengths may have been taken from a stretched map as it is.
+            Some(metres) => vec![metres, 1.0],
+            None if has_system || far_out => in_metres(&[Metres, Feet]),
+            None => in_metres(units),
         };
         let fits = |unit: &LengthUnit| {
-            map_units.iter().any(|map| WINDING.contains(&(ratios.median() * unit.metres() / map.metres())))
+            map_units_m.iter().any(|map_m| WINDING.contains(&(ratios.median() * unit.metres() / map_m)))
         };
         let fitting: Vec<LengthUnit> = units.iter().copied().filter(fits).collect();
+        let is_stretched = known_m.is_some_and(|metres| metres != 1.0);
         let weight = match () {
-            _ if ratios.len() < ENOUGH_LINKS => Weight::Hint,
+            _ if ratios.len() < ENOUGH_LINKS || is_stretched || (fitting.is_empty() && !degrees) => {
+                Weight::Hint
+            }
             _ if degrees || has_system => Weight::Proof,
             _ => Weight::Likely,
         };
-        let telling = ratios.spread(0.25) < WIDEST_SPREAD
-            && (degrees || !fitting.is_empty())
-            && roads.crs.as_deref() != Some(WEB_MERCATOR);
-        telling.then_some(Self { fitting, ratio: ratios.median(), weight })
+        let telling =
+            ratios.spread(0.25) < WIDEST_SPREAD && (degrees || known_m.is_some() || !fitting.is_empty());
+        telling.then_some(Self { fitting, ratio: ratios.median(), weight, has_system })
     }
 
     /// Rules out the units that do not fit, if the map's evidence has one of these weights.
@@ -97,7 +103,14 @@ impl MapScale {
 
     /// Doubts a unit that does not fit.
     pub fn confirm(&self, unit: LengthUnit, place: Place, notes: &mut Notes) -> Result<()> {
-        if self.fitting.contains(&unit) || self.weight == Weight::Hint {
+        if self.fitting.contains(&unit) {
+            return Ok(());
+        }
+        if self.weight == Weight::Hint {
+            if self.has_system {
+                let name = unit.name();
+                notes.guess(format!("lengths are taken to be {name}, although they do not then match the coordinates (--length-unit)"));
+            }
             return Ok(());
         }
         let (problem, fix) = match self.fitting.first().map(|other| other.name()) {

@@ -10,8 +10,8 @@ use crate::notes::{Notes, file_name};
 use crate::problem::{InputError, Located, Place, Result};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-/// A small gzipped file can hold a line that fills any memory.
-const LONGEST_LINE_BYTES: u64 = 512 << 20;
+/// A small gzipped file can hold a line, or a quotation of many lines, that fills any memory.
+const MOST_HELD_BYTES: u64 = 512 << 20;
 
 /// The files of the folder being imported.
 pub struct Folder {
@@ -27,7 +27,8 @@ impl Folder {
         let mut files: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
         files.sort();
         let subfolders = files.extract_if(.., |path| path.is_dir()).collect();
-        files.retain(|file| file.is_file());
+        // A link that leads nowhere is kept, so that it is missed aloud.
+        files.retain(|file| file.is_file() || !file.exists());
         Ok(Self { path: path.into(), files, subfolders })
     }
 
@@ -103,6 +104,8 @@ pub struct Input {
     text: String,
     consumed: usize,
     line: u64,
+    /// Since the reader last let go of what it had read.
+    held_bytes: u64,
 }
 
 impl Input {
@@ -115,13 +118,18 @@ impl Input {
             Ok(Box::new(file))
         };
         let source = open().map_err(|error| Place::whole(path).error(error, "check the file's name"))?;
-        Ok(Self { path: path.into(), source, text: String::new(), consumed: 0, line: 0 })
+        Ok(Self { path: path.into(), source, text: String::new(), consumed: 0, line: 0, held_bytes: 0 })
     }
 
     /// Moves to the next line, and says whether there was one.
     pub fn advance(&mut self) -> Result<bool> {
         self.read_next_line().map_err(|error| self.unreadable(error))?;
         Ok(!self.text.is_empty())
+    }
+
+    /// A row or an element is done with. Until then, all its lines count as one.
+    pub fn release(&mut self) {
+        self.held_bytes = 0;
     }
 
     pub fn text(&self) -> &str {
@@ -136,10 +144,13 @@ impl Input {
         let mut bytes = std::mem::take(&mut self.text).into_bytes();
         bytes.clear();
         self.consumed = 0;
-        let length = self.source.by_ref().take(LONGEST_LINE_BYTES).read_until(b'\n', &mut bytes)?;
+        let length =
+            self.source.by_ref().take(MOST_HELD_BYTES - self.held_bytes).read_until(b'\n', &mut bytes)?;
         self.line += u64::from(length > 0);
-        if length as u64 == LONGEST_LINE_BYTES {
-            return Err(io::Error::other(format!("this line is {} MiB or longer", LONGEST_LINE_BYTES >> 20)));
+        self.held_bytes += length as u64;
+        if self.held_bytes == MOST_HELD_BYTES {
+            let problem = format!("a line, row or element has not ended after {} MiB", MOST_HELD_BYTES >> 20);
+            return Err(io::Error::other(problem));
         }
         // Text that is not UTF-8 is nearly always Latin-1, from an old tool or a spreadsheet.
         self.text = String::from_utf8(bytes)

@@ -89,6 +89,7 @@ impl Table {
     /// Moves to the next row that is not blank, and says whether there was one.
     pub fn advance(&mut self) -> Result<bool> {
         while self.reader.read_record(&mut self.row).map_err(|error| self.malformed(error))? {
+            self.reader.get_mut().release();
             if self.row.iter().any(|field| !field.is_empty()) {
                 for (&column, rows) in &mut self.unread {
                     *rows += u64::from(self.row.get(column).is_some_and(says_something));

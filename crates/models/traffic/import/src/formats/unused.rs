@@ -73,7 +73,7 @@ fn unread_files(folder: &Folder, notes: &Notes) -> Vec<PathBuf> {
     let has_rows = |mut input: Input| (0..2).all(|_| input.advance().unwrap_or(true));
     files.retain(|file| {
         !notes.has_read(file)
-            && (!plain_name(file).ends_with(".csv") || Input::open(file).is_ok_and(has_rows))
+            && (!plain_name(file).ends_with(".csv") || Input::open(file).ok().is_none_or(has_rows))
     });
     files
 }
@@ -84,7 +84,7 @@ fn holds_unread_files(path: &Path, depth: u32, notes: &Notes) -> bool {
         !unread_files(&folder, notes).is_empty()
             || folder.subfolders.iter().any(|path| depth == 0 || holds_unread_files(path, depth - 1, notes))
     };
-    !is_own && !file_name(path).starts_with('.') && Folder::open(path).is_ok_and(has_some)
+    !is_own && !file_name(path).starts_with('.') && Folder::open(path).ok().is_none_or(has_some)
 }
 
 fn may_bear_on_traffic(name: &str) -> bool {

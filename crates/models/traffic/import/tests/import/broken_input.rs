@@ -30,6 +30,7 @@ fn gmns() {
     );
     let links = [
         ("to_node_id", "to", 1, "no column to_node_id"),
+        ("B,D,true", "B,D,both", 3, "directed is `both`"),
         ("B,D", "B,Z", 3, "no node `Z`"),
         ("ring2,C,D,true,1.5", "ring2,C,D,true,-1.5", 5, "write 0 or more"),
         ("ring2,C,D,true,1.5", "ring2,C,D,true,1,5", 5, "11 fields"),
@@ -143,4 +144,20 @@ fn a_line_is_not_read_without_end() {
     let file = [gzipped(b"node_id\n"), gzipped(&vec![b'a'; 1 << 20]).repeat(513)].concat();
     let error = town().with("node.csv", file).try_import(&[]).err().unwrap();
     assert!(error.problem.contains("512 MiB") && error.place.line == Some(2), "{}", error.place);
+}
+
+#[test]
+fn nor_is_anything_else_that_goes_on_for_many_lines() {
+    let gzipped =
+        |bytes: &[u8]| Files::new("gmns").with("part", bytes).gzipped().contents("part.gz").to_vec();
+    let lines = gzipped(&[&vec![b'a'; 1 << 20][..], b"\n"].concat()).repeat(513);
+    for (files, name, start) in [
+        (town(), "node.csv", "node_id\n\""),
+        (ring(), "network.xml", "<network><!--"),
+        (corridor().without("Corridor_node.tntp"), "Corridor_node.geojson", "{"),
+    ] {
+        let file = [gzipped(start.as_bytes()), lines.clone()].concat();
+        let error = files.with(name, file).try_import(&[]).err().unwrap();
+        assert!(error.problem.contains("512 MiB") && error.place.path.ends_with(name), "{}", error.place);
+    }
 }

@@ -27,6 +27,10 @@ fn town_with_links(headings: &str, row: &str) -> Files {
     town().with("link.csv", format!("link_id,from_node_id,to_node_id,length,{headings}\nx,A,D,2,{row}\n"))
 }
 
+fn scaled_by(factor: &str) -> String {
+    format!("demand_files:\n- {{file_name: demand.csv, mode_type: auto, scale_factor: {factor}}}\n")
+}
+
 fn ring_with_config(parameter: &str, value: &str) -> Files {
     ring().with(
         "config.xml",
@@ -53,6 +57,12 @@ fn guesses_reach_the_results() {
         (town(), "leave in 07:00:00-08:00:00"),
         (town_with_links("lanes", "1"), "without a speed"),
         (town_with_links("capacity,lanes", "5400,3"), "the whole link's"),
+        (
+            town().edit("link.csv", "1800,1,auto", "900,1,auto").edit("link.csv", "1800,1,,\n", "1800,2,,\n"),
+            "in step with the lanes",
+        ),
+        (town().with("settings.yml", "speed_unit: mph"), "state other units"),
+        (town().with("settings.yml", scaled_by("'0,5'")), "scale_factor is `0,5`"),
         (town_with_links("allowed_uses", "hov2"), "car pools"),
         (town_with_demand("A,D,1\nA,D,2\n"), "more than once"),
         (corridor(), "times are read as minutes"),
@@ -96,6 +106,11 @@ fn what_is_given_and_not_used_reaches_the_results() {
             ring().edit("plans.xml", r#"<leg mode="car"><route"#, r#"<leg mode="freight"><route"#),
             "freight (1)",
         ),
+        (ring().edit("network.xml", "<links", "<links effectivecellsize='5'"), "effectivecellsize"),
+        (
+            town().with("settings.yml", scaled_by("2")).with("demand.toml", "[[table]]\nfile = 'demand.csv'"),
+            "scale_factor of 2",
+        ),
         (ring().with("cordon.xml", "<roadpricing/>"), "cordon.xml"),
         (ring_with_config("inputChangeEventsFile", "elsewhere/works.xml"), "changes to links"),
     ] {
@@ -114,8 +129,19 @@ fn an_option_that_would_have_no_effect_is_refused() {
         (ring(), ["--lookup", "taz"]),
         (town(), ["--matrix", "am"]),
         (corridor(), ["--lookup", "taz"]),
+        (
+            town().with("demand.toml", "[[table]]\nfile = 'demand.csv'\nprofile = [1, 2]"),
+            ["--profile", "3,1"],
+        ),
         (block(""), ["--crs", "EPSG:3067"]),
     ] {
         assert!(files.try_import(&option).err().unwrap().problem.contains("no effect"), "{option:?}");
     }
+}
+
+#[test]
+fn a_link_to_a_file_that_is_gone_is_listed() {
+    let files = town().with_dead_link("movement.csv").with_dead_link("signals/timing.csv");
+    let import = files.import(&[]);
+    assert!(import.has_note("not read: movement.csv") && import.has_note("not read: signals"));
 }

@@ -299,6 +299,17 @@ fn the_chosen_end_cuts_no_trip_off() {
     assert!(import.has_note("gridlock"));
 }
 
+/// Beside the ring, a long open road makes the trial too large to run whole at first.
+#[test]
+fn a_large_import_warns_of_gridlock_too() {
+    let each = |row: fn(u32) -> String| (100..1100).map(row).collect::<String>();
+    let files = gridlocked_ring()
+        .edit("node.csv", "\n", &format!("\n1100\n{}", each(|n| format!("{n}\n"))))
+        .edit("link.csv", "\n", &format!("\n{}", each(|n| format!("{n},{n},{},0.1,9000\n", n + 1))))
+        .edit("demand.csv", "\n", "\n100,1100,8100\n");
+    assert!(files.import(&["--rounds", "1"]).has_note("gridlock"));
+}
+
 #[test]
 fn metres_with_speeds_that_may_be_mph_are_refused() {
     let town = |speed| {

@@ -85,3 +85,24 @@ fn many_links_are_measured_in_degrees_in_good_time() {
     std::thread::spawn(move || sender.send(files.try_import(&[]).err().unwrap().problem));
     assert!(read.recv_timeout(std::time::Duration::from_secs(90)).unwrap().contains("nowhere"));
 }
+
+#[test]
+fn web_mercator_is_measured_at_its_latitude() {
+    // At 60 degrees north its unit is half a metre.
+    let files = files("mile,foot,mph,3857", [1e6, 8_399_738.0], 800.0, 1.0);
+    let links = String::from_utf8_lossy(files.contents("link.csv")).replace(",1,25", ",,25");
+    assert_eq!(measured_m(&files.with("link.csv", links).import(&[])), 400.0);
+}
+
+#[test]
+fn a_stated_unit_that_a_real_map_contradicts_is_not_believed_in_silence() {
+    let utm = [322_000.0, 4_698_000.0];
+    assert!(row("foot,foot,mph,32618", utm, 400.0, 400.0).has_note("guess: lengths are read as metres"));
+    for import in [
+        row("meter,meter,kph,32618", utm, 400.0, 40.0),
+        row("kilometer,meter,kph,3857", [1e6, 8_399_738.0], 800.0, 0.25),
+        crate::gmns::town().edit("config.csv", "kilometer", "mile").import(&[]),
+    ] {
+        assert!(import.has_note("do not then match the coordinates"), "{}", import.summary);
+    }
+}

@@ -179,3 +179,11 @@ fn a_hub_with_hundreds_of_exits_sends_each_trip_down_its_own() {
     assert_eq!(trips.len(), 700);
     assert!(trips.iter().all(|trip| trip.route == format!("{} {}", trip.origin, trip.destination)));
 }
+
+#[test]
+fn a_link_runs_both_ways_however_its_file_says_no() {
+    for no in ["FALSE", "f", "no", "0.0"] {
+        let files = town_with_demand("B,A,1\n").edit("link.csv", "A,B,true", &format!("A,B,{no}"));
+        assert_eq!(files.import(&[]).routes(), ["west"], "{no}");
+    }
+}

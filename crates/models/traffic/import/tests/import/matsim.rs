@@ -185,3 +185,39 @@ fn a_table_may_stand_in_for_plans() {
     assert!(error.problem.contains("no plans"), "{error}");
     assert_eq!(files.with("demand.toml", "[[table]]\nfile = 'od.csv'").import(&[]).summary.trips, 4);
 }
+
+#[test]
+fn a_stray_node_does_not_warp_the_search_for_the_nearest_link() {
+    // The activity is 560 m from the end of `east`, and 330 m from that of `north`.
+    let nodes = [
+        ("0", -9999.0, -9999.0),
+        ("a", 9.015, 0.0),
+        ("b", 9.025, 0.0),
+        ("c", 9.01, 0.003),
+        ("d", 9.01, 0.013),
+    ];
+    let nodes = String::from_iter(nodes.map(|(id, x, y)| format!("<node id='{id}' x='{x}' y='{y}'/>")));
+    let links = [("east", "a", "b"), ("north", "c", "d"), ("x", "b", "d"), ("y", "d", "b")];
+    let links = String::from_iter(links.map(|(id, from, to)| {
+        format!("<link id='{id}' from='{from}' to='{to}' length='1100' freespeed='10' capacity='900'/>")
+    }));
+    let plan = "<activity x='9.01' y='0' end_time='08:00'/><leg mode='car'/><activity link='y'/>";
+    let files = Files::new("matsim")
+        .with("network.xml", format!("<network><nodes>{nodes}</nodes><links>{links}</links></network>"))
+        .with("plans.xml", population(1, plan));
+    assert_eq!(files.import(&[]).run("")[0].origin, "d");
+}
+
+#[test]
+fn plans_in_degrees_are_refused_on_a_map_that_lies_around_its_origin() {
+    let day = |x: &str| {
+        let stops = String::from_iter((1..=8).map(|stop| {
+            format!(
+                "<activity x='{}' y='52.5' end_time='08:00'/><leg mode='car'/>",
+                x.replace('#', &stop.to_string())
+            )
+        }));
+        ring().with("plans.xml", population(1, &format!("{stops}<activity link='home'/>"))).try_import(&[])
+    };
+    assert!(day("13.4#").err().unwrap().problem.contains("look like degrees") && day("#00.25").is_ok());
+}

@@ -92,3 +92,11 @@ fn drafts_beside_the_plans_own_configuration_do_not_stop_the_import() {
         assert!(sample(&files, &[]) == (0.1, false) && files.import(&[]).has_note("draft.xml"));
     }
 }
+
+#[test]
+fn a_draft_may_come_first_by_its_name() {
+    let files =
+        ring().with("run.xml", config("plans.xml", "0.1")).with("draft.xml", "<config><module></config>");
+    assert!(sample(&files, &[]) == (0.1, false) && files.import(&[]).has_note("draft.xml"));
+    assert!(files.without("run.xml").try_import(&[]).is_err());
+}

@@ -35,6 +35,7 @@ fn cars_keep_off_the_ways_and_directions_that_are_barred_to_them() {
         ("access=no,motor_vehicle=delivery", [0.0, 0.0]),
         ("vehicle=private,motorcar=sometimes", [0.0, 0.0]),
         ("motor_vehicle=delivery", [1.0, 1.0]),
+        ("highway=road", [1.0, 1.0]),
         ("lanes=2,oneway:motorcar=yes", [1.0, 0.0]),
         ("access=military", [0.0, 0.0]),
         ("access=agricultural;destination", [1.0, 1.0]),
@@ -48,6 +49,8 @@ fn cars_keep_off_the_ways_and_directions_that_are_barred_to_them() {
         assert_eq!(import.has_note("cars may not use them: 1"), expected == [0.0; 2], "{tags}");
     }
     assert!(block("access=sometimes").import(&[]).has_note("not used: in the map: rules of access"));
+    let at_times = block("oneway=reversible,access=no,access:conditional=yes @ (06:00-10:00)");
+    assert!(at_times.import(&[]).has_note("not used: in the map: closed roads that may open"));
     assert!(block("motor_vehicle:lanes=no|yes").import(&[]).has_note("rules of access for single lanes"));
 }
 
@@ -64,6 +67,7 @@ fn a_lane_that_runs_against_a_one_way_street_is_not_for_cars() {
     for (tags, expected) in [
         ("lanes:backward=1", 2.0),
         ("oneway:bus=no", 2.0),
+        ("oneway:bus=-1", 2.0),
         ("lanes:psv:backward=2", 1.0),
         ("bus:backward=designated", 2.0),
         ("psv:lanes:backward=designated|designated", 1.0),

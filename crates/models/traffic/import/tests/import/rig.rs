@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::symlink;
 
 use clap::Parser;
 use flate2::write::GzEncoder;
@@ -12,11 +13,12 @@ use tidewarp_model::{Model, Scenario, ScenarioError, Time, parse_clock};
 pub struct Files {
     format: &'static str,
     files: Vec<(String, Vec<u8>)>,
+    dead_links: Vec<&'static str>,
 }
 
 impl Files {
     pub fn new(format: &'static str) -> Self {
-        Self { format, files: Vec::new() }
+        Self { format, files: Vec::new(), dead_links: Vec::new() }
     }
 
     /// Adds or replaces a file.
@@ -24,6 +26,11 @@ impl Files {
         let mut files = self.without(name);
         files.files.push((name.into(), contents.as_ref().into()));
         files
+    }
+
+    pub fn with_dead_link(mut self, name: &'static str) -> Self {
+        self.dead_links.push(name);
+        self
     }
 
     pub fn without(mut self, name: &str) -> Self {
@@ -57,6 +64,9 @@ impl Files {
         for (name, contents) in &self.files {
             let file = folder.path().join(name);
             fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, contents)).unwrap();
+        }
+        for link in self.dead_links.iter().map(|name| folder.path().join(name)) {
+            fs::create_dir_all(link.parent().unwrap()).and_then(|()| symlink("gone", link)).unwrap();
         }
         let (path, out) = (folder.path().to_str().unwrap(), folder.path().join("out"));
         let fixed = ["import", self.format, path, "--out", out.to_str().unwrap()];

@@ -119,3 +119,17 @@ fn capacities_in_another_unit_give_the_same_roads_once_they_are_scaled() {
     };
     assert_eq!([links(10.0), links(0.25)], [links(1.0), links(1.0)]);
 }
+
+#[test]
+fn a_network_among_others_gets_its_own_nodes_and_trips() {
+    let net = corridor().contents("Corridor_net.tntp").to_vec();
+    let files = corridor()
+        .with("Avenue_net.tntp", net)
+        .with("Avenue_node.tntp", "1 7 7\n")
+        .with("Avenue_trips.tntp", "Origin 1\n3 : 9;\n");
+    let import = files.import(&["--network", "Corridor_net.tntp"]);
+    assert!(import.summary.trips == 1 && import.text("intersections.csv").contains(",2,200"));
+    assert!(import.has_note("Avenue_node.tntp"));
+    let import = files.without("Corridor_node.tntp").import(&["--network", "Corridor_net.tntp"]);
+    assert!(import.has_note("guess: the nodes are taken to lie where Avenue_node.tntp says"));
+}

@@ -60,6 +60,13 @@ impl<N: Network> Intersection<'_, '_, N> {
         N::PARKS_ON_LAST_LINK && exit == TRIP_ENDS
     }
 
+    /// What a project has added to a link's headway. A vehicle that parks needs that much, or no cut could touch it.
+    #[inline(always)]
+    fn parking_headway_ms(&self, road: &Approach) -> i64 {
+        let before_ms = self.model.network.headway_before_project(road.id);
+        before_ms.map_or(0, |before_ms| road.headway_ms.saturating_sub(before_ms).into())
+    }
+
     /// When an approach's first vehicle could leave, were there room on its exit.
     #[inline(always)]
     fn ready_time(&self, approach: u16, road: &Approach, exit: u16) -> Time {
@@ -67,7 +74,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         let (incidents, last_exit) =
             (self.incidents(road.incidents), self.outflow(approach).last_exit_from(now));
         if Self::parks(exit) {
-            next_opening(incidents, now + last_exit.max(0) as Time)
+            next_opening(incidents, now + (last_exit + self.parking_headway_ms(road)).max(0) as Time)
         } else {
             road.next_crossing(incidents, now, last_exit)
         }
@@ -111,6 +118,8 @@ impl<N: Network> Intersection<'_, '_, N> {
             road.saved_up_ms(self.incidents(road.incidents), sample, time, last_exit)
         });
 
+        let parking_ms = if Self::parks(exit) { self.parking_headway_ms(road) } else { 0 };
+
         let outflow = self.outflow_mut(approach);
         if counts_now {
             outflow.count(travel_ms);
@@ -122,6 +131,9 @@ impl<N: Network> Intersection<'_, '_, N> {
             }
             outflow.booked = booked;
             outflow.set_last_exit(time.wrapping_sub(saved_up_ms));
+        } else if parking_ms > 0 {
+            let last_exit = outflow.last_exit_from(time).max(-i64::from(road.headway_ms));
+            outflow.set_last_exit(time.wrapping_add_signed(last_exit + parking_ms));
         }
         if outflow.owed == Outflow::QUEUED {
             self.return_places(road, 1, time);

@@ -30,8 +30,9 @@ pub fn write_skims(
     let mut periods =
         BTreeSet::from_iter(minutes.iter().map(|minute| start + minute * 60_000 / period_ms * period_ms));
     periods.extend(periods.is_empty().then_some(start));
-    // OMX names zones by whole numbers.
+    // OMX names zones by whole numbers, in which `01` is `1`.
     let numbers = zones.iter().map(|zone| zone.id.parse().ok()).collect::<Option<Vec<i32>>>();
+    let numbers = numbers.filter(|numbers| BTreeSet::from_iter(numbers).len() == zones.len());
     let numbers = numbers.unwrap_or_else(|| (1..=zones.len() as i32).collect());
     let numbered: Vec<_> = zones.iter().zip(&numbers).collect();
     let columns = vec![

@@ -109,6 +109,10 @@ fn refuse_idle_options(files: &[DemandFile], options: &Options) -> Result<()> {
         ("--matrix", options.matrix.is_some() && matrices().all(|file| file.matrix.is_some())),
         ("--lookup", options.lookup.is_some() && matrices().all(|file| file.lookup.is_some())),
     ];
+    if !options.profile.is_empty() && !files.is_empty() && files.iter().all(|file| !file.profile.is_empty()) {
+        let problem = "--profile would have no effect, since every table has its own";
+        return Err(Place::whole(&options.path).error(problem, "leave it out"));
+    }
     cases.into_iter().find(|&(_, is_idle)| is_idle).map_or(Ok(()), |(option, _)| {
         let problem = format!("{option} would have no effect, since no OMX file is left for it to choose in");
         Err(Place::whole(&options.path).error(problem, "leave it out"))

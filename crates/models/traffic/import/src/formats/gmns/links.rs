@@ -242,9 +242,10 @@ impl Columns {
             street: row.text(self.name).unwrap_or_default().into(),
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
             direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {
-                ("0" | "false", _) => Direction::BothWays,
-                ("", Some("0")) => Direction::BothWaysUnlessListed,
-                _ => Direction::OneWay,
+                ("0" | "false" | "f" | "no" | "n", _) => Direction::BothWays,
+                ("" | "nan", Some("0")) => Direction::BothWaysUnlessListed,
+                ("" | "nan" | "1" | "-1" | "true" | "t" | "yes" | "y", _) => Direction::OneWay,
+                (other, _) => return Err(row.error(format!("directed is `{other}`"), "write true or false")),
             },
             for_cars: row.text(self.uses).is_none_or(allows_cars),
             length: row.amount_in(self.length)?,

@@ -61,10 +61,19 @@ fn demand_files(
     } else if options.period.is_some() {
         files.iter_mut().for_each(|file| file.period = None);
     }
-    let listed = |path: &Path| {
-        let listings = settings.demand_files.iter().filter(|file| is_same_file(&file.path, path));
-        Vec::from_iter(listings.filter_map(|file| file.period))
+    let listings = |path: &Path| {
+        Vec::from_iter(settings.demand_files.iter().filter(|file| is_same_file(&file.path, path)))
     };
+    let listed = |path: &Path| Vec::from_iter(listings(path).iter().filter_map(|file| file.period));
+    for file in files.iter().filter(|file| file.scale.is_none() && demand_tables::are_chosen(folder, options))
+    {
+        if let Some(scale) =
+            listings(&file.path).iter().filter_map(|file| file.scale).find(|&scale| scale != 1.0)
+        {
+            let name = file_name(&file.path);
+            notes.unused(format!("in the settings, the scale_factor of {scale} for {name} (--demand-scale)"));
+        }
+    }
     let has_own_period =
         |file: &DemandFile| file.period.is_some() && demand_tables::are_chosen(folder, options);
     for file in files.iter_mut().filter(|file| options.period.is_none() && !has_own_period(file)) {

@@ -96,13 +96,13 @@ impl Settings {
             settings.demand_files.push(file);
         }
         if let Some(path) = table_named(folder, "config") {
-            settings.read_config(&path)?;
+            settings.read_config(&path, notes)?;
             notes.mark_read(&path);
         }
         Ok(settings)
     }
 
-    fn read_config(&mut self, path: &Path) -> Result<()> {
+    fn read_config(&mut self, path: &Path, notes: &mut Notes) -> Result<()> {
         fn unit<Unit: ValueEnum>(table: &mut Table, name: &str, fix: &str) -> Result<Option<Unit>> {
             let column = table.column(&[name]);
             let unknown = |text| table.error(format!("{name} is `{text}`"), fix);
@@ -113,8 +113,14 @@ impl Settings {
         table.advance()?;
         let lengths = "write meter, kilometer, foot or mile";
         self.short_length = unit(&mut table, "short_length", lengths)?;
-        self.long_length = unit(&mut table, "long_length", lengths)?.or(self.long_length);
-        self.speed = unit(&mut table, "speed", "write kph, mph or m/s")?.or(self.speed);
+        let (length, speed) =
+            (unit(&mut table, "long_length", lengths)?, unit(&mut table, "speed", "write kph, mph or m/s")?);
+        if length.zip(self.long_length).is_some_and(|(own, other)| own != other)
+            || speed.zip(self.speed).is_some_and(|(own, other)| own != other)
+        {
+            notes.guess("config.csv is believed, although the settings state other units (--length-unit, --speed-unit)");
+        }
+        (self.long_length, self.speed) = (length.or(self.long_length), speed.or(self.speed));
         let crs = table.column(&["crs"]);
         self.crs = table.id(crs).and_then(standard_crs);
         Ok(())
@@ -216,8 +222,14 @@ impl Record {
             ));
         }
         let mut periods = records.iter().filter(|other| other.period_name() == self.period_name());
-        let scale = self.get(&["scale_factor"]).and_then(|factor| factor.parse().ok());
+        let factor = self.get(&["scale_factor"]);
+        let scale = factor.and_then(|factor| factor.parse().ok());
         let scale = scale.filter(|scale: &f64| scale.is_finite() && *scale >= 0.0);
+        if let Some(factor) = factor.filter(|_| scale.is_none()) {
+            notes.guess(format!(
+                "{name} is not scaled, since its scale_factor is `{factor}` (--demand-scale)"
+            ));
+        }
         Some(DemandFile {
             path: path?,
             period: periods.find_map(Self::period),

@@ -11,7 +11,6 @@ use crate::checks::map::{MapScale, Weight};
 use crate::checks::readings::{MOST_USUAL, Readings};
 use crate::checks::speed::USUAL_KPH;
 use crate::checks::{Check, Sample, capacity};
-use crate::crs::is_in_metres;
 use crate::notes::Notes;
 use crate::options::{CapacityPer, Options};
 use crate::problem::{Place, Result};
@@ -61,12 +60,10 @@ impl Units {
         let (length, speed) = readings.first();
         map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
         let map_m = is_flat.then(|| {
-            map_unit_by_links(&rows, length, roads).unwrap_or_else(|| {
+            map_unit_by_links(&rows, length, roads).or_else(|| roads.map_unit_m()).unwrap_or_else(|| {
                 let usual = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
-                let by_system =
-                    roads.crs.as_deref().filter(|crs| is_in_metres(crs)).map(|_| LengthUnit::Metres);
-                let unit = by_system.or(settings.short_length).unwrap_or(usual);
-                if by_system.is_none() && links.iter().any(|row| row.length.or(row.miles).is_none()) {
+                let unit = settings.short_length.unwrap_or(usual);
+                if links.iter().any(|row| row.length.or(row.miles).is_none()) {
                     notes.guess(format!(
                         "the coordinates are taken to be {}, since no link's length shows their unit",
                         unit.name()
@@ -219,9 +216,14 @@ fn capacity_per(
     notes: &mut Notes,
 ) -> Result<CapacityPer> {
     let links = rows.iter().filter_map(|row| row.capacity.zip(row.lanes));
-    let per = capacity::likely_per(links, options.capacity_scale, place, notes)?.unwrap_or(CapacityPer::Lane);
+    let per = capacity::likely_per(links.clone(), options.capacity_scale, place, notes)?
+        .unwrap_or(CapacityPer::Lane);
     if per == CapacityPer::Link {
         capacity::note_guess(per, notes);
+    } else if capacity::grow_with_lanes(links) {
+        notes.guess(
+            "capacities are read as one lane's, although they grow in step with the lanes (--capacity-per)",
+        );
     }
     Ok(per)
 }

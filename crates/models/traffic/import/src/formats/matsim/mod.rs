@@ -8,7 +8,6 @@ mod plans;
 mod xml;
 
 use std::cmp::Reverse;
-use std::io::{self, sink};
 use std::path::{Path, PathBuf};
 
 use super::input::{Folder, Input, is_same_file, plain_name};
@@ -67,14 +66,17 @@ pub fn read(
 /// The usual name comes first. A broken file beside a sound one may well be a draft.
 fn read_configs(folder: &Folder, notes: &mut Notes) -> Result<Vec<Config>> {
     let (mut paths, mut configs) = (with_root(folder, &["config"]), Vec::new());
-    paths.sort_by_key(|path| plain_name(path) != "config.xml");
-    for path in paths {
-        match Config::read(&path) {
+    let is_usual = |path: &Path| plain_name(path) == "config.xml";
+    paths.sort_by_key(|path| !is_usual(path));
+    let outcomes = Vec::from_iter(paths.iter().map(|path| Config::read(path)));
+    let has_sound = outcomes.iter().any(Result::is_ok);
+    for (path, outcome) in paths.iter().zip(outcomes) {
+        match outcome {
             Ok(config) => configs.push(config),
-            Err(error) if configs.is_empty() => return Err(error),
+            Err(error) if is_usual(path) || !has_sound => return Err(error),
             Err(error) => {
-                notes.mark_read(&path);
-                notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error.problem));
+                notes.mark_read(path);
+                notes.unused(format!("{}, which cannot be read: {}", file_name(path), error.problem));
             }
         }
     }
@@ -112,6 +114,11 @@ fn with_root(folder: &Folder, roots: &[&str]) -> Vec<PathBuf> {
     files
 }
 
-fn text_bytes(path: &Path) -> Option<u64> {
-    io::copy(&mut Input::open(path).ok()?, &mut sink()).ok()
+fn text_bytes(path: &Path) -> Option<usize> {
+    let (mut input, mut bytes) = (Input::open(path).ok()?, 0);
+    while input.advance().ok()? {
+        bytes += input.text().len();
+        input.release();
+    }
+    Some(bytes)
 }

@@ -42,6 +42,9 @@ pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes
                 roads.add_node(node, &xml, notes)?;
             }
             Tag::Open(name) if name == "links" => {
+                if let Some(size) = xml.get("effectivecellsize").filter(|size| size.parse() != Ok(7.5)) {
+                    notes.unused(format!("the effectivecellsize of {size}, so a car takes 7.5 m of a lane (network.storage_factor)"));
+                }
                 capacity_period = xml.time("capperiod")?.unwrap_or(HOUR);
                 if capacity_period == 0 {
                     return Err(xml

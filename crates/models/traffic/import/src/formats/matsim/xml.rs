@@ -49,6 +49,7 @@ impl Xml {
                 Event::Start(start) => {
                     self.attributes = attributes(&start).map_err(malformed)?;
                     self.text.clear();
+                    self.reader.get_mut().release();
                     self.depth += 1;
                     return Ok(Some(Tag::Open(start.name().as_ref().into())));
                 }

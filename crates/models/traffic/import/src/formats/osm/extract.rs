@@ -19,6 +19,8 @@ pub struct Extract {
     pub turn_bans: usize,
     /// The roads that are closed to cars.
     pub barred_ways: usize,
+    /// Those of them that have other rules for certain times.
+    pub barred_at_times: usize,
 }
 
 pub struct Way {
@@ -38,7 +40,7 @@ pub struct WayNode {
 impl Extract {
     /// Goes through the file twice, since few of its nodes are on roads.
     pub fn read(path: &Path) -> osmpbf::Result<Self> {
-        let [turn_bans, barred_ways] = [0; 2].map(AtomicUsize::new);
+        let [turn_bans, barred_ways, barred_at_times] = [0; 3].map(AtomicUsize::new);
         let mut ways = gather(path, |element| {
             if let Element::Relation(relation) = &element
                 && relation.tags().any(|(key, value)| key == "type" && value.starts_with("restriction"))
@@ -50,6 +52,8 @@ impl Extract {
             let road = Road::of(&way.tags().collect())?;
             if road.directions == [None; 2] {
                 barred_ways.fetch_add(1, Ordering::Relaxed);
+                let has_hours = way.tags().any(|(key, _)| key.ends_with(":conditional"));
+                barred_at_times.fetch_add(has_hours.into(), Ordering::Relaxed);
                 return None;
             }
             Some(Way { road, id: way.id(), nodes: way.refs().collect(), unused: unused::of_tags(way.tags()) })
@@ -74,6 +78,7 @@ impl Extract {
             nodes: nodes.into_iter().collect(),
             turn_bans: turn_bans.into_inner(),
             barred_ways: barred_ways.into_inner(),
+            barred_at_times: barred_at_times.into_inner(),
         })
     }
 }

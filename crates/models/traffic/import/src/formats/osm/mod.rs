@@ -43,7 +43,12 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     ));
     let of_ways = extract.ways.iter().flat_map(|way| &way.unused);
     let tagged = of_ways.chain(extract.nodes.values().flat_map(|node| &node.unused)).copied();
-    unused::note(tagged.chain(std::iter::repeat_n("turn bans", extract.turn_bans)), notes);
+    let counted =
+        [("turn bans", extract.turn_bans), ("closed roads that may open at times", extract.barred_at_times)];
+    unused::note(
+        tagged.chain(counted.into_iter().flat_map(|(what, count)| std::iter::repeat_n(what, count))),
+        notes,
+    );
     if extract.barred_ways > 0 {
         notes.remark(format!("roads left out because cars may not use them: {}", extract.barred_ways));
     }

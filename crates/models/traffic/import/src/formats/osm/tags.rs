@@ -11,7 +11,7 @@ pub const SATURATION_FLOW: f64 = 1800.0;
 
 /// The usual speed, lanes in each direction, and capacity of a lane, by the value of `highway`. The capacities of
 /// lesser roads allow for giving way, which the model does not simulate.
-const CLASSES: [(&str, f64, f64, f64); 13] = [
+const CLASSES: [(&str, f64, f64, f64); 14] = [
     ("motorway", 110.0, 2.0, 2000.0),
     ("motorway_link", 60.0, 1.0, 1500.0),
     ("trunk", 80.0, 1.0, 1900.0),
@@ -24,6 +24,7 @@ const CLASSES: [(&str, f64, f64, f64); 13] = [
     ("tertiary_link", 40.0, 1.0, 900.0),
     ("unclassified", 40.0, 1.0, 800.0),
     ("residential", 30.0, 1.0, 700.0),
+    ("road", 30.0, 1.0, 700.0),
     ("living_street", 15.0, 1.0, 400.0),
 ];
 
@@ -61,7 +62,7 @@ impl Road {
         let own_lanes: [Option<f64>; 2] = ["lanes:forward", "lanes:backward"].map(count);
         // `lanes` counts those in which buses run against a one-way street.
         let contraflow = |side: usize| {
-            let has_buses = ["oneway:bus", "oneway:psv"].into_iter().any(|key| tag(key) == Some("no"))
+            let has_buses = ["oneway:bus", "oneway:psv"].into_iter().any(|key| matches!(tag(key), Some("no" | "-1")))
                 || ["busway", "busway:left", "busway:right"]
                     .into_iter()
                     .any(|key| tag(key) == Some("opposite_lane"))

@@ -7,12 +7,12 @@ mod units;
 
 use std::collections::HashMap;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
 use super::demand_tables;
-use super::input::{Folder, Input};
+use super::input::{Folder, Input, plain_name};
 use crate::demand::Demand;
 use crate::notes::{Notes, file_name};
 use crate::od_table::{OdTable, Zone};
@@ -26,17 +26,29 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let named = |part: &str, ending: &str| folder.named(|name| name.contains(part) && name.ends_with(ending));
     let network = options.network.as_deref();
     let networks = [named("net", "net.tntp"), named("_network_", ".tntp")].concat();
+    let has_several = networks.len() > 1;
     let net_path = folder.choose(network, networks, "*_net.tntp", "--network", notes)?;
-    let tables = demand_tables::choose(folder, named("trips", ".tntp"), "*_trips.tntp", options, notes)?;
-    let positions = match (named("node", ".tntp").first(), named("node", ".geojson").first()) {
-        (Some(table), _) => read_node_table(table)?,
-        (None, Some(geojson)) => read_geojson(geojson)?,
-        (None, None) => HashMap::new(),
+    // A folder may hold several networks, whose files begin with their names.
+    let town = |path: &Path| plain_name(path).rsplit_once('_').map(|(town, _)| town.to_owned());
+    let own_first = |mut files: Vec<PathBuf>| {
+        files.sort_by_key(|file| town(file) != town(&net_path));
+        files
     };
-    [".tntp", ".geojson"]
-        .iter()
-        .flat_map(|ending| named("node", ending))
-        .for_each(|file| notes.mark_read(&file));
+    let tables =
+        demand_tables::choose(folder, own_first(named("trips", ".tntp")), "*_trips.tntp", options, notes)?;
+    let maps = own_first([named("node", ".tntp"), named("node", ".geojson")].concat());
+    let positions = match maps.first() {
+        Some(table) if plain_name(table).ends_with(".tntp") => read_node_table(table)?,
+        Some(geojson) => read_geojson(geojson)?,
+        None => HashMap::new(),
+    };
+    if let Some(map) = maps.first().filter(|map| has_several && town(map) != town(&net_path)) {
+        notes.guess(format!(
+            "the nodes are taken to lie where {} says, although it may be for another network",
+            file_name(map)
+        ));
+    }
+    maps.iter().filter(|map| town(map) == town(&maps[0])).for_each(|map| notes.mark_read(map));
     let mut net = Net::read(&net_path, notes)?;
     net.add_nodes(&positions, options.centroids, roads, notes)?;
     let units = units::settle(&mut net, &Place::whole(&net_path), options, roads, notes)?;

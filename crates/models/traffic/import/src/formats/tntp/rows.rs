@@ -20,6 +20,7 @@ impl Rows {
     }
 
     pub fn advance(&mut self) -> Result<bool> {
+        self.input.release();
         while self.input.advance()? {
             let text = self.input.text();
             if let Some((_, comment)) = text.split_once('~') {
