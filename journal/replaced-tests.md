@@ -316,3 +316,5 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | The operator brings a host back only while a deletion is unanswered; a host must have the tombstone | | Stricter. A host's lost tombstone counts for no longer than any other disk's |
 | The simulated disk counts `.deleted` files as tombstones | Yes. It overlooked what the store reads | As strict. Only durable files count, and the demands that no tombstone is dropped or unrecorded now cover them too |
 | The planted bugs `hide-an-unwritten-tombstone`, `shun-no-machine` and `overlook-a-guest-that-a-disk-names` | | The first two plant the same bugs, but **no longer applied** after later changes, and are mended. The third must now break a promise |
+| The black-box recorder takes a `status` with no `rows` | Yes. It crashed on the right answer for a lost manifest, which the command did not use to give | Stricter. Such an answer was a failed query, and is now judged as one over HTTP is: `a_manifest_is_called_lost_only_if_it_is` demands a search of the disks for any status without tables, so the command cannot drop its rows unseen |
+| `plant` and `assert_kept` in `users_files.rs` are public | No | The same. The fix with [checksums](bugs/marks-do-not-prove-a-file.md) changed no other test, and only added some |

@@ -10,3 +10,7 @@ commands still [check a lock](local-run-port-can-be-taken.md) before they believ
 **The test.** `the_file_that_names_them_does_not_outlive_a_command_that_was_killed`, in `crates/cli/tests/end_to_end/ports.rs`.
 
 **The cost.** One more small process for each local run.
+
+**Tried against it.** A pipe, a symbolic link and a hard link were put under that name, and nothing outside was touched. The file
+that a killed command of `bd93a2d` leaves is set aside by `resume`. `status` was asked ten times a second across a kill, and
+always answered.

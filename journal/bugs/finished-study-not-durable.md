@@ -7,3 +7,6 @@ A write now syncs the folder that it names the file in, and each new folder is s
 report, an import's files, and the tables of a stopped run before its summary. The test
 `every_file_of_a_study_is_synced_and_so_is_its_name` reads the system calls with `strace`. The cost is a few more syncs for each
 run of a study.
+
+**Tried against it.** By reading, every write of a study, of `report` and of the list of checksums is synced before its name, and
+the name after it. Kills before over 100 of those syncs were all recovered from. The reproducer was run again.

@@ -11,3 +11,8 @@ can be read and has other rows stops the run, which names it.
 The test is `a_sequential_run_that_gives_other_rows_changes_nothing`. The cost is one more synced file for each step that
 publishes a part, and that missing parts come only once the run has caught up. A sequential run that cannot write now stops with
 3, and not 1.
+
+**Tried against it.** With `summary.json` deleted, a build that gave other rows still set every part aside and exited with 0. A
+part that has [its checksum](marks-do-not-prove-a-file.md) is now believed too. The test is
+`parts_that_are_as_they_were_written_are_believed_without_their_summary`. Runs that `bd93a2d` left stopped and killed were resumed
+and verified.

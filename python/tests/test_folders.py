@@ -45,3 +45,32 @@ def test_links_without_coordinates_have_rows_too(town):
 def test_a_report_cannot_reach_the_notebook_that_shows_it(town):
     frame = tidewarp.run(town, out="out", sequential=True).show()._repr_html_()
     assert frame.startswith('<iframe sandbox="allow-scripts" ')
+
+
+def test_a_part_with_other_rows_is_refused(town):
+    run = tidewarp.run(town, out="out", sequential=True)
+    whole = run.table("link_stats")
+    part = Path("out/link_stats/part-000001.parquet")
+    rows = pyarrow.parquet.read_table(part)
+    pyarrow.parquet.write_table(rows.take([0] * rows.num_rows), part)
+    with pytest.raises(tidewarp.TidewarpError, match=part.name):
+        run.table("link_stats")
+    assert tidewarp.resume("out").table("link_stats") == whole
+
+
+def test_a_run_with_no_checksums_is_held_to_its_digest(town):
+    run = tidewarp.run(town, out="out", sequential=True)
+    shutil.rmtree("out/.made")
+    Path("out/.tidewarp-checksums").unlink(missing_ok=True)
+    assert run.table("link_stats").num_rows == run.summary["rows"]["link_stats"]
+    shutil.copy("out/link_stats/part-000001.parquet", "out/link_stats/part-000000.parquet")
+    with pytest.raises(tidewarp.TidewarpError, match="not those that its summary describes"):
+        run.table("link_stats")
+
+
+def test_a_foreign_tail_is_not_joined_to_a_killed_runs_rows(town):
+    run = tidewarp.run(town, out="out", sequential=True)
+    Path("out/summary.json").unlink()
+    shutil.copy("out/link_stats/part-000000.parquet", "out/link_stats/tail.parquet")
+    with pytest.raises(tidewarp.TidewarpError, match="tail.parquet"):
+        run.table("link_stats")

@@ -1,5 +1,7 @@
+import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -100,6 +102,31 @@ def test_ending_python_leaves_a_run_to_resume(how):
     resumed = tidewarp.resume("city")
     assert resumed.finished and resumed.table("trips")[: len(saved)] == saved
     assert resumed.summary["digest"] == tidewarp.run(SMALL, out="whole", sequential=True).summary["digest"]
+
+
+def test_ctrl_c_says_so_if_the_cluster_could_not_be_told(town):
+    def press_ctrl_c(line):
+        if line.startswith("still trying"):
+            raise KeyboardInterrupt
+
+    tidewarp.program.call("credentials", ["keys"], {}, progress=False)
+    tidewarp.run(town, out="out", workers=2)
+    Path("out/summary.json").unlink()
+    request = json.loads(Path("out/run.json").read_text())
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        cluster = {"urls": [f"https://127.0.0.1:{closed.getsockname()[1]}"], "credentials": os.path.abspath("keys")}
+        request["engine"] = {"cluster": {**cluster, "job": request["engine"]["local"]["job"]}}
+        Path("out/run.json").write_text(json.dumps(request))
+        with pytest.raises(tidewarp.Interrupted, match="may still be going on"):
+            tidewarp.resume("out", progress=press_ctrl_c)
+
+
+def test_the_guides_crash_works_as_it_is_typed():
+    guide = (Path(__file__).resolve().parents[2] / "docs/guide/python.md").read_text()
+    names = {"tidewarp": tidewarp}
+    exec(next(block for block in guide.split("```python") if "crash =" in block).split("```")[0], names)
+    assert names["run"].finished
 
 
 def wait_until(condition):

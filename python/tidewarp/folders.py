@@ -129,13 +129,20 @@ class Results:
 
     def _checked_files(self, name: str) -> list[Path]:
         if not parts.listed(self.path / name) and self._rows(name) is None:
-            return self._files(name)
-        files, flaw = parts.checked(self.path / name, self._rows(name), self.finished)
+            files = self._files(name)
+            changed = parts.first_changed(self.path, files)
+            flaw = f"{changed} is not as it was written" if changed else None
+        else:
+            files, flaw = parts.checked(self.path / name, self._rows(name), self.finished)
         if flaw and any(missing.startswith(f"{name}/") for missing in self.summary.get("missing", [])):
             warnings.warn(f"{flaw}, so only the rows before it are given", ResultWarning, stacklevel=3)
         elif flaw:
             raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
+        self._check_digest(name, files)
         return files
+
+    def _check_digest(self, name: str, files: list[Path]) -> None:
+        """Only a run's record has a digest of its tables."""
 
     def _rows(self, name: str) -> int | None:
         """How many rows of a table the record says are saved."""
@@ -208,13 +215,17 @@ class Run(Results):
         file, marks = self.path / "links.fgb", self.path / ".made"
         is_own = file.exists() and file.stat().st_size > 0 and ((marks / file.name).exists() or not marks.exists())
         # Until the run has ended, each part that arrives puts the file out of date.
-        if not is_own or not (self.path / self.RECORD).exists():
+        if not is_own or parts.first_changed(self.path, [file]) or not (self.path / self.RECORD).exists():
             program.call("report", [self.path], {"geometry": True}, progress=False)
         return geopandas.read_file(file).sort_values("link", ignore_index=True)
 
     def _is_label(self, file: Path) -> bool:
         """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
         return file.exists() and (self.path / "scenario-files.bin").exists()
+
+    def _check_digest(self, name: str, files: list[Path]) -> None:
+        if self.finished and (rows := self._rows(name)) is not None:
+            parts.check_digest(self.path, name, rows, files)
 
     def _rows(self, name: str) -> int | None:
         rows: dict[str, int] = self.summary.get("rows", {})

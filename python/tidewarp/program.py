@@ -16,6 +16,7 @@ from .progress import Progress, showing
 ERRORS = {2: BadInput, 3: Stopped}
 # What the program says of a failure begins with one of these, and runs to its last line.
 FAILURE_HEADINGS = ("error: ", "stopped: ")
+UNCONFIRMED = "may still be going on"
 PR_SET_PDEATHSIG = 1
 
 
@@ -52,8 +53,8 @@ def call(
         try:
             failure = follow(process, show)
         except KeyboardInterrupt:
-            stop(process)
-            raise Interrupted("whatever was saved stays, and tidewarp.resume(folder) carries on") from None
+            doubt = f"the cluster could not be told, so the work {UNCONFIRMED}; " if UNCONFIRMED in stop(process) else ""
+            raise Interrupted(f"{doubt}whatever was saved stays, and tidewarp.resume(folder) carries on") from None
         except BaseException:
             stop(process)
             raise
@@ -77,9 +78,11 @@ def follow(process: subprocess.Popen[str], show: Callable[[str], object]) -> str
     return failure.partition(": ")[2].strip()
 
 
-def stop(process: subprocess.Popen[str]) -> None:
-    """Waits while the program saves what it can. Each further Ctrl-C is passed on."""
+def stop(process: subprocess.Popen[str]) -> str:
+    """Waits while the program saves what it can, and returns what it said. Each further Ctrl-C is passed on."""
+    said = ""
     while process.returncode is None:
         process.send_signal(signal.SIGINT)
         with contextlib.suppress(KeyboardInterrupt):
-            process.communicate()
+            said += process.communicate()[1]
+    return said

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::fmt;
+use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 /// Why a command failed, as its exit code.
@@ -24,6 +25,23 @@ impl Exit {
     /// The code that an error is marked with.
     pub(crate) fn of(error: &anyhow::Error) -> Option<Self> {
         error.downcast_ref().map(|Marked(exit, _)| *exit)
+    }
+
+    /// Marks an error as a stop if it comes of a disk with no room, since `resume` can carry on from there.
+    pub fn stop_if_full(error: anyhow::Error) -> anyhow::Error {
+        let is_full = |cause: &(dyn Error + 'static)| {
+            let cause = match cause.downcast_ref() {
+                Some(tidewarp_results::Error::File { cause, .. }) => Some(cause),
+                _ => cause.downcast_ref::<io::Error>(),
+            };
+            let full = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded, ErrorKind::FileTooLarge];
+            cause.is_some_and(|cause| full.contains(&cause.kind()))
+        };
+        if Self::of(&error).is_none() && error.chain().any(is_full) {
+            Self::Stopped.mark()(error)
+        } else {
+            error
+        }
     }
 
     /// Makes an error with this code.

@@ -93,10 +93,15 @@ fn write_summary(folder: &Writer, spec: &ModelSpec, summary: &mut Summary) -> Re
     folder.remove_derived()
 }
 
-pub fn tell_of_moves(folder: &Writer) {
+pub fn tell_of_set_aside(folder: &Folder) {
     for SetAside { from, to } in folder.take_set_aside() {
-        note(format_args!("{} was not this run's, and has been moved to {}.", from.display(), to.display()));
+        let (from, to) = (from.display(), to.display());
+        note(format_args!("{from} was not known to be this run's, and has been moved to {to}."));
     }
+}
+
+pub fn tell_of_moves(folder: &Writer) {
+    tell_of_set_aside(folder);
     if let Some(now) = folder.moved_to() {
         note(format_args!(
             "{} has been moved, and the results are in {}.",

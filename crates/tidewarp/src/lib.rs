@@ -34,7 +34,7 @@ pub use commands::run::{Launcher, Options as RunOptions};
 pub use exit::Exit;
 pub use hooks::{Commands, Hooks};
 pub use models::Models;
-pub use progress::note;
+pub use progress::{note, say};
 pub use tidewarp_model::{
     ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table,
     Time, Total, TotalFormat, Zeroable, hash,

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Parser;
-use tidewarp::{Exit, Folder};
+use tidewarp::{Exit, Folder, say};
 
 /// Where each file goes, and what is in it.
 const FILES: [(&str, &str); 7] = [
@@ -34,11 +34,10 @@ pub fn example(Options { dir }: &Options) -> anyhow::Result<()> {
         .map_err(Exit::BadInput.mark())?;
     let arguments = ["import".into(), "gmns".into(), format!("--out={name}").into(), "--".into(), network];
     let summary = tidewarp_import::import(&tidewarp_import::Options::parse_from::<_, PathBuf>(arguments))?;
-    println!(
+    say(format_args!(
         "Wrote Brackwater, a made-up town of {} links and {} trips, whose two bridges jam. Next:\n  \
          tidewarp assign {name}/scenario.toml --counts {name}/counts.csv --out {name}/study --sequential\n  \
          tidewarp compare {name}/study --project {name}/project.toml --out {name}/bridge --sequential",
         summary.links, summary.trips
-    );
-    Ok(())
+    ))
 }

@@ -39,3 +39,41 @@ fn a_run_finishes_under_a_name_that_is_not_utf8() {
     rig.wait_for_workers(&mut run, "link", 2);
     run.exits_with(0);
 }
+
+/// A limit on the size of files stands for a full disk.
+#[test]
+fn a_sequential_run_or_study_with_no_room_stops_and_is_resumed() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    for (work, out) in
+        [(&*format!("run {PHOLD}"), "run"), ("assign town/scenario.toml --iterations 2", "study")]
+    {
+        for line in [format!("{work} --sequential --out {out}"), format!("resume {out}")] {
+            let mut command = Command::new("bash");
+            command.args(["-c", r#"trap "" XFSZ; ulimit -f 32; exec "$0" "$@""#, PROGRAM]);
+            rig.start_as(command, &line).exits_with(3).says("File too large");
+        }
+        rig.ok(&format!("resume {out}"));
+    }
+    rig.ok("verify run");
+}
+
+#[test]
+fn a_study_that_is_killed_as_it_begins_keeps_its_counts() {
+    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
+        return eprintln!("skipped, since strace is missing or may not trace here");
+    }
+    let rig = Rig::new();
+    rig.ok("example town");
+    for renaming in 1..=6 {
+        let out = format!("study-{renaming}");
+        let study = format!(
+            "assign town/scenario.toml --iterations 1 --sequential --counts town/counts.csv --out {out}"
+        );
+        let mut strace = Command::new("strace");
+        strace.args(["-o", "calls", "-e", &format!("inject=/^rename:signal=KILL:when={renaming}"), PROGRAM]);
+        assert_ne!(rig.start_as(strace, &study).wait().code, Some(0));
+        rig.ok(&if rig.path(&out).join("chain.json").exists() { format!("resume {out}") } else { study });
+        assert!(rig.path(&out).join("counts.csv").exists() && !rig.path(&out).join("set-aside").exists());
+    }
+}

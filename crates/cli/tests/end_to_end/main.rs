@@ -26,6 +26,7 @@ mod skims;
 mod stopping;
 mod studies;
 mod study_figures;
+mod unproved_files;
 mod users_files;
 mod verdicts;
 mod verifying;

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use serde_json::json;
 
 use crate::cluster::Machines;
 use crate::rig::{PHOLD, Rig, SLOWLY, poll};
+use crate::users_files::STUDY;
 
 const ENDLESS: &str = "--set phold.end=1000000000000";
 
@@ -25,6 +27,49 @@ fn ctrl_c_says_so_if_the_cluster_could_not_be_told() {
     machines.agents.iter().for_each(|agent| agent.process().signal(Signal::STOP));
     run.process().signal(Signal::INT);
     run.exits_with(3).says("may still be going on");
+}
+
+/// Hands the local run or study in `out` over to a cluster that takes connections and never answers.
+fn with_a_silent_cluster(rig: &Rig, request: &str) -> TcpListener {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (urls, keys) = ([format!("https://{}", silent.local_addr().unwrap())], rig.path("keys"));
+    rig.ok("credentials keys");
+    rig.edit(&format!("out/{request}"), |it| {
+        it["engine"] =
+            json!({"cluster": {"urls": urls, "credentials": keys, "job": it["engine"]["local"]["job"]}});
+    });
+    silent.set_nonblocking(true).unwrap();
+    silent
+}
+
+#[test]
+fn ctrl_c_ends_an_errand_to_a_silent_cluster() {
+    for (work, request) in [(&*format!("run {PHOLD}"), "run.json"), (STUDY, "chain.json")] {
+        let rig = Rig::new();
+        rig.ok("example town");
+        rig.ok(&format!("{work} --workers 2 --out out"));
+        let silent = with_a_silent_cluster(&rig, request);
+        let mut resume = rig.start("resume out --dead alpha");
+        let _asked = resume.wait_until("the cluster is asked", || silent.accept().ok());
+        resume.process().signal(Signal::INT);
+        resume.exits_with(3).says("may still be going on");
+    }
+}
+
+#[test]
+fn ctrl_c_as_a_study_is_resumed_does_not_pass_over_its_run_on_the_cluster() {
+    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
+        return eprintln!("skipped, since strace is missing or may not trace here");
+    }
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok(&format!("{STUDY} --workers 2 --out out"));
+    rig.edit("out/chain-record.json", |record| record["runs"] = json!([]));
+    let _silent = with_a_silent_cluster(&rig, "chain.json");
+    // The first two files are its request, and by the third it watches for signals.
+    let mut strace = Command::new("strace");
+    strace.args(["-o", "calls", "-e", "inject=/^rename:signal=INT:when=3", env!("CARGO_BIN_EXE_tidewarp")]);
+    rig.start_as(strace, "resume out").exits_with(3).says("may still be going on");
 }
 
 /// Passes connections on to an agent, but holds back the end of any long request for a moment, and says when it does.
@@ -76,7 +121,7 @@ fn ctrl_c_stops_a_run_whose_submission_is_on_its_way() {
 fn status_and_cancel_turn_to_the_folder_when_its_agents_end() {
     let rig = Rig::new();
     rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
-    for command in ["status", "cancel"] {
+    for (command, code) in [("status", 0), ("cancel", 0), ("runs", 2)] {
         // A command whose agents have just fallen silent.
         let (lock, agent) = (File::open(rig.path("out")).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         fs::create_dir_all(rig.path("out/local/credentials")).unwrap();
@@ -92,7 +137,7 @@ fn status_and_cancel_turn_to_the_folder_when_its_agents_end() {
         asking.wait_until("the agent is asked", || agent.accept().ok());
         fs::remove_file(rig.path("out/cluster.json")).unwrap();
         drop(locks);
-        asking.exits_with(0);
+        asking.exits_with(code);
     }
 }
 

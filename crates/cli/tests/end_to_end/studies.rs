@@ -170,3 +170,18 @@ fn bad_input_starts_nothing() {
         assert!(!rig.path("out").exists());
     }
 }
+
+#[test]
+fn a_recomputation_that_stops_just_before_its_last_loading_is_resumed() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --iterations 2 --workers 2 --out study");
+    let (digest, obstacle) =
+        (rig.json("study/study.json")["digest"].clone(), rig.path("study/final/run.json"));
+    std::fs::rename(&obstacle, rig.path("run.json")).unwrap();
+    rig.write("study/final/run.json", "not yet");
+    rig.start("resume study --recompute").exits_with(2).says("iteration   2");
+    std::fs::rename(rig.path("run.json"), obstacle).unwrap();
+    rig.ok("resume study");
+    assert_eq!(rig.json("study/study.json")["digest"], digest);
+}

@@ -22,13 +22,13 @@ pub fn town_with_study() -> Rig {
     rig
 }
 
-fn plant(rig: &Rig, name: &str) {
+pub fn plant(rig: &Rig, name: &str) {
     fs::create_dir_all(rig.path(name).parent().unwrap()).unwrap();
     rig.write(name, MINE);
 }
 
 #[track_caller]
-fn assert_kept(rig: &Rig, name: &str) {
+pub fn assert_kept(rig: &Rig, name: &str) {
     assert_eq!(fs::read_to_string(rig.path(name)).ok().as_deref(), Some(MINE), "{name}");
 }
 

@@ -10,7 +10,8 @@ use crate::cluster::Machines;
 use crate::resuming::interrupted_run;
 use crate::rig::{PHOLD, Rig, SLOWLY};
 use crate::samples::files;
-use crate::users_files::{COMPARISON, town_with_study};
+use crate::unproved_files::strip;
+use crate::users_files::{COMPARISON, STUDY, assert_kept, plant, town_with_study};
 
 const SAMPLED: &str = "town/scenario.toml --set network.sample=0.5";
 const CITY: &str = "small.toml --set city.intersections=900 --set demand.trips=6000";
@@ -189,11 +190,120 @@ fn resume_keeps_tracing() {
 fn a_reader_that_has_seen_enough_is_no_failure() {
     let rig = Rig::new();
     rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
-    for line in ["status out", "verify out", "report out", "salvage out/machines/0 --out salvaged"] {
+    let of_runs = ["status out", "verify out", "report out", "salvage out/machines/0 --out salvaged"];
+    let others =
+        ["example town", "import gmns town/network --out again", "credentials keys", "completions bash"];
+    for line in of_runs.into_iter().chain(others) {
         let (reader, closed) = std::io::pipe().unwrap();
         drop(reader);
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewarp"));
         let ended = command.args(line.split(' ')).current_dir(rig.path("")).stdout(closed).output().unwrap();
         assert!(ended.status.success(), "`{line}`: {ended:?}");
     }
+}
+
+#[test]
+fn a_sequential_run_refuses_what_it_cannot_give() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --workers 1 --out out"));
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    for option in ["--trace", "--workers 2", "--machines 3", "--copies 3", "--memory 1GiB"] {
+        let name = option.split(' ').next().unwrap();
+        rig.refuses(&format!("run {PHOLD} --sequential {option} --out other"), name);
+        rig.refuses(&format!("resume out {option}"), name);
+    }
+}
+
+#[test]
+fn verify_does_not_take_a_read_error_for_a_difference() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    let part = &rig.parts("out", "events")[1];
+    fs::remove_file(part).unwrap();
+    // Nothing is mapped at its start, so reading it gives an I/O error.
+    std::os::unix::fs::symlink("/proc/self/mem", part).unwrap();
+    rig.start("verify out").exits_with(1).says("part-000001.parquet");
+}
+
+#[test]
+fn follow_and_status_hold_a_finished_folder_to_its_summary() {
+    for has_checksums in [true, false] {
+        let rig = Rig::new();
+        rig.ok(&format!("run {PHOLD} --sequential --out out"));
+        if !has_checksums {
+            strip(&rig, "out");
+        }
+        rig.ok("follow out");
+        let parts = rig.parts("out", "events");
+        fs::copy(&parts[1], &parts[0]).unwrap();
+        assert_eq!(rig.start("follow out").exits_with(3).says("mends it").stdout.lines().count(), 1);
+        fs::remove_file(&parts[0]).unwrap();
+        rig.start("status out").exits_with(0).says("part-000000.parquet is missing");
+    }
+}
+
+#[test]
+fn the_readers_of_a_stopped_folder_refuse_a_file_with_other_rows() {
+    let (rig, _) = interrupted_run(3);
+    for name in ["tail.parquet", "part-000001.parquet"] {
+        fs::copy(&rig.parts("out", "events")[0], rig.path("out/events").join(name)).unwrap();
+        rig.start("follow out").exits_with(3).says(name);
+        rig.start("report out").exits_with(1).says("mends it");
+    }
+}
+
+#[test]
+fn a_study_is_not_reported_on_from_files_with_other_rows() {
+    let rig = town_with_study();
+    rig.ok(&format!("{STUDY} --set seed=2 --set network.sample=0.5 --sequential --out other"));
+    let part = "study/final/link_stats/part-00000";
+    let swaps = [(format!("{part}1.parquet"), format!("{part}0.parquet"))];
+    let sample = ["other", "study"].map(|study| format!("{study}/gap_sample.parquet"));
+    for (from, to) in swaps.into_iter().chain([sample.into()]) {
+        fs::copy(rig.path(from), rig.path(to)).unwrap();
+        rig.start("report study").exits_with(1).says("mends it");
+        rig.ok("resume study");
+        rig.ok("report study");
+    }
+    rig.ok("resume study --recompute --no-report");
+    assert!(!rig.path("study/report.html").exists());
+}
+
+#[test]
+fn verify_checks_the_count_of_rows_and_refuses_a_later_part() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    rig.edit("out/summary.json", |summary| summary["rows"]["events"] = 5.into());
+    rig.start("verify out").exits_with(4).says("`rows`");
+    let (part, key) = (&rig.parts("out", "events")[0], b"tidewarp.format\x18\x01");
+    let mut bytes = fs::read(part).unwrap();
+    let version = bytes.windows(key.len()).rposition(|it| it == key).unwrap() + key.len();
+    bytes[version] = b'7';
+    fs::write(part, bytes).unwrap();
+    rig.refuses("verify out", "is format 7");
+}
+
+#[test]
+fn a_command_that_the_cluster_refuses_leaves_its_folder_as_it_was() {
+    let rig = town_with_study();
+    let machines = Machines::start(&rig);
+    rig.ok("credentials wrong");
+    fs::copy(rig.path("keys/ca.crt"), rig.path("wrong/ca.crt")).unwrap();
+    plant(&rig, "out/local");
+    for work in [&format!("run {PHOLD}"), &format!("{STUDY} --counts town/counts.csv"), COMPARISON] {
+        rig.start(&format!("{work} --out out --cluster {} --credentials wrong", machines.hosts[0]))
+            .exits_with(2);
+        assert_eq!(fs::read_dir(rig.path("out")).unwrap().count(), 1, "after `{work}`");
+        assert_kept(&rig, "out/local");
+    }
+}
+
+#[test]
+fn a_run_that_is_killed_after_its_last_part_still_gets_a_timeline() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    fs::rename(rig.path("out/summary.json"), rig.path("out/.earlier-summary.json")).unwrap();
+    fs::remove_file(rig.path("out/timeline.parquet")).unwrap();
+    rig.ok("resume out");
+    assert!(rig.path("out/timeline.parquet").exists());
 }

@@ -60,15 +60,22 @@ impl Folder {
         }
     }
 
-    /// Reads every row of a finished folder, and refuses it unless they make up its digest.
+    /// Reads every part, and refuses one that has been changed. Those of a finished folder must make up its digest.
     pub fn check_digest(&self, spec: &ModelSpec) -> Result<(), Error> {
-        let Some(summary) = self.summary()?.filter(|it| it.state == State::Finished) else { return Ok(()) };
+        let Some(summary) = self.summary()?.filter(|it| it.state == State::Finished) else {
+            return spec.tables.iter().try_for_each(|table| self.check_checksums(&table.name));
+        };
         let flawed = |flaw| Error::Flawed { folder: self.path().into(), flaw };
         let digest_of = |table: &Table| {
             self.part_numbers(&table.name)?.into_iter().try_fold(RowDigest::default(), |digest, index| {
-                let words = read_words(table, self.read_part(&table.name, index)?.unwrap_or_default().into());
-                let words =
-                    words.map_err(|error| flawed(format!("{}/{}: {error}", table.name, part_name(index))))?;
+                let name = Path::new(&table.name).join(part_name(index));
+                let bytes = self.read(&name)?.unwrap_or_default();
+                let words = read_words(table, bytes.clone().into());
+                let words = words.map_err(|error| flawed(format!("{}: {error}", name.display())))?;
+                let is_proved = self.check_as_written(&name, &bytes).unwrap_or(false);
+                if !is_proved && !self.is_as_written(table, &words, &bytes) {
+                    return Err(flawed(format!("{} is damaged", name.display())));
+                }
                 Ok(digest.then(RowDigest::of_rows(table.width(), &words)))
             })
         };
@@ -77,6 +84,14 @@ impl Folder {
             true => Ok(()),
             false => Err(flawed("its rows are not those that its summary describes".into())),
         }
+    }
+
+    fn check_checksums(&self, table: &str) -> Result<(), Error> {
+        for name in self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]) {
+            let name = Path::new(table).join(name);
+            self.read(&name)?.map(|bytes| self.check_as_written(&name, &bytes)).transpose()?;
+        }
+        Ok(())
     }
 
     /// Whether a part's bytes are those that its rows give. Damage to a footer leaves the rows as they are, and yet

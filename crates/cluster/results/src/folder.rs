@@ -4,13 +4,13 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tidewarp_format::RESULTS;
 
-use crate::Error;
+use crate::{Error, SetAside};
 
 /// A JSON file's contents, with their version.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +25,11 @@ pub fn part_name(index: usize) -> String {
     format!("part-{index:06}.parquet")
 }
 
+pub(crate) fn part_number(name: &Path) -> Option<usize> {
+    let number = name.file_stem()?.to_str()?.strip_prefix("part-")?.parse().ok()?;
+    name.ends_with(part_name(number)).then_some(number)
+}
+
 /// Whether it can name a table's folder. A name from elsewhere must not be able to lead out of a results folder.
 pub fn is_plain_name(name: &str) -> bool {
     !name.is_empty() && name.chars().all(|letter| letter.is_alphanumeric() || "_-".contains(letter))
@@ -37,6 +42,8 @@ pub struct Folder {
     /// Leads through the `handle`, if there is one.
     root: PathBuf,
     handle: Option<Arc<File>>,
+    /// What the user has not yet been told of, here or in a folder within this one.
+    pub(crate) set_aside: Arc<Mutex<Vec<SetAside>>>,
 }
 
 impl Folder {
@@ -57,19 +64,24 @@ impl Folder {
 
     pub fn at(path: impl Into<PathBuf>) -> Self {
         let path = path.into();
-        Self { root: path.clone(), path, handle: None }
+        Self { root: path.clone(), path, handle: None, set_aside: Arc::default() }
     }
 
     /// The same folder, even if it is moved and another takes its name.
     pub fn pinned(&self) -> Result<Self, Error> {
         let handle = File::open(self.root.join(".")).map_err(Error::at(&self.path))?;
         let root = format!("/proc/self/fd/{}", handle.as_raw_fd()).into();
-        Ok(Self { path: self.path.clone(), root, handle: Some(handle.into()) })
+        Ok(Self { root, handle: Some(handle.into()), ..self.clone() })
     }
 
     /// A folder in this one.
     pub fn within(&self, name: impl AsRef<Path>) -> Self {
-        Self { path: self.path.join(&name), root: self.root.join(name), handle: self.handle.clone() }
+        Self {
+            path: self.path.join(&name),
+            root: self.root.join(name),
+            handle: self.handle.clone(),
+            set_aside: self.set_aside.clone(),
+        }
     }
 
     /// What the user calls it. To open a file, take its [`Folder::place`].
@@ -158,11 +170,7 @@ impl Folder {
 
     /// Of the parts that a table's folder has, in order.
     pub(crate) fn part_numbers(&self, table: &str) -> Result<Vec<usize>, Error> {
-        let number = |name: PathBuf| {
-            let number = name.file_stem()?.to_str()?.strip_prefix("part-")?.parse().ok()?;
-            name.ends_with(part_name(number)).then_some(number)
-        };
-        Ok(self.list(table)?.into_iter().filter_map(number).collect())
+        Ok(self.list(table)?.iter().filter_map(|name| part_number(name)).collect())
     }
 
     /// What a folder in this one holds, in order, as names within this one.

@@ -1,9 +1,11 @@
 //! The folder that a run leaves its results in, and their check against a sequential run.
 
+mod checksums;
 mod contents;
 mod folder;
 mod ledger;
 mod marks;
+mod setting_aside;
 mod summary;
 mod tables;
 mod taking;
@@ -17,12 +19,13 @@ use std::path::{Path, PathBuf};
 
 pub use folder::{Folder, is_plain_name, part_name};
 pub use ledger::Ledger;
+pub use setting_aside::SetAside;
 pub use summary::{State, Summary, hex, named_totals};
 pub use tables::CheckedPart;
 pub use taking::Needs;
 pub use tidewarp_telemetry::{TIMELINE_COLUMNS, TimelineRow};
-pub use verify::{Difference, Verifier};
-pub use writer::{SetAside, Writer};
+pub use verify::{Unverified, Verifier};
+pub use writer::Writer;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,4 +1,5 @@
-//! Which names in a folder are the program's own. Only those are ever replaced or removed.
+//! Which names in a folder are the program's own. Only those are ever used, and what they hold is destroyed only if
+//! its checksum shows that it is still what the program wrote.
 //!
 //! A name at the top of the folder is marked just before it is first used, by an empty file of the same name in `.made`.
 //! So a mark needs no lock, and `report` can add one while a run goes on.
@@ -15,7 +16,7 @@ pub(crate) const MARKS: &str = ".made";
 pub(crate) const RUN_FILES: [&str; 4] = [Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN, EARLIER_SUMMARY];
 
 impl Folder {
-    /// Earlier builds kept none. In their folders, every name that a command needs counts as its own.
+    /// Earlier builds kept none. In their folders, a command may use every name that it needs.
     pub fn has_marks(&self) -> Result<bool, Error> {
         self.has(MARKS)
     }
@@ -28,7 +29,7 @@ impl Folder {
 
     /// Refuses a name that holds something of someone else's.
     pub fn check_free(&self, name: &str) -> Result<(), Error> {
-        if self.owns(name)? || self.is_vacant(Path::new(name))? {
+        if self.owns(name)? || self.is_vacant(name.as_ref())? || self.is_proved(name.as_ref())? {
             return Ok(());
         }
         Err(Error::Taken(self.path().join(name)))
@@ -80,7 +81,7 @@ impl Folder {
         unless_absent(fs::remove_file(self.place(&mark))).map(drop).map_err(self.failed(mark))
     }
 
-    fn metadata(&self, name: &Path) -> Result<Option<fs::Metadata>, Error> {
+    pub(crate) fn metadata(&self, name: &Path) -> Result<Option<fs::Metadata>, Error> {
         unless_absent(self.place(name).symlink_metadata()).map_err(self.failed(name))
     }
 }

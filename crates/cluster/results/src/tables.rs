@@ -10,9 +10,10 @@ use tidewarp_model::Table;
 use tidewarp_rows::{Part, RowDigest, count_rows, encode_part, read_batches, read_words, run_digest};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::folder::unless_absent;
+use crate::checksums::Checksum;
+use crate::folder::{part_number, unless_absent};
 use crate::writer::Draft;
-use crate::{Error, Folder, Ledger, SetAside, Summary, Writer, hex, part_name};
+use crate::{Error, Folder, Ledger, Summary, Writer, hex, part_name};
 
 /// What a writer has done to the tables' folders.
 #[derive(Debug, Default)]
@@ -21,7 +22,8 @@ pub(crate) struct Tables {
     ledgers: BTreeMap<String, Ledger<Option<u128>>>,
     /// So that a file which nobody has touched is not read again.
     hashes: BTreeMap<PathBuf, (FileStamp, u128)>,
-    pub set_aside: Vec<SetAside>,
+    /// Those of the parts that have been appended since the tables were last synced.
+    checksum_lines: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,6 +45,7 @@ impl From<Metadata> for FileStamp {
 pub struct CheckedPart {
     stamp: FileStamp,
     hash: u128,
+    checksum: Checksum,
     /// `None` if it is in its place already.
     draft: Option<Draft>,
 }
@@ -65,15 +68,15 @@ impl Writer {
         // Taken first, so that a change during the reading is noticed too.
         let Some(stamp) = self.stamp(&name)? else { return Ok(None) };
         let Ok(Some(bytes)) = self.read(name) else { return Ok(None) };
-        let hash = xxh3_128(&bytes);
-        Ok(is_right(bytes).then_some(CheckedPart { stamp, hash, draft: None }))
+        let (hash, checksum) = (xxh3_128(&bytes), Checksum::of(&bytes));
+        Ok(is_right(bytes).then_some(CheckedPart { stamp, hash, checksum, draft: None }))
     }
 
     /// Writes a part that nobody sees yet. Many threads may do so at once.
     pub fn draft_part(&self, bytes: &[u8]) -> Result<CheckedPart, Error> {
         let draft = self.draft(bytes)?;
         let stamp = fs::metadata(draft.path()).map_err(Error::at(self.path()))?.into();
-        Ok(CheckedPart { stamp, hash: xxh3_128(bytes), draft: Some(draft) })
+        Ok(CheckedPart { stamp, hash: xxh3_128(bytes), checksum: Checksum::of(bytes), draft: Some(draft) })
     }
 
     /// Makes it the table's next part.
@@ -91,6 +94,7 @@ impl Writer {
             stamp = self.stamp(&name)?.filter(|now| now.lasting == part.stamp.lasting);
         }
         let mut tables = self.tables();
+        tables.checksum_lines.push(part.checksum.line(&name));
         tables.hashes.extend(stamp.map(|stamp| (name, (stamp, part.hash))));
         tables.ledgers.entry(table.into()).or_default().enter(Some(part.hash), digest);
         Ok(())
@@ -175,6 +179,8 @@ impl Writer {
 
     /// A summary must not outlast the names of the parts in a power cut.
     pub fn sync_tables(&self, tables: &[Table]) -> Result<(), Error> {
+        let lines = std::mem::take(&mut self.tables().checksum_lines);
+        self.vouch(&lines)?;
         tables
             .iter()
             .filter(|table| self.place(&table.name).is_dir())
@@ -200,11 +206,10 @@ impl Writer {
 
     /// `None` for a file that is not named like a part, or cannot be read.
     fn hash(&self, name: &Path) -> Result<Option<u128>, Error> {
-        let number = |name: &Path| name.file_stem()?.to_str()?.strip_prefix("part-")?.parse::<usize>().ok();
         let known = self.tables().hashes.get(name).copied();
         Ok(match known {
             Some((stamp, hash)) if self.stamp(name)? == Some(stamp) => Some(hash),
-            _ => number(name).and_then(|_| self.read(name).ok()?).map(|bytes| xxh3_128(&bytes)),
+            _ => part_number(name).and_then(|_| self.read(name).ok()?).map(|bytes| xxh3_128(&bytes)),
         })
     }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tidewarp_model::Table;
 
+use crate::checksums::CHECKSUMS;
 use crate::folder::is_granted;
 use crate::marks::{MARKS, RUN_FILES, is_run_file};
 use crate::summary::EARLIER_SUMMARY;
@@ -45,19 +46,19 @@ impl Writer {
         {
             return Err(Error::Occupied(path.into()));
         }
-        writer.check_no_links(MARKS)?;
-        writer.check_no_links(Folder::SET_ASIDE)?;
+        writer.check_own_places()?;
         // Marks with no run are those of a command that was killed as it began, or else of a run that someone removed.
         let marked = writer.marked()?;
         let leftovers = if marked.iter().any(|name| is_run_file(name)) { &[][..] } else { &marked };
-        let is_taken =
-            |name: &&str| Ok(leftovers.iter().all(|it| it != *name) && !writer.is_vacant(name.as_ref())?);
+        let is_left =
+            |name: &Path| Ok::<_, Error>(leftovers.iter().any(|it| it == name) && writer.is_proved(name)?);
+        let is_taken = |name: &&str| Ok(!(writer.is_vacant(name.as_ref())? || is_left(name.as_ref())?));
         if let Some(name) = find(&writer.wanted(needs)?, is_taken)? {
             return Err(Error::Taken(path.join(name)));
         }
-        leftovers.iter().try_for_each(|name| writer.remove_unless_full(name))?;
+        leftovers.iter().try_for_each(|name| writer.remove_leftover(name))?;
         marked.iter().try_for_each(|name| writer.unmark(name))?;
-        writer.remove(EARLIER_SUMMARY)?;
+        [EARLIER_SUMMARY, CHECKSUMS].iter().try_for_each(|name| writer.unlink(name.as_ref()))?;
         writer.make_folders(MARKS.as_ref())?;
         for Table { name, .. } in tables {
             // Any other files in it are set aside in the end.
@@ -85,7 +86,7 @@ impl Writer {
 
     /// Empties a folder within this one, for tables alone.
     pub fn scratch_within(&self, name: &Path, tables: &[Table]) -> Result<Self, Error> {
-        self.remove_all(name)?;
+        self.remove_tables(name)?;
         self.make_folder(name)?;
         let mut inner = Self::lock(&self.within(name))?;
         inner.reserve(tables, &Needs::default())?;
@@ -96,7 +97,7 @@ impl Writer {
     /// version. Then clears away what a killed command left half written.
     pub fn reserve(&mut self, tables: &[Table], needs: &Needs) -> Result<(), Error> {
         check_table_names(tables, needs)?;
-        [MARKS, Folder::SET_ASIDE].iter().try_for_each(|name| self.check_no_links(name))?;
+        self.check_own_places()?;
         for name in self.wanted(needs)?.into_iter().chain(tables.iter().map(|table| &*table.name)) {
             self.check_free(name)?;
             self.check_no_links(name)?;
@@ -109,9 +110,10 @@ impl Writer {
     pub fn abandon(&self) -> Result<(), Error> {
         RUN_FILES.iter().try_for_each(|name| self.unmark(name.as_ref()).and_then(|()| self.remove(name)))?;
         for name in self.marked()? {
-            self.remove_unless_full(&name)?;
+            self.remove_leftover(&name)?;
             self.unmark(&name)?;
         }
+        self.unlink(CHECKSUMS.as_ref())?;
         self.remove_if_empty(MARKS.as_ref())
     }
 
@@ -175,8 +177,15 @@ impl Writer {
         Ok(())
     }
 
-    fn remove_unless_full(&self, name: &Path) -> Result<(), Error> {
-        if self.is_folder(name)? { self.remove_if_empty(name) } else { self.unlink(name) }
+    /// Removes an empty folder, or a file that is as it was written.
+    fn remove_leftover(&self, name: &Path) -> Result<(), Error> {
+        if self.is_folder(name)? {
+            self.remove_if_empty(name)
+        } else if self.is_proved(name)? {
+            self.unlink(name)
+        } else {
+            Ok(())
+        }
     }
 }
 

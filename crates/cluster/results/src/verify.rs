@@ -5,18 +5,24 @@ use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 
 use tidewarp_model::{ColumnKind, ModelSpec, Table, Time};
-use tidewarp_rows::{RowDigest, read_words, run_digest};
+use tidewarp_rows::{RowDigest, RowsError, read_words, run_digest};
 use tidewarp_sequential::{Outcome, Sequential};
 
+use self::Unverified::Difference;
 use crate::{Error, Folder, State, Summary, hex, named_totals};
 
 /// Few, so that little is computed past the end of a stopped run.
 const EVENTS_IN_A_STEP: u64 = 10_000;
 
-/// The first thing found that a sequential run does not give.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Difference(String);
+pub enum Unverified {
+    /// The first thing found that a sequential run does not give.
+    #[error("{0}")]
+    Difference(String),
+    /// A file could not be read, so it may be right or wrong.
+    #[error(transparent)]
+    Unread(#[from] Error),
+}
 
 /// A finished run must equal the sequential run in everything. Any other must be a prefix of it, which
 /// reaches the GVT of its summary unless that says that parts are missing.
@@ -48,7 +54,7 @@ impl<'a> Verifier<'a> {
     }
 
     /// Checks a little more, and says whether to call again.
-    pub fn step(&mut self, oracle: &mut dyn Sequential) -> Result<bool, Difference> {
+    pub fn step(&mut self, oracle: &mut dyn Sequential) -> Result<bool, Unverified> {
         let advanced = oracle.advance(EVENTS_IN_A_STEP);
         let mut has_unchecked_rows = false;
         for (table, rows) in self.tables.iter_mut().zip(oracle.rows()) {
@@ -76,7 +82,7 @@ impl<'a> Verifier<'a> {
         self.complete_before == Time::MAX
     }
 
-    fn check_end(&mut self, outcome: &Outcome) -> Result<(), Difference> {
+    fn check_end(&mut self, outcome: &Outcome) -> Result<(), Unverified> {
         for table in &mut self.tables {
             if table.next_row()?.is_some() {
                 return Err(table.difference(None));
@@ -84,13 +90,15 @@ impl<'a> Verifier<'a> {
         }
         let Some(summary) = self.summary.as_ref().filter(|_| self.is_finished_run()) else { return Ok(()) };
         same("digest", &summary.digest, &hex(run_digest(self.tables.iter().map(|table| table.checked))))?;
+        let rows = self.tables.iter().map(|saved| (saved.table.name.clone(), saved.checked.rows));
+        same("rows", &summary.rows, &rows.collect())?;
         same("event_digest", &summary.event_digest, &hex(outcome.event_digest))?;
         same("events_committed", &summary.events_committed, &outcome.events)?;
         same("model", &summary.model, &named_totals(self.spec, &outcome.totals))
     }
 }
 
-fn same<T: PartialEq + Debug>(key: &str, saved: &T, expected: &T) -> Result<(), Difference> {
+fn same<T: PartialEq + Debug>(key: &str, saved: &T, expected: &T) -> Result<(), Unverified> {
     if saved == expected {
         return Ok(());
     }
@@ -129,7 +137,7 @@ impl<'a> SavedTable<'a> {
         Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
     }
 
-    fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Difference> {
+    fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Unverified> {
         let width = self.table.width();
         for row in expected.chunks_exact(width) {
             match self.next_row()? {
@@ -142,7 +150,7 @@ impl<'a> SavedTable<'a> {
         Ok(())
     }
 
-    fn next_row(&mut self) -> Result<Option<&[u64]>, Difference> {
+    fn next_row(&mut self) -> Result<Option<&[u64]>, Unverified> {
         while self.position == self.words.len() {
             // Told only now, since a row that differs says more.
             if !self.is_as_written {
@@ -156,10 +164,14 @@ impl<'a> SavedTable<'a> {
                 Difference(format!("{table} row {row}: {part}: {problem}"))
             };
             let is_tail = name.ends_with(Folder::TAIL);
-            let bytes = if is_tail { Ok(self.tail.take()) } else { self.folder.read(&name) };
-            let bytes =
-                bytes.map_err(|error| unreadable(&error))?.ok_or_else(|| unreadable(&"it is gone"))?;
-            self.words = read_words(self.table, bytes.clone().into()).map_err(|error| unreadable(&error))?;
+            let bytes = if is_tail { self.tail.take() } else { self.folder.read(&name)? };
+            let bytes = bytes.ok_or_else(|| unreadable(&"it is gone"))?;
+            self.words = read_words(self.table, bytes.clone().into()).map_err(|error| match error {
+                RowsError::UnknownVersion(problem) => {
+                    Error::UnknownVersion { path: self.part.clone(), problem }.into()
+                }
+                error => unreadable(&error),
+            })?;
             (self.is_as_written, self.position) =
                 (self.folder.is_as_written(self.table, &self.words, &bytes), 0);
         }
@@ -170,7 +182,7 @@ impl<'a> SavedTable<'a> {
         self.words[self.position..].get(..self.table.width())
     }
 
-    fn difference(&self, expected: Option<&[u64]>) -> Difference {
+    fn difference(&self, expected: Option<&[u64]>) -> Unverified {
         let saved = self.current_row();
         let place = saved.map_or(String::new(), |_| {
             format!(" (row {} of {})", self.position / self.table.width(), self.part.display())

@@ -4,14 +4,15 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Component, Path};
 use std::sync::Mutex;
 
 use serde::Serialize;
 use tempfile::{NamedTempFile, TempPath};
 use tidewarp_format::RESULTS;
 
-use crate::folder::{Versioned, unless_absent};
+use crate::checksums::CHECKSUMS;
+use crate::folder::{Versioned, part_number, unless_absent};
 use crate::marks::top_of;
 use crate::tables::Tables;
 use crate::{Error, Folder};
@@ -28,13 +29,6 @@ pub struct Writer {
     pub(crate) derived: Vec<String>,
     pub(crate) tables: Mutex<Tables>,
     _lock: File,
-}
-
-/// A file that was in the way, and is none of the run's.
-#[derive(Debug)]
-pub struct SetAside {
-    pub from: PathBuf,
-    pub to: PathBuf,
 }
 
 impl Writer {
@@ -54,7 +48,7 @@ impl Writer {
 
     /// Writes a file that only its owner can read, at any moment.
     pub fn write_private_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
-        self.publish(self.draft_with_mode(&self.json(name, value)?, FOR_THE_OWNER)?, name.as_ref())
+        self.publish_for_good(self.draft_with_mode(&self.json(name, value)?, FOR_THE_OWNER)?, name.as_ref())
     }
 
     /// Gives its name to a file that a library has written, at a place that begins with [`Folder::DRAFT_PREFIX`].
@@ -72,9 +66,12 @@ impl Writer {
         self.make_folders(name.as_ref())
     }
 
-    /// Removes a file, if it is its own.
+    /// Removes a file, if the name is its own. One that is not as it was written is set aside.
     pub fn remove(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), Self::unlink)
+        self.remove_by(name.as_ref(), |_, name| match self.may_destroy(name)? {
+            true => self.unlink(name),
+            false => self.set_aside(name),
+        })
     }
 
     /// Removes a folder with all that is in it, if it is its own.
@@ -83,6 +80,11 @@ impl Writer {
             true => fs::remove_dir_all(self.place(name)).map_err(self.failed(name)),
             false => self.unlink(name),
         })
+    }
+
+    /// The same for a folder of tables. Whatever else has been put in it is set aside.
+    pub fn remove_tables(&self, name: impl AsRef<Path>) -> Result<(), Error> {
+        self.remove_by(name.as_ref(), Self::remove_parts)
     }
 
     /// Removes a folder, if it is its own and is empty.
@@ -95,24 +97,6 @@ impl Writer {
         self.derived.iter().try_for_each(|name| self.remove(name))
     }
 
-    /// Moves a file out of the way. [`Writer::take_set_aside`] tells of it.
-    pub fn set_aside(&self, name: &Path) -> Result<(), Error> {
-        let mut to = Path::new(Folder::SET_ASIDE).join(name);
-        self.make_folders(parent_of(&to))?;
-        while self.has(&to)? {
-            to.as_mut_os_string().push("~");
-        }
-        fs::rename(self.place(name), self.place(&to)).map_err(self.failed(name))?;
-        self.sync_names(parent_of(&to))?;
-        self.tables().set_aside.push(SetAside { from: self.path().join(name), to: self.path().join(to) });
-        Ok(())
-    }
-
-    /// What has been set aside since the last call, for the user to be told.
-    pub fn take_set_aside(&self) -> Vec<SetAside> {
-        std::mem::take(&mut self.tables().set_aside)
-    }
-
     /// Writes and syncs a file that nobody sees yet. Many threads may do so at once.
     pub(crate) fn draft(&self, bytes: &[u8]) -> Result<Draft, Error> {
         self.draft_with_mode(bytes, FOR_ALL)
@@ -123,16 +107,6 @@ impl Writer {
         self.claim(name, top_of(name) != name)?;
         self.make_folders(parent_of(name))?;
         draft.0.persist(self.place(name)).map_err(self.failed(name))
-    }
-
-    pub(crate) fn make_folders(&self, name: &Path) -> Result<(), Error> {
-        if name.as_os_str().is_empty() || self.place(name).is_dir() {
-            return Ok(());
-        }
-        self.make_folders(parent_of(name))?;
-        fs::create_dir(self.place(name)).map_err(self.failed(name))?;
-        self.sync_names(name)?;
-        self.sync_names(parent_of(name))
     }
 
     pub(crate) fn unlink(&self, name: &Path) -> Result<(), Error> {
@@ -149,8 +123,26 @@ impl Writer {
     }
 
     fn publish_for_good(&self, draft: Draft, name: &Path) -> Result<(), Error> {
+        self.claim(name, top_of(name) != name)?;
+        self.prepare_for(draft.path(), name)?;
         self.publish(draft, name)?;
         self.sync_names(parent_of(name))
+    }
+
+    fn remove_parts(&self, name: &Path) -> Result<(), Error> {
+        let file = name.file_name().unwrap_or_default().to_string_lossy();
+        // With a request, it is a run that someone has put in the place of the tables.
+        if self.is_folder(name)? && !self.has(name.join(Folder::REQUEST))? {
+            self.list(name)?.iter().try_for_each(|inner| self.remove_parts(inner))?;
+            self.remove_if_empty(name)
+        } else if part_number(name).is_some()
+            || [Folder::TAIL, Folder::TIMELINE, Folder::TRACE, CHECKSUMS].contains(&&*file)
+            || file.starts_with(Folder::DRAFT_PREFIX)
+        {
+            self.unlink(name)
+        } else {
+            self.set_aside(name)
+        }
     }
 
     /// Makes the top of a name its own. It was free when the command began, but someone may have taken it since.
@@ -217,9 +209,21 @@ impl Folder {
         let draft = out.into_inner().map_err(|error| self.failed(name)(error.into_error()))?;
         draft.as_file().sync_data().map_err(self.failed(name))?;
         self.check_free(name)?;
+        self.check_own_places()?;
         self.mark(name.as_ref())?;
+        self.prepare_for(draft.path(), name.as_ref())?;
         draft.persist(self.place(name)).map_err(self.failed(name))?;
         Ok(self.sync_names("")?)
+    }
+
+    pub(crate) fn make_folders(&self, name: &Path) -> Result<(), Error> {
+        if name.as_os_str().is_empty() || self.place(name).is_dir() {
+            return Ok(());
+        }
+        self.make_folders(parent_of(name))?;
+        fs::create_dir(self.place(name)).map_err(self.failed(name))?;
+        self.sync_names(name)?;
+        self.sync_names(parent_of(name))
     }
 
     fn empty_draft(&self, mode: u32) -> io::Result<NamedTempFile> {
@@ -245,6 +249,6 @@ impl Draft {
     }
 }
 
-fn parent_of(name: &Path) -> &Path {
+pub(crate) fn parent_of(name: &Path) -> &Path {
     name.parent().unwrap_or(Path::new(""))
 }

@@ -40,6 +40,8 @@ pub struct Chain<'a> {
     folder: Arc<Writer>,
     request: Request,
     record: Record,
+    /// Whether this command began it.
+    is_new: bool,
     /// `None` once a run has been carried out since the last stop.
     resumption: Option<Resumption>,
     /// After `--recompute`, the folder keeps the old record until it is clear that the first run can be made again.
@@ -98,9 +100,10 @@ impl<'a> Chain<'a> {
         let mut chain = Self::open(folder, request, record, access, report, models)?;
         if !resumption.dead.is_empty() {
             // No run may be left to pass the word on.
-            chain.cluster()?.look_after(false, &resumption.dead)?;
+            chain.cluster()?.look_after(false, &resumption.dead, &chain.interrupt)?;
         }
-        (chain.is_record_held_back, chain.resumption) = (resumption.recompute, Some(resumption));
+        (chain.is_new, chain.is_record_held_back) = (false, resumption.recompute);
+        chain.resumption = Some(resumption);
         Ok(chain)
     }
 
@@ -119,6 +122,7 @@ impl<'a> Chain<'a> {
             folder: folder.into(),
             request,
             record,
+            is_new: true,
             resumption: None,
             is_record_held_back: false,
             access,
@@ -173,7 +177,7 @@ impl<'a> Chain<'a> {
         let record = Record::load(other)?;
         let entry = &record.runs[record.position(id)?];
         let (files, name) = (entry.read(other)?, format!("{ADOPTED}{}", entry.name));
-        self.folder.remove_all(copy_path(&name))?;
+        self.folder.remove_tables(copy_path(&name))?;
         for Table { name: table, .. } in &entry.tables {
             for (index, part) in
                 (0..).map_while(|index| files.get(&attachment_key(id, table, index))).enumerate()
@@ -188,13 +192,13 @@ impl<'a> Chain<'a> {
     pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
         if matches!(self.record.runs[position].place, Place::Agents | Place::AgentsAndFolder(_))
-            && let Err(error) = self.cluster()?.delete(id.parse()?)
+            && let Err(error) = self.cluster()?.delete(id.parse()?, &self.interrupt)
         {
             note(format_args!("warning: run {id} is no longer needed, but could not be deleted: {error}"));
         }
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
-        Ok(self.folder.remove_all(copy_path(&entry.name))?)
+        Ok(self.folder.remove_tables(copy_path(&entry.name))?)
     }
 
     /// Ends a chain whose results are all in its folder: frees what its local agents held, writes its report, and
@@ -211,7 +215,6 @@ impl<'a> Chain<'a> {
         if matches!(self.request.engine, Engine::Local { .. }) {
             local_files::free(&self.folder)?;
         }
-        tell_of_moves(&self.folder);
         // The results are safe by now, so nothing here can fail the command.
         writeln!(stdout(), "{closing_report}").ok();
         match (!self.report.no_report).then(|| write_report(self.models)) {
@@ -219,6 +222,7 @@ impl<'a> Chain<'a> {
             Some(Err(error)) => note(format_args!("warning: there is no report: {error:#}")),
             None => {}
         }
+        tell_of_moves(&self.folder);
         warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
         Ok(())
     }
@@ -229,11 +233,21 @@ impl<'a> Chain<'a> {
         if matches!(self.request.engine, Engine::Local { .. }) {
             local_files::remove(&self.folder)?;
         }
-        self.record.runs.iter().try_for_each(|entry| self.folder.remove_all(copy_path(&entry.name)))?;
+        self.record.runs.iter().try_for_each(|entry| self.folder.remove_tables(copy_path(&entry.name)))?;
+        // A run that was refused has no entry, and its folder is empty.
+        for name in self.folder.list(COPIES)? {
+            self.folder.remove_empty(name).ok();
+        }
         self.folder.remove_empty(COPIES)?;
         self.folder.abandon()?;
         // The folder of an earlier build has no marks to go by.
         Ok([RECORD, request::FILES].iter().try_for_each(|name| self.folder.remove(name))?)
+    }
+
+    /// Whether the error is a refusal of the very first run, so that the chain is best abandoned.
+    pub fn was_refused(&self, error: &anyhow::Error) -> bool {
+        let has_no_run = self.record.runs.iter().all(|entry| entry.name.starts_with(ADOPTED));
+        self.is_new && has_no_run && Exit::of(error) == Some(Exit::BadInput)
     }
 
     /// Records a run. If it has been copied, `place` makes its place from the hash of the copy.
@@ -250,7 +264,11 @@ impl<'a> Chain<'a> {
 
     /// Called once a run has its inputs, and before it starts.
     fn begin_work(&mut self) -> anyhow::Result<()> {
-        if std::mem::take(&mut self.is_record_held_back) { self.save() } else { Ok(()) }
+        if std::mem::take(&mut self.is_record_held_back) {
+            self.folder.remove_derived()?;
+            self.save()?;
+        }
+        Ok(())
     }
 
     fn save(&mut self) -> anyhow::Result<()> {
@@ -270,5 +288,6 @@ fn fresh_nonce() -> u64 {
 fn needs(mut outputs: Needs, engine: &Engine, report: &AfterRun) -> Needs {
     outputs.names.extend([RECORD, request::FILES, COPIES].map(String::from));
     outputs.names.extend((!report.no_report).then(|| Folder::REPORT.into()));
+    outputs.derived.push(Folder::REPORT.into());
     engine.add_needs(outputs)
 }

@@ -13,6 +13,7 @@ use crate::distributed::{Cluster, Order, Start, Tables};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, unless_stopped};
 use crate::interrupt;
+use crate::request::Engine;
 
 impl Chain<'_> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
@@ -32,7 +33,7 @@ impl Chain<'_> {
             let summary = self.attend(id, &scenario, &spec, &folder, Tables::LeftWithAgents)?;
             (unless_stopped(summary)?, None)
         } else {
-            self.folder.remove_all(&path)?;
+            self.folder.remove_tables(&path)?;
             (
                 in_process::simulate(&*model, &self.folder, &path, &self.interrupt)?,
                 Some(Place::Folder as fn(_) -> _),
@@ -63,7 +64,9 @@ impl Chain<'_> {
     }
 
     pub(super) fn finished(&self, id: RunId) -> anyhow::Result<Option<ChainedRun>> {
-        if self.interrupt.is_raised() {
+        // A killed command may have left a run going on the cluster, and that must be reached to be stopped.
+        let may_be_going = self.resumption.is_some() && matches!(self.request.engine, Engine::Cluster { .. });
+        if self.interrupt.is_raised() && !may_be_going {
             return Err(Exit::Stopped.because(interrupt::REASON));
         }
         Ok(self.record.position(&id.to_string()).ok().map(|position| self.record.runs[position].run.clone()))
@@ -106,6 +109,7 @@ impl Chain<'_> {
             recompute: false,
             dead: resumption.dead,
             earlier: None,
+            is_replacement: !self.record.forgotten.is_empty(),
         });
         let order = Order {
             scenario,

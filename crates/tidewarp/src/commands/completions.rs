@@ -1,7 +1,8 @@
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use clap_complete::Shell;
+
+use crate::progress::say;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -19,5 +20,5 @@ pub fn completions(options: &Options, mut command: clap::Command) -> anyhow::Res
         program.file_name().unwrap_or_default().to_string_lossy(),
         &mut script,
     );
-    Ok(stdout().write_all(&script)?)
+    say(String::from_utf8(script)?.trim_end())
 }

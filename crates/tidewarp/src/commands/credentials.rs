@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use tidewarp_credentials::{AUTHORITY_FILE, Credentials, TOKEN_FILE};
 
 use crate::exit::Exit;
+use crate::progress::say;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -17,10 +18,9 @@ pub struct Options {
 pub fn credentials(options: &Options) -> anyhow::Result<()> {
     Credentials::create(&options.folder, &options.hosts).map_err(Exit::BadInput.mark())?;
     let folder = options.folder.display();
-    println!("Made {folder}. Copy it whole to every machine, and start each with");
-    println!("    tidewarp agent --hosts A,B,... --data DATA_DIR --credentials {folder}");
-    println!(
-        "A client needs only {AUTHORITY_FILE} and {TOKEN_FILE}. Whoever has the other files can pose as a machine."
-    );
-    Ok(())
+    say(format_args!(
+        "Made {folder}. Copy it whole to every machine, and start each with\n    \
+         tidewarp agent --hosts A,B,... --data DATA_DIR --credentials {folder}\n\
+         A client needs only {AUTHORITY_FILE} and {TOKEN_FILE}. Whoever has the other files can pose as a machine."
+    ))
 }

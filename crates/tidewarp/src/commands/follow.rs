@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewarp_checkpoint::PieceKind;
 use tidewarp_client::{Run, SavedRows, Watch};
 use tidewarp_model::{ModelSpec, Table};
-use tidewarp_results::Folder;
+use tidewarp_results::{Error, Folder, State, part_name};
 use tidewarp_rows::{Tail, count_rows, read_batches, schema};
 
 use crate::distributed::block_on;
@@ -83,17 +83,30 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
     let folder = &folder.pinned()?;
     let spec = models.build(&Request::load(folder)?.scenario)?.spec();
     let table = &spec.tables[options.table_in(&spec)?];
-    let (mut printer, mut index) = (Printer::new(table, options)?, 0);
+    let (mut printer, mut index, mut has_checked_digest) = (Printer::new(table, options)?, 0, false);
+    let is_proved = |name: &str, bytes: &[u8]| {
+        folder.check_as_written(&Path::new(&table.name).join(name), bytes).map_err(stop_if_flawed)
+    };
     loop {
         // Looked at before the parts are, so that the last of them are not missed.
         let is_in_use = folder.is_in_use()?;
         let summary = folder.summary()?;
         let has_stopped = summary.as_ref().map_or(!is_in_use, |summary| summary.reason.is_some());
+        let is_finished = summary.as_ref().is_some_and(|summary| summary.state == State::Finished);
         while let Some(part) = folder.read_part(&table.name, index)? {
+            // With no checksums, only the digest of all the tables can tell. Rows that it lacks are told of below.
+            if !is_proved(&part_name(index), &part)?
+                && is_finished
+                && !std::mem::replace(&mut has_checked_digest, true)
+                && folder.check_rows(&spec).is_ok()
+            {
+                folder.check_digest(&spec).map_err(stop_if_flawed)?;
+            }
             printer.take(part.into())?;
             index += 1;
         }
         if has_stopped && let Some(tail) = folder.read_tail_after(&table.name, index)? {
+            is_proved(Folder::TAIL, &tail)?;
             printer.take(tail.into())?;
         }
         match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
@@ -112,6 +125,10 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
             }
         }
     }
+}
+
+fn stop_if_flawed(error: Error) -> anyhow::Error {
+    if matches!(error, Error::Flawed { .. }) { Exit::Stopped.mark()(error) } else { error.into() }
 }
 
 /// A stop's reason alone would say that every saved row has been printed.

@@ -6,6 +6,7 @@ use tidewarp_results::{Folder, State, Summary};
 use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 
 use crate::exit::Exit;
+use crate::finish::tell_of_set_aside;
 use crate::progress::{note, say};
 use crate::request::open_folder;
 use crate::{Chain, Commands, Models};
@@ -27,13 +28,13 @@ pub struct Options {
 
 pub fn report<C: Commands>(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
-    folder.check_free(Folder::REPORT).map_err(Exit::BadInput.mark())?;
-    if options.against.is_none() && Chain::is_in(&folder) {
-        if options.geometry {
-            return Err(Exit::BadInput.because("--geometry: name one of the results folders in this one"));
-        }
-        return say(C::report_chain(&folder, models)?.display());
-    }
+    folder.check_own_places().and(folder.check_free(Folder::REPORT)).map_err(Exit::BadInput.mark())?;
+    let outcome = report_on::<C>(&folder, options, models);
+    tell_of_set_aside(&folder);
+    outcome
+}
+
+fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -> anyhow::Result<()> {
     let open_run = |folder: &Folder| {
         let run = models.open_run(folder)?;
         folder.check_digest(&run.spec)?;
@@ -41,8 +42,16 @@ pub fn report<C: Commands>(options: &Options, models: &Models) -> anyhow::Result
         missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
         anyhow::Ok(run)
     };
+    if options.against.is_none() && Chain::is_in(folder) {
+        if options.geometry {
+            return Err(Exit::BadInput.because("--geometry: name one of the results folders in this one"));
+        }
+        let outputs = C::chain_outputs(folder)?.into_iter().map(|name| folder.within(name));
+        outputs.filter(|it| it.place(Folder::REQUEST).exists()).try_for_each(|it| open_run(&it).map(drop))?;
+        return say(C::report_chain(folder, models)?.display());
+    }
     loop {
-        let (summary, run) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(&folder)?);
+        let (summary, run) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(folder)?);
         let beside = models.hooks(&run.scenario).report_files();
         beside.iter().try_for_each(|name| folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let baseline = options.against.as_deref().map(|dir| open_run(&open_folder(dir)?)).transpose()?;
@@ -159,6 +168,7 @@ impl AfterRun {
                 Err(error) => note(format_args!("warning: there is no report: {error:#}")),
             }
         }
+        tell_of_set_aside(&run.folder);
         said.iter().for_each(|warning| note(format_args!("warning: {warning}")));
     }
 }

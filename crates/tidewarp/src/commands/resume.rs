@@ -8,8 +8,9 @@ use super::report::AfterRun;
 use crate::chain::Resumption;
 use crate::distributed::{self, Cluster, Start, local_files};
 use crate::exit::Exit;
-use crate::finish::{Stopwatch, finish};
+use crate::finish::{Stopwatch, finish, tell_of_set_aside};
 use crate::hooks::Reviewer;
+use crate::interrupt::Interrupt;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
 use crate::{Chain, Commands, Models, sequential};
@@ -33,6 +34,10 @@ pub struct Options {
 }
 
 pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
+    carry_on::<C>(options, models).map_err(Exit::stop_if_full)
+}
+
+fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
     let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
         let mut request = Request::load_from(&folder, Folder::CHAIN)?;
@@ -40,7 +45,9 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
         let (outputs, Options { recompute, dead, access, report, .. }) =
             (C::chain_outputs(&folder)?, options);
         let resumption = Resumption { recompute, dead };
-        return C::resume_chain(Chain::reopen(folder, outputs, request, resumption, access, report, models)?);
+        let chain = Chain::reopen(folder, outputs, request, resumption, access, report, models)?;
+        let folder = Folder::clone(chain.folder());
+        return C::resume_chain(chain).inspect_err(|_| tell_of_set_aside(&folder));
     }
     let mut request = Request::load(&folder)?;
     let model = models.build(&request.scenario)?;
@@ -73,10 +80,17 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
         if !options.access.cluster.is_empty() {
             request.save(&folder)?;
         }
+        if !folder.has(Folder::SUMMARY)? && !folder.has(Folder::TIMELINE)? {
+            // The command was killed just before it wrote them.
+            folder.write_timeline(&[])?;
+        }
         options.report.wait_for(&run, models, || finish(&folder, &spec, reviewer.add_warnings(summary)))?;
         if has_errand {
-            Cluster::reach(&request.engine, &folder, &options.access)?
-                .look_after(options.recompute, &options.dead)?;
+            Cluster::reach(&request.engine, &folder, &options.access)?.look_after(
+                options.recompute,
+                &options.dead,
+                &Interrupt::watch()?,
+            )?;
         }
         return Ok(());
     }
@@ -96,6 +110,7 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
             recompute: options.recompute,
             dead: options.dead,
             earlier: earlier.map(Box::new),
+            is_replacement: false,
         };
         distributed::run(&request, &spec, reviewer, &folder, start, &options.access, &stopwatch)
     })
@@ -116,7 +131,7 @@ impl Options {
             Engine::Sequential | Engine::Local { .. } if !self.dead.is_empty() => {
                 return Err(Exit::BadInput.because("--dead: this run is not on a cluster"));
             }
-            Engine::Sequential => {}
+            Engine::Sequential => self.engine.check_sequential()?,
             Engine::Local { machines, job } => {
                 job.settings = self.engine.settings(&job.settings)?;
                 let with_data = local_files::agents_with_data(folder).map_err(Exit::BadInput.mark())?;

@@ -50,7 +50,10 @@ pub struct Launcher {
 
 pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
     let stopwatch = Stopwatch::start();
-    options.launcher.run_timed(options.load_scenario()?, &options.out, models, &stopwatch)
+    options
+        .launcher
+        .run_timed(options.load_scenario()?, &options.out, models, &stopwatch)
+        .map_err(Exit::stop_if_full)
 }
 
 impl Options {
@@ -84,7 +87,7 @@ impl Launcher {
     ) -> anyhow::Result<Chain<'a>> {
         let request = Request { engine: self.engine(&*models.build(&scenario)?)?, scenario };
         let (purpose, Self { access, report, .. }) = (serde_json::to_value(purpose)?, self.clone());
-        Chain::create(out, outputs, request, purpose, access, report, models)
+        Chain::create(out, outputs, request, purpose, access, report, models).map_err(Exit::stop_if_full)
     }
 
     fn run_timed(
@@ -126,7 +129,7 @@ impl Launcher {
             settings: engine.settings(&Settings::default())?,
         };
         if self.sequential {
-            Ok(Engine::Sequential)
+            engine.check_sequential().map(|()| Engine::Sequential)
         } else if access.cluster.is_empty() {
             job.settings = engine.local_settings(model)?;
             Ok(Engine::Local { machines: engine.machines(&job.settings, 0)?, job })

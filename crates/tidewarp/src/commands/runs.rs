@@ -3,7 +3,7 @@ use tidewarp_client::{RunList, RunStatus};
 
 use crate::distributed::block_on;
 use crate::exit::from_client;
-use crate::options::{AgentsOptions, why_incomplete};
+use crate::options::{AgentsOptions, again_if_agents_end, why_incomplete};
 use crate::progress::say;
 
 #[derive(clap::Args)]
@@ -19,9 +19,9 @@ pub struct Options {
 }
 
 pub fn runs(options: &Options) -> anyhow::Result<()> {
-    let RunList { runs, unheard } = block_on(async {
-        options.agents.reach(options.target.as_deref())?.runs().await.map_err(from_client)
-    })?;
+    let target = options.target.as_deref();
+    let ask = async || options.agents.reach(target)?.runs().await.map_err(from_client);
+    let RunList { runs, unheard } = block_on(again_if_agents_end(target, ask))?;
     if options.json {
         say(serde_json::to_string_pretty(&runs)?)?;
     } else if runs.is_empty() && unheard.is_none() {

@@ -17,7 +17,7 @@ use super::report::AfterRun;
 use crate::Models;
 use crate::distributed::summarise;
 use crate::exit::Exit;
-use crate::finish::closing_report;
+use crate::finish::{closing_report, tell_of_moves};
 use crate::hooks::Reviewer;
 use crate::progress::{note, say};
 use crate::request::{Engine, Request};
@@ -80,6 +80,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     folder.sync_tables(&spec.tables)?;
     folder.write_timeline(&[])?;
     folder.write_summary(&summary)?;
+    tell_of_moves(&folder);
     say(closing_report(&folder, spec, &summary))?;
     match summary.reason {
         Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),

@@ -9,7 +9,7 @@ use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target};
-use crate::progress::{Sample, say, share_done};
+use crate::progress::{Sample, note, say, share_done};
 use crate::request::Request;
 
 #[derive(clap::Args)]
@@ -81,6 +81,7 @@ fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_
     let is_in_use = folder.is_in_use()?;
     if let Some(summary) = folder.summary()? {
         let spec = models.build(&Request::load(folder)?.scenario)?.spec();
+        folder.check_rows(&spec).unwrap_or_else(|flaw| note(format_args!("warning: {flaw}")));
         let reason = summary.reason.as_ref().map_or(String::new(), |reason| format!("\n  because  {reason}"));
         return Ok((closing_report(folder, &spec, &summary) + &reason, serde_json::to_value(summary)?));
     }

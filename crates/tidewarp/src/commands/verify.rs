@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use indicatif::HumanCount;
-use tidewarp_results::Verifier;
+use tidewarp_results::{Error, Unverified, Verifier};
 
 use crate::Models;
 use crate::exit::Exit;
@@ -21,7 +21,12 @@ pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     let mut verifier = Verifier::new(&folder, &spec)?;
     let mut oracle = model.start_sequential()?;
     let mut progress = Progress::new(&spec);
-    while verifier.step(&mut *oracle).map_err(Exit::Different.mark())? {
+    let with_code = |why| match why {
+        Unverified::Difference(difference) => Exit::Different.because(difference),
+        Unverified::Unread(error @ Error::UnknownVersion { .. }) => Exit::BadInput.mark()(error),
+        Unverified::Unread(error) => error.into(),
+    };
+    while verifier.step(&mut *oracle).map_err(with_code)? {
         let outcome = oracle.outcome();
         progress.show(Sample { gvt: outcome.gvt, committed: outcome.events, efficiency: 1.0 });
     }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use tidewarp_checkpoint::RunId;
@@ -16,6 +17,10 @@ use crate::exit::{Exit, from_client};
 use crate::interrupt::{self, Interrupt};
 use crate::options::Access;
 use crate::request::{Engine, Job};
+
+/// How long after Ctrl-C a request that is on its way is waited for.
+const ERRAND_LIMIT: Duration = Duration::from_secs(2);
+const UNANSWERED: &str = "interrupted before the cluster had answered, so its work may still be going on";
 
 pub struct Cluster {
     pub job: Job,
@@ -82,22 +87,34 @@ impl Cluster {
     }
 
     /// Carries out the options of `resume` for a run whose results are all in its folder.
-    pub fn look_after(&self, recompute: bool, dead: &[String]) -> anyhow::Result<()> {
+    pub fn look_after(&self, recompute: bool, dead: &[String], interrupt: &Interrupt) -> anyhow::Result<()> {
         let run = Run { agents: self.agents.clone(), id: self.job.run };
-        self.runtime
-            .block_on(async {
-                match run.resume(&self.job.settings, recompute, dead).await {
-                    // The hosts are declared dead before the run is looked for.
-                    Err(Error::NotFound(_)) if !recompute => Ok(()),
-                    Ok(()) if recompute => Watch::start(&run).await?.end().await,
-                    other => other,
-                }
-            })
-            .map_err(from_client)
+        let errand = async {
+            match run.resume(&self.job.settings, recompute, dead).await {
+                // The hosts are declared dead before the run is looked for.
+                Err(Error::NotFound(_)) if !recompute => Ok(()),
+                Ok(()) if recompute => Watch::start(&run).await?.end().await,
+                other => other,
+            }
+        };
+        self.run_errand(errand, interrupt).map_err(from_client)
     }
 
-    pub fn delete(&self, id: RunId) -> Result<(), Error> {
-        self.runtime.block_on(Run { agents: self.agents.clone(), id }.delete())
+    pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
+        self.run_errand(Run { agents: self.agents.clone(), id }.delete(), interrupt)
+    }
+
+    fn run_errand(
+        &self,
+        errand: impl Future<Output = Result<(), Error>>,
+        interrupt: &Interrupt,
+    ) -> Result<(), Error> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                done = errand => done,
+                () = interrupt.raised_for(ERRAND_LIMIT) => Err(Error::Stopped(UNANSWERED.into())),
+            }
+        })
     }
 
     fn work_on<T>(&self, id: RunId, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {

@@ -31,7 +31,13 @@ const TIMELINE_LIMIT: Duration = Duration::from_millis(500);
 
 pub enum Start {
     Submit,
-    Resume { recompute: bool, dead: Vec<String>, earlier: Option<Box<Summary>> },
+    Resume {
+        recompute: bool,
+        dead: Vec<String>,
+        earlier: Option<Box<Summary>>,
+        /// The rows in the folder may be those of a run that this one replaces, and so do not show that it has begun.
+        is_replacement: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -101,14 +107,16 @@ impl RunFollower<'_> {
         has_asked.set(true);
         match &self.order.start {
             Start::Submit => run.submit(scenario, settings).await?,
-            Start::Resume { recompute, dead, .. } => match run.resume(settings, *recompute, dead).await {
-                Err(Error::NotFound(message)) if self.had_saved_anything() => {
-                    return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
+            Start::Resume { recompute, dead, is_replacement, .. } => {
+                match run.resume(settings, *recompute, dead).await {
+                    Err(Error::NotFound(message)) if !is_replacement && self.had_saved_anything() => {
+                        return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
+                    }
+                    // It was stopped before its submission arrived.
+                    Err(Error::NotFound(_)) => run.submit_again(scenario, settings).await?,
+                    other => other?,
                 }
-                // It was stopped before its submission arrived.
-                Err(Error::NotFound(_)) => run.submit_again(scenario, settings).await?,
-                other => other?,
-            },
+            }
         }
         Watch::start(run).await
     }

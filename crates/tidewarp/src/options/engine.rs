@@ -103,6 +103,19 @@ impl EngineOptions {
         Ok(settings)
     }
 
+    /// Refuses what a sequential run cannot give. The other options only tune workers and checkpoints, and it has none.
+    pub fn check_sequential(&self) -> anyhow::Result<()> {
+        let wishes = [
+            (self.workers.is_some_and(|workers| workers != 1), "--workers: a sequential run has one process"),
+            (self.machines.is_some(), "--machines: a sequential run has no agents"),
+            (self.copies.is_some(), "--copies: a sequential run keeps no checkpoints"),
+            (self.memory.is_some(), "--memory: a sequential run keeps to no budget"),
+            (self.trace, "--trace: a sequential run has no workers to trace"),
+        ];
+        let refusal = wishes.into_iter().find_map(|(is_asked, why)| is_asked.then_some(why));
+        refusal.map_or(Ok(()), |why| Err(Exit::BadInput.because(why)))
+    }
+
     /// For a new run on this machine, whose defaults suit the machine and the model.
     pub(crate) fn local_settings(&self, model: &dyn AnyModel) -> anyhow::Result<Settings> {
         let cores = std::thread::available_parallelism()?.get() as u32;

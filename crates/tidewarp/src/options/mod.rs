@@ -6,7 +6,9 @@ mod target;
 
 pub use access::Access;
 pub use engine::EngineOptions;
-pub use target::{AgentsOptions, Doubt, FOLDER_INTERVAL, Place, Target, run_in_url, why_incomplete};
+pub use target::{
+    AgentsOptions, Doubt, FOLDER_INTERVAL, Place, Target, again_if_agents_end, run_in_url, why_incomplete,
+};
 
 use std::time::Duration;
 

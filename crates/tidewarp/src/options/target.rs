@@ -95,28 +95,7 @@ impl Target {
         doubt: Doubt,
         work: impl AsyncFn(Place) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        loop {
-            let agents = self.local_agents();
-            let have_gone = async {
-                while self.local_agents() == agents {
-                    sleep(FOLDER_INTERVAL).await;
-                }
-            };
-            tokio::select! {
-                done = async { work(self.find(doubt).await?).await } => {
-                    if done.is_ok() || self.local_agents() == agents {
-                        return done;
-                    }
-                }
-                () = have_gone => {}
-            }
-        }
-    }
-
-    /// The token of the agents that the folder has now. Each command draws another.
-    fn local_agents(&self) -> Option<String> {
-        let folder = self.folder().filter(|folder| folder.is_in_use().unwrap_or(false))?;
-        Some(ClusterFile::read(&folder).ok()??.token)
+        again_if_agents_end(self.target.as_deref(), async || work(self.find(doubt).await?).await).await
     }
 
     /// Whether `--run` names another run than the folder's own.
@@ -132,7 +111,7 @@ impl Target {
     }
 
     pub fn folder(&self) -> Option<Folder> {
-        self.target.as_ref().filter(|target| !target.contains("://")).map(Folder::at)
+        folder_in(self.target.as_deref())
     }
 
     fn find_through(&self, folder: Folder) -> anyhow::Result<Place> {
@@ -160,6 +139,38 @@ impl Target {
         };
         Ok(Run { agents, id })
     }
+}
+
+/// Starts the work again if the target is the folder of a local run, and its agents end meanwhile.
+pub async fn again_if_agents_end<T>(
+    target: Option<&str>,
+    work: impl AsyncFn() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    // Each command draws another token.
+    let local_agents = || {
+        let folder = folder_in(target).filter(|folder| folder.is_in_use().unwrap_or(false))?;
+        Some(ClusterFile::read(&folder).ok()??.token)
+    };
+    loop {
+        let agents = local_agents();
+        let have_gone = async {
+            while local_agents() == agents {
+                sleep(FOLDER_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            done = work() => {
+                if done.is_ok() || local_agents() == agents {
+                    return done;
+                }
+            }
+            () = have_gone => {}
+        }
+    }
+}
+
+fn folder_in(target: Option<&str>) -> Option<Folder> {
+    target.filter(|target| !target.contains("://")).map(Folder::at)
 }
 
 pub fn run_in_url(url: &str) -> anyhow::Result<Option<RunId>> {

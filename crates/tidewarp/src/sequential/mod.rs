@@ -5,6 +5,7 @@
 
 mod catch_up;
 
+use std::path::Path;
 use std::time::Duration;
 
 use tidewarp_model::ModelSpec;
@@ -151,11 +152,15 @@ impl Run<'_> {
             has_other_rows = !is_same && read_words(table, bytes.into()).is_ok_and(|there| there != words);
             is_same
         })?;
-        // Earlier builds noted nothing as they went, so a part of theirs that can be read must be believed.
+        // Earlier builds noted nothing as they went, so a part of theirs that can be read must be believed. So must one
+        // that is as it was written, though its summary has been removed.
         let noted_rows = self.catch_up.as_ref().map_or(0, |catch_up| catch_up.saved_rows(number));
-        if has_other_rows && output.digest.rows + digest.rows > noted_rows && !self.folder.has_marks()? {
-            let name = part_name(output.parts);
-            anyhow::bail!("{DIFFERS}, or if {}/{name} is damaged, move it away", table.name);
+        let name = Path::new(&table.name).join(part_name(output.parts));
+        if has_other_rows
+            && output.digest.rows + digest.rows > noted_rows
+            && (!self.folder.has_marks()? || self.folder.is_proved(&name)?)
+        {
+            anyhow::bail!("{DIFFERS}, or if {} is damaged, move it away", name.display());
         }
         output.held.push((found.map_or_else(|| self.folder.draft_part(&parquet), Ok)?, digest));
         (output.parts, output.digest) = (output.parts + 1, output.digest.then(digest));

@@ -107,7 +107,7 @@ impl Comparison {
             runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
         }
         let seeds = match self.try_seeds(&mut runner) {
-            Err(error) if error.is::<CutOff>() => {
+            Err(error) if error.is::<CutOff>() || runner.chain.was_refused(&error) => {
                 return runner.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
             }
             seeds => seeds?,

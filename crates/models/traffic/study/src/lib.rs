@@ -25,7 +25,7 @@ pub use names::roads_of;
 pub use project::Project;
 use serde::{Deserialize, Serialize};
 pub use study::{Study, StudyRecord};
-use tidewarp::{Chain, Folder, Models};
+use tidewarp::{Chain, Exit, Folder, Models};
 
 /// What a chain of runs is for.
 #[derive(Serialize, Deserialize)]
@@ -52,10 +52,11 @@ impl Purpose {
 
     /// Starts the chain, or carries it on.
     pub fn carry_out(&self, chain: Chain) -> Result<()> {
-        match self {
+        let outcome = match self {
             Self::Study(study) => study.carry_out(chain),
             Self::Comparison(comparison) => comparison.carry_out(chain),
-        }
+        };
+        outcome.map_err(Exit::stop_if_full)
     }
 
     /// Writes `report.html` again, once the chain has finished.

@@ -129,6 +129,7 @@ fn effects(folder: &Folder, traffic: &Summed, seeds: usize) -> Result<Value> {
 
 fn batches(folder: &Folder, name: &str) -> Result<Vec<RecordBatch>> {
     let bytes = folder.read(name)?.with_context(|| format!("{} has no {name}", folder.path().display()))?;
+    folder.check_as_written(name.as_ref(), &bytes)?;
     tidewarp_rows::read_batches(bytes.into()).and_then(Iterator::collect).context(name.to_owned())
 }
 

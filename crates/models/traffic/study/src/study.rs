@@ -79,6 +79,9 @@ impl Study {
     pub(crate) fn carry_out(&self, chain: Chain) -> Result<()> {
         let (mut runner, mut history) = (ChainRunner::new(chain, self.keeps_iterations), Vec::new());
         if let Err(error) = self.iterate(&mut runner, &mut history) {
+            if runner.chain.was_refused(&error) {
+                return runner.chain.abandon().and(Err(error));
+            }
             // A full disk may be why it stopped, and that is what to tell.
             self.save(&runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
             return Err(error);

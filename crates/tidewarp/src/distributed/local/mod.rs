@@ -22,14 +22,13 @@ use tidewarp_results::{Folder, Writer};
 use tokio::time::{sleep, timeout};
 
 use self::agent_process::AgentProcess;
+use self::files::{CREDENTIALS, LOGS};
 use self::janitor::Janitor;
 use super::cluster_file::{ClusterFile, Machine};
 use crate::options::Access;
 use crate::progress::note;
 use crate::request::Job;
 
-const CREDENTIALS: &str = "local/credentials";
-const LOGS: &str = "local/logs";
 const FILE_INTERVAL: Duration = Duration::from_millis(50);
 const AGENT_LIMIT: Duration = Duration::from_millis(500);
 /// How long agents get, at the end, to finish the streams that other clients are reading.

@@ -1,0 +1,100 @@
+//! A name may be the program's and yet hold a file of the user's. Only what is proved to be its own is destroyed.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::rig::{PHOLD, Rig};
+use crate::samples::files;
+use crate::users_files::{STUDY, assert_kept, plant, town_with_study};
+
+/// Makes a folder look as if an earlier build had made it, or it had been copied without its hidden files.
+pub fn strip(rig: &Rig, folder: &str) {
+    fs::remove_dir_all(rig.path(folder).join(".made")).unwrap();
+    fs::remove_file(rig.path(folder).join(".tidewarp-checksums")).ok();
+}
+
+#[test]
+fn a_file_that_the_user_has_put_under_a_studys_name_is_set_aside() {
+    for has_marks in [true, false] {
+        let rig = Rig::new();
+        rig.ok("example town");
+        rig.ok(&format!("{STUDY} --workers 2 --out study"));
+        if !has_marks {
+            ["study", "study/final"].iter().for_each(|folder| strip(&rig, folder));
+        }
+        let names = ["skims.omx", "report.html", "routes/part-000000.parquet", "runs/002-loading/notes.txt"];
+        let (in_final, beside) = (["links.fgb", "timeline.parquet"], "study/machines/0/list.txt");
+        names.iter().for_each(|name| plant(&rig, &format!("study/{name}")));
+        in_final.iter().for_each(|name| plant(&rig, &format!("study/final/{name}")));
+        fs::write(rig.path("study/.made/machines"), "").ok();
+        plant(&rig, beside);
+        rig.start("resume study --recompute").exits_with(0).says("set-aside/report.html");
+        names.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/{name}")));
+        in_final.iter().for_each(|name| assert_kept(&rig, &format!("study/final/set-aside/{name}")));
+        assert_kept(&rig, beside);
+
+        // What it has written since is known again.
+        fs::remove_dir_all(rig.path("study/set-aside")).unwrap();
+        rig.ok("resume study --recompute");
+        assert!(!rig.path("study/set-aside").exists());
+    }
+}
+
+#[test]
+fn report_keeps_a_page_that_it_did_not_write() {
+    let rig = town_with_study();
+    for folder in ["study", "study/final"] {
+        rig.ok(&format!("report {folder}"));
+        assert!(!rig.path(folder).join("set-aside").exists());
+        plant(&rig, &format!("{folder}/report.html"));
+        rig.start(&format!("report {folder}")).exits_with(0).says("set-aside/report.html");
+        assert_kept(&rig, &format!("{folder}/set-aside/report.html"));
+    }
+    fs::remove_dir_all(rig.path("study/set-aside")).unwrap();
+    symlink("../town", rig.path("study/set-aside")).unwrap();
+    plant(&rig, "study/report.html");
+    rig.refuses("report study", "set-aside is a symbolic link");
+}
+
+#[test]
+fn marks_that_are_left_in_a_folder_give_a_new_run_no_right_to_its_files() {
+    let rig = Rig::new();
+    for name in ["thesis.txt", "timeline.parquet"] {
+        plant(&rig, &format!("out/{name}"));
+        plant(&rig, &format!("out/.made/{name}"));
+    }
+    rig.refuses(&format!("run {PHOLD} --sequential --out out"), "timeline.parquet");
+    fs::remove_file(rig.path("out/timeline.parquet")).unwrap();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    assert_kept(&rig, "out/thesis.txt");
+}
+
+#[test]
+fn a_summary_of_the_users_own_is_set_aside() {
+    let (rig, mine) = (Rig::new(), r#"{"mean": 3}"#);
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    rig.write("out/summary.json", mine);
+    rig.ok("resume out");
+    assert_eq!(fs::read_to_string(rig.path("out/set-aside/summary.json")).unwrap(), mine);
+}
+
+#[test]
+fn a_run_that_is_put_in_place_of_a_studys_copy_is_set_aside_whole() {
+    let rig = town_with_study();
+    fs::remove_dir_all(rig.path("study/runs/002-loading")).unwrap();
+    rig.ok(&format!("run {PHOLD} --sequential --out study/runs/002-loading"));
+    rig.ok("resume study --recompute");
+    assert!(rig.ok("verify study/set-aside/runs/002-loading").contains("All 79,814 rows"));
+}
+
+/// Another seed stands for another build.
+#[test]
+fn parts_that_are_as_they_were_written_are_believed_without_their_summary() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    let saved = files(&rig.path("out/events"));
+    rig.edit("out/run.json", |it| it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into()));
+    rig.start("resume out").exits_with(3).says("differ from those that were saved");
+    assert!(files(&rig.path("out/events")) == saved);
+}

@@ -1,0 +1,91 @@
+//! The proof that a file is as the program wrote it. A mark cannot give that: the folders of earlier builds have none,
+//! and a mark outlasts a file that the user deletes or edits.
+//!
+//! A list has a line for each version of each file. It is only ever added to, so it needs no lock, and a line that is
+//! lost or torn merely proves nothing. The checksum is CRC-32 because Python has that too.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use crate::{Error, Folder};
+
+pub(crate) const CHECKSUMS: &str = ".tidewarp-checksums";
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Checksum {
+    crc: u32,
+    length: usize,
+}
+
+impl Checksum {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self::default().then(bytes)
+    }
+
+    pub fn of_file(path: &Path) -> io::Result<Self> {
+        let (mut file, mut buffer, mut sum) = (File::open(path)?, vec![0; 1 << 16], Self::default());
+        loop {
+            match file.read(&mut buffer)? {
+                0 => return Ok(sum),
+                length => sum = sum.then(&buffer[..length]),
+            }
+        }
+    }
+
+    /// The file's line in the list. It has a break on both sides, since the one before may be torn.
+    pub fn line(self, name: &Path) -> String {
+        format!("\n{:08x} {} {}\n", self.crc, self.length, name.display())
+    }
+
+    fn then(self, bytes: &[u8]) -> Self {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.crc);
+        hasher.update(bytes);
+        Self { crc: hasher.finalize(), length: self.length + bytes.len() }
+    }
+}
+
+impl Folder {
+    /// Whether this is a plain file, with contents that the program once gave it.
+    pub fn is_proved(&self, name: &Path) -> Result<bool, Error> {
+        if !self.metadata(name)?.is_some_and(|found| found.is_file()) {
+            return Ok(false);
+        }
+        // Read before the list, to which `report` adds before it replaces a file.
+        let Ok(sum) = Checksum::of_file(&self.place(name)) else { return Ok(false) };
+        Ok(self.checksums()?.contains(&sum.line(name)))
+    }
+
+    /// Refuses contents that were read under this name, if the list shows that they are not the program's. Returns whether
+    /// it shows that they are: earlier builds listed nothing, and parts are listed only before a summary.
+    pub fn check_as_written(&self, name: &Path, bytes: &[u8]) -> Result<bool, Error> {
+        let list = self.checksums()?;
+        if list.contains(&Checksum::of(bytes).line(name)) {
+            return Ok(true);
+        }
+        if list.contains(&format!(" {}\n", name.display()))
+            || name.ends_with(Self::TAIL) && self.has_marks()?
+        {
+            let flaw = format!("{} is not as it was written", name.display());
+            return Err(Error::Flawed { folder: self.path().into(), flaw });
+        }
+        Ok(false)
+    }
+
+    /// Adds those lines that the list lacks.
+    pub(crate) fn vouch(&self, lines: &[String]) -> Result<(), Error> {
+        let known = self.checksums()?;
+        let new = String::from_iter(lines.iter().filter(|line| !known.contains(*line)).map(String::as_str));
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.check_no_links(CHECKSUMS)?;
+        let list = File::options().create(true).append(true).open(self.place(CHECKSUMS));
+        list.and_then(|mut list| list.write_all(new.as_bytes()).and_then(|()| list.sync_data()))
+            .map_err(self.failed(CHECKSUMS))
+    }
+
+    fn checksums(&self) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&self.read(CHECKSUMS)?.unwrap_or_default()).into())
+    }
+}

@@ -1,0 +1,77 @@
+//! A file that is in the way is kept, unless it is proved to be the program's own.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{MutexGuard, PoisonError};
+
+use crate::checksums::{CHECKSUMS, Checksum};
+use crate::marks::{MARKS, is_run_file};
+use crate::writer::parent_of;
+use crate::{Error, Folder};
+
+/// A file that was in the way, and is not known to be the run's.
+#[derive(Debug)]
+pub struct SetAside {
+    pub from: PathBuf,
+    pub to: PathBuf,
+}
+
+impl Folder {
+    /// Moves a file out of the way. [`Folder::take_set_aside`] tells of it.
+    pub fn set_aside(&self, name: &Path) -> Result<(), Error> {
+        self.set_aside_by(name, |from, to| fs::rename(from, to))
+    }
+
+    /// What has been set aside since the last call, for the user to be told.
+    pub fn take_set_aside(&self) -> Vec<SetAside> {
+        std::mem::take(&mut self.moves())
+    }
+
+    /// Refuses a link in what any write may touch, whatever its name.
+    pub fn check_own_places(&self) -> Result<(), Error> {
+        [MARKS, CHECKSUMS, Self::SET_ASIDE].iter().try_for_each(|name| self.check_no_links(name))
+    }
+
+    /// Comes just before a draft takes this name.
+    pub(crate) fn prepare_for(&self, draft: &Path, name: &Path) -> Result<(), Error> {
+        if !is_run_file(name) {
+            self.vouch(&[Checksum::of_file(draft).map_err(self.failed(name))?.line(name)])?;
+        }
+        match self.metadata(name)? {
+            _ if self.may_destroy(name)? => Ok(()),
+            // It keeps its name until it is replaced, since the command may be killed first.
+            Some(found) if found.is_file() => self.set_aside_by(name, |from, to| {
+                fs::hard_link(from, to)
+                    .or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
+            }),
+            _ => self.set_aside(name),
+        }
+    }
+
+    /// Whether nothing of anyone else's would be lost with what has this name.
+    pub(crate) fn may_destroy(&self, name: &Path) -> Result<bool, Error> {
+        if name == Path::new(Self::SUMMARY) && self.has(name)? {
+            return Ok(self.version_of(Self::SUMMARY)? > Some(0));
+        }
+        // A tail is known by its rows.
+        let is_known = is_run_file(name) || name.ends_with(Self::TAIL);
+        Ok(is_known || self.is_proved(name)? || self.is_vacant(name)? && !self.is_folder(name)?)
+    }
+
+    fn set_aside_by(&self, name: &Path, keep: impl Fn(&Path, &Path) -> io::Result<()>) -> Result<(), Error> {
+        let mut to = Path::new(Self::SET_ASIDE).join(name);
+        self.make_folders(parent_of(&to))?;
+        while self.has(&to)? {
+            to.as_mut_os_string().push("~");
+        }
+        keep(&self.place(name), &self.place(&to)).map_err(self.failed(name))?;
+        self.sync_names(parent_of(&to))?;
+        self.moves().push(SetAside { from: self.path().join(name), to: self.path().join(to) });
+        Ok(())
+    }
+
+    fn moves(&self) -> MutexGuard<'_, Vec<SetAside>> {
+        self.set_aside.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
