@@ -44,13 +44,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let simulation: Arc<dyn Simulation> = Arc::new(SyntheticTraffic::from_scenario(&scenario)?);
     let spec = simulation.spec();
     let mut kernel = simulation.kernel(0, vec![0; spec.tiles() as usize]);
-    (0..spec.tiles()).for_each(|tile| kernel.create(tile));
+    (0..spec.tiles()).for_each(|tile| kernel.create(tile, &mut Duration::default));
     let mut last_cut = vec![Vec::new(); spec.tiles() as usize];
     let mut costs = [(0, Duration::ZERO); WAYS.len()];
     for horizon in (spec.start + STEP..spec.end).step_by(STEP as usize) {
         kernel.sweep(Sweep { horizon, step: STEP }, Allowance::UNLIMITED, &mut || Duration::ZERO);
         if (horizon - spec.start).is_multiple_of(interval) {
-            for (tile, bytes) in kernel.cut(horizon).tiles {
+            for (tile, bytes) in kernel.cut(horizon, &mut Duration::default).tiles {
                 let state = decompress(&bytes)?;
                 for ((_, way), (bytes, time)) in WAYS.iter().zip(&mut costs) {
                     let began = Instant::now();

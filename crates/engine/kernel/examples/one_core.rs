@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (spec, began) = (simulation.spec(), Instant::now());
     let mut kernel = simulation.kernel(0, vec![0; spec.tiles() as usize]);
-    (0..spec.tiles()).for_each(|tile| kernel.create(tile));
+    (0..spec.tiles()).for_each(|tile| kernel.create(tile, &mut Duration::default));
     let (built, mut cutting) = (began.elapsed(), Duration::ZERO);
     for (steps, from) in (1..).zip((spec.start..spec.end).step_by(step as usize)) {
         kernel.sweep(Sweep { horizon: (from + step).min(spec.end), step }, Allowance::UNLIMITED, &mut || {
@@ -36,13 +36,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         let gvt = from.saturating_sub(LAG_STEPS * step);
         if steps % CUT_STEPS == 0 {
             let before = Instant::now();
-            kernel.cut(gvt);
+            kernel.cut(gvt, &mut Duration::default);
             cutting += before.elapsed();
         }
         kernel.commit(gvt);
     }
     let (running, activity) = (began.elapsed() - built - cutting, kernel.take_activity());
-    let sums = kernel.cut(spec.end + 1).sums;
+    let sums = kernel.cut(spec.end + 1, &mut Duration::default).sums;
     println!(
         "{} events, digest {:016x}, {:.1} ns each, efficiency {:.3}; building {built:.2?}, cutting {cutting:.2?}",
         sums.events,

@@ -62,7 +62,7 @@ impl<M: Model> Simulation for M {
 /// One worker's share of a simulation.
 pub trait Kernel: Send {
     /// Adds a tile as it is at the start of the run.
-    fn create(&mut self, tile: TileId);
+    fn create(&mut self, tile: TileId, clock: &mut dyn Clock);
     /// Adds a tile from a checkpoint, or from another worker's [`Kernel::release`].
     fn adopt(&mut self, tile: &[u8]) -> Result<(), Garbled>;
     /// Records a tile's new owner, to whom its events go from now on unless the tile is still here.
@@ -94,7 +94,7 @@ pub trait Kernel: Send {
     fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
     /// passed by [`Kernel::commit`]; `end + 1` closes the run.
-    fn cut(&mut self, time: Time) -> Cut;
+    fn cut(&mut self, time: Time, clock: &mut dyn Clock) -> Cut;
     /// Lets history before `gvt` go.
     fn commit(&mut self, gvt: Time);
     /// Returns spare memory, and that of work that has been undone.

@@ -15,7 +15,7 @@ pub trait Clock {
         self.now()
     }
 
-    /// In a wary stint, this LP's handler is about to be called.
+    /// This LP is about to be started or closed, or, in a wary stint, to handle an event.
     fn note_lp(&mut self, _: LpId) {}
 }
 

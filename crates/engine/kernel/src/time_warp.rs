@@ -206,8 +206,8 @@ impl<M: Model> TimeWarp<M> {
 }
 
 impl<M: Model> Kernel for TimeWarp<M> {
-    fn create(&mut self, tile: TileId) {
-        let tile = Tile::create(tile, &mut self.scratch);
+    fn create(&mut self, tile: TileId, clock: &mut dyn Clock) {
+        let tile = Tile::create(tile, &mut self.scratch, clock);
         self.insert(tile);
     }
 
@@ -305,13 +305,13 @@ impl<M: Model> Kernel for TimeWarp<M> {
         }
     }
 
-    fn cut(&mut self, time: Time) -> Cut {
+    fn cut(&mut self, time: Time, clock: &mut dyn Clock) -> Cut {
         assert!(time >= self.gvt, "the history for a cut at {time} is gone");
         let room = |table| Vec::with_capacity(self.tiles.iter().map(|tile| tile.row_words(table)).sum());
         let rows = (0..self.scratch.spec.tables.len()).map(room).collect();
         let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
         for slot in 0..self.tiles.len() {
-            self.tiles[slot].cut(time, &mut self.scratch, &mut cut);
+            self.tiles[slot].cut(time, &mut self.scratch, &mut cut, clock);
             self.measure(slot);
         }
         cut

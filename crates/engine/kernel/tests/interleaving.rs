@@ -32,7 +32,9 @@ impl Rig {
         let (kernels, batches, moving) = Default::default();
         let mut rig = Self { simulation, spec, kernels, owners, batches, moving, rows, activity, seed };
         rig.start_afresh();
-        (0..).zip(&rig.owners).for_each(|(tile, &owner)| rig.kernels[owner as usize].create(tile));
+        (0..)
+            .zip(&rig.owners)
+            .for_each(|(tile, &owner)| rig.kernels[owner as usize].create(tile, &mut Duration::default));
         rig
     }
 
@@ -103,7 +105,7 @@ impl Rig {
     fn cut(&mut self, time: Time) -> CutSums {
         let (mut sums, mut tiles) = (CutSums::default(), Vec::new());
         for kernel in &mut self.kernels {
-            let (cut, activity) = (kernel.cut(time), kernel.take_activity());
+            let (cut, activity) = (kernel.cut(time, &mut Duration::default), kernel.take_activity());
             sums += cut.sums;
             tiles.extend(cut.tiles);
             self.rows.iter_mut().zip(cut.rows).for_each(|(all, rows)| all.extend(rows));

@@ -38,11 +38,11 @@ struct Samples {
 fn samples() -> Samples {
     let (mut kernel, spec) = (empty_kernel(), MODEL.spec());
     let own = || (0..spec.tiles()).step_by(2).take(3);
-    own().for_each(|tile| kernel.create(tile));
+    own().for_each(|tile| kernel.create(tile, &mut Duration::default));
     let sweep = Sweep { horizon: spec.start + 120_000, step: spec.typical_delay };
     kernel.sweep(sweep, Allowance::UNLIMITED, &mut Duration::default);
     let events = kernel.take_batches().remove(0).events;
-    let saved = kernel.cut(spec.start + 60_000).tiles;
+    let saved = kernel.cut(spec.start + 60_000, &mut Duration::default).tiles;
     own().for_each(|tile| kernel.assign(tile, 1));
     Samples { events, saved, live: kernel.release().into_iter().map(|tile| tile.bytes).collect() }
 }
@@ -57,7 +57,7 @@ pub fn frames() -> Vec<Vec<u8>> {
 pub fn frame(input: &[u8]) -> bool {
     let Ok(frame) = postcard::from_bytes::<Frame>(input) else { return false };
     let mut kernel = empty_kernel();
-    kernel.create(MODEL.spec().tiles() - 1);
+    kernel.create(MODEL.spec().tiles() - 1, &mut Duration::default);
     frame.tiles.iter().all(|tile| kernel.adopt(tile).is_ok()) && kernel.receive(frame.events).is_ok()
 }
 

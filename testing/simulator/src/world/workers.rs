@@ -176,9 +176,19 @@ impl World<'_> {
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
         let port = self.relays[relay].port;
-        let worker =
-            Worker::new(self.network.carry(assignment), &self.catalog, port).expect("a worker loads");
-        let now = self.now + self.rng.millis(1..30);
+        let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
+        let mut clock = Clock {
+            now,
+            woken_at: Stamp::default(),
+            position: 0,
+            last_turn: Time::MAX,
+            work_time: machine.work_time,
+            cores: self.plan.cluster.cores,
+            sampled_at: now,
+            busy: Duration::ZERO,
+            busy_in_all: Duration::ZERO,
+        };
+        let worker = Worker::new(assignment, &self.catalog, port, &mut clock).expect("a worker loads");
         machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),
@@ -192,17 +202,7 @@ impl World<'_> {
             inbox: Vec::new(),
             last_frames: BTreeMap::new(),
             round: 0,
-            clock: Clock {
-                now,
-                woken_at: Stamp::default(),
-                position: 0,
-                last_turn: Time::MAX,
-                work_time: machine.work_time,
-                cores: self.plan.cluster.cores,
-                sampled_at: now,
-                busy: Duration::ZERO,
-                busy_in_all: Duration::ZERO,
-            },
+            clock,
             work_at: Duration::MAX,
             gives_way: false,
         });

@@ -91,7 +91,7 @@ impl Trial {
             saved_tiles: None,
             is_wary: self.is_wary,
         };
-        (heap.charge(|| Worker::new(assignment(), &catalog, 0).unwrap()), heap)
+        (heap.charge(|| Worker::new(assignment(), &catalog, 0, &mut Clock).unwrap()), heap)
     }
 }
 

@@ -132,7 +132,7 @@ fn large_states_with_little_history_do_not_make_a_worker_retreat() {
 fn a_footprint_does_not_depend_on_addresses() {
     let simulation = large_states().simulation;
     let mut kernels: Vec<_> = (0..64).map(|_| simulation.clone().kernel(0, vec![0; 3])).collect();
-    kernels.iter_mut().for_each(|kernel| kernel.create(0));
+    kernels.iter_mut().for_each(|kernel| kernel.create(0, &mut Duration::default));
     assert!(kernels.iter().all(|kernel| kernel.footprint().total == kernels[0].footprint().total));
 }
 

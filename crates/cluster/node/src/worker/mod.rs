@@ -134,16 +134,18 @@ impl Process {
 
         let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
+        let mut host = Machine {
+            woken_at: Stamp::default(),
+            turns: Turns::new(segment.clone(), slot),
+            sampler: HostSampler::new(),
+            buffered_bytes: 0,
+            segment: segment.clone(),
+            slot,
+        };
         Ok(Self {
-            host: Machine {
-                woken_at: Stamp::default(),
-                turns: Turns::new(segment.clone(), slot),
-                sampler: HostSampler::new(),
-                buffered_bytes: 0,
-                segment: segment.clone(),
-                slot,
-            },
-            worker: Worker::new(assignment, catalog, setup.relay_port).map_err(|reason| anyhow!(reason))?,
+            worker: Worker::new(assignment, catalog, setup.relay_port, &mut host)
+                .map_err(|reason| anyhow!(reason))?,
+            host,
             id,
             slot,
             agent,

@@ -14,7 +14,6 @@ use tidewarp_model::TileLoad;
 use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, TileId};
 
 use self::revoked_rows::RevokedRows;
-use crate::Activity;
 use crate::codec::Writer;
 use crate::cut::Fault;
 use crate::due_events::DueEvents;
@@ -22,6 +21,7 @@ use crate::envelope::Envelope;
 use crate::history::{History, Visit};
 use crate::lps::Lps;
 use crate::pending::Pending;
+use crate::{Activity, Clock};
 
 /// What each list that the tiles share may keep when memory is short.
 const KEPT_BYTES: usize = 256 << 10;
@@ -122,10 +122,11 @@ impl<M: Model> Scratch<M> {
 
 impl<M: Model> Tile<M> {
     /// The tile at the start of the run.
-    pub fn create(id: TileId, scratch: &mut Scratch<M>) -> Self {
+    pub fn create(id: TileId, scratch: &mut Scratch<M>, clock: &mut dyn Clock) -> Self {
         let mut tile = Self::blank(id, scratch);
         let Scratch { model, spec, effects, spare_journal, .. } = scratch;
         for lp in tile.lps.ids.iter() {
+            clock.note_lp(lp);
             let memory = tile.lps.memory(lp, &tile.constants);
             memory.run(Phase::Start, spec.start, spare_journal, effects, |context| model.start(context));
             for event in effects.sent.drain(..).map(|sent| Envelope::new(&sent)) {

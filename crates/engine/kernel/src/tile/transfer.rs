@@ -4,6 +4,7 @@ use tidewarp_model::hash::mix;
 use tidewarp_model::{Model, Phase, TileId, Time};
 
 use super::{Scratch, Sums, Tile};
+use crate::Clock;
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
 use crate::envelope::{Envelope, annihilate};
@@ -28,7 +29,7 @@ impl<M: Model> Tile<M> {
     }
 
     /// Adds the tile to a cut, and runs on undisturbed.
-    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
+    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
         let mut past = self.look_back(time, &scratch.history);
         let signed = |event: &Envelope<M::Event>| match event.is_anti() {
             // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
@@ -53,7 +54,7 @@ impl<M: Model> Tile<M> {
             take_rows_before(time, table.width(), rows, taken);
         }
         if time > scratch.spec.end {
-            self.close(&mut past, scratch, cut);
+            self.close(&mut past, scratch, cut, clock);
         } else {
             encode_core(self.id, &past.sums, &past.lps, &past.events, &mut scratch.writer);
             scratch.writer.value(&SAVED);
@@ -76,10 +77,11 @@ impl<M: Model> Tile<M> {
         past
     }
 
-    fn close(&self, past: &mut Past<M>, scratch: &mut Scratch<M>, cut: &mut Cut) {
+    fn close(&self, past: &mut Past<M>, scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
         let Scratch { model, spec, effects, spare_journal, .. } = scratch;
         past.events.sort_unstable_by_key(|&event| (event.lp, event));
         for lp in past.lps.ids.iter() {
+            clock.note_lp(lp);
             let from_own = &past.events[past.events.partition_point(|event| event.lp < lp)..];
             let own = from_own.iter().take_while(|event| event.lp == lp);
             let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();

@@ -187,8 +187,12 @@ impl LocalWorkers {
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
     ) -> Option<WorkerId> {
-        self.handlers =
-            self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?))).collect();
+        let handlers = self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?)));
+        let before = std::mem::replace(&mut self.handlers, handlers.collect());
+        // Starting or closing the LPs cannot be broken off, so it is enough that it goes on from one to another.
+        if self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp)) {
+            self.deadline = self.deadline.max(now + self.work.settings.worker_timeout);
+        }
         let vigil = self.vigil.as_mut()?;
         self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
         let verdict = vigil.look(now, usages, crowding)?;

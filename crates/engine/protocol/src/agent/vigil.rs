@@ -16,7 +16,7 @@ pub struct Usage {
     pub cpu: Duration,
     /// Whether it is waiting of its own accord, as a model may. Only the worker timeout limits that.
     pub is_asleep: bool,
-    /// Whose handler it is in, if it is wary enough to say.
+    /// Whose handler it is in, if it is starting or closing LPs, or is wary enough to say.
     pub lp: Option<LpId>,
 }
 

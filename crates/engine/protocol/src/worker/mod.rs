@@ -56,7 +56,12 @@ pub struct Worker {
 
 impl Worker {
     /// Loads the worker's tiles. `port` is where its relay listens for other machines.
-    pub fn new(assignment: Assignment, catalog: &Catalog, port: u16) -> Result<Self, String> {
+    pub fn new(
+        assignment: Assignment,
+        catalog: &Catalog,
+        port: u16,
+        host: &mut impl Host,
+    ) -> Result<Self, String> {
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
@@ -64,7 +69,7 @@ impl Worker {
             (0..).zip(&owners).filter(|(_, owner)| **owner == id).map(|(tile, _)| tile).collect();
         let mut kernel = simulation.kernel(id, owners);
         match saved_tiles {
-            None => own.iter().for_each(|&tile| kernel.create(tile)),
+            None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
             Some(tiles) => {
                 tiles
                     .into_iter()
@@ -252,7 +257,7 @@ impl Worker {
 
     fn cut(&mut self, time: Time, host: &mut impl Host) {
         let began = host.now();
-        let cut = self.kernel.cut(time);
+        let cut = self.kernel.cut(time, &mut HostClock(host));
         let took = host.now() - began;
         let tables = cut.rows.into_iter().zip(&self.spec.tables);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
