@@ -27,7 +27,7 @@ drew its own combination of them, and a regression with a term for drift gave ea
 | A lead of 4, with 6% undone; of 6, with 8.5% | -0.18 ± 0.38; +2.02 ± 0.39 | network -0.48, work and core +0.46; -0.69, +2.05 | |
 
 The second series has wide errors, and the gains that we kept from it are at most two of them. They also save processor time, which is why we believe them. Afterwards the whole build took 12.86, 10.82, 11.76 and 10.57 s, alternating with 12.48, 16.75, 11.47 and 11.38 s for `8edb96d`.
-That is 6% by medians, where the sum of the effects promised 15%. The slowest of the older build's runs had a recovery with no fault.
+That is 6% by medians, where the sum of the effects promised 15%. The slowest of the older build's runs had a recovery with no fault. Its reason was not recorded, so it remains unexplained.
 On a later cluster the two builds were nearly level: 13.46, 11.56, 12.98, 12.24 and 11.11 s against 13.35, 12.42, 12.90, 12.37 and 12.17 s, with 5% fewer core-seconds. About a second had left the path's work and waiting for cores, and about as much had come back as network and GVT.
 **So the fuller batches and the rarer rounds are not proved.** They were chosen on a cluster that was short of processor time, and may lose on a quick one, where calm nights took 8.9 to 10.7 s with no older build beside them.
 

@@ -59,7 +59,8 @@ These cover the simulator's checks again, and the changes to the tests of sample
 | The bounds after a loss and a join | **The old bounds were not wrong.** The grid does worse than bricks. When 100 machines lose one, the fullest worker has 1.256 of the mean where 1.2 was allowed, and in the cost model the balancer leaves it so, at 12% to 18% more time than a fresh start. A newcomer's worker gets 35 tiles where 36 were demanded | 1.26 for that case alone and 1.2 for the others, and 35 tiles. The loss is not mended |
 
 One more finding has no test. When 12 machines of four workers become 13 on a map of 3,600 tiles, the cost model's balancer moves nearly every tile, and
-leaves a worker with none.
+leaves a worker with none. The planner explains that: no grid has 13 places, so it takes one of 4 by 3, and keeps a machine as a spare, as
+[balancing.md](../docs/reference/balancing.md) allows. It can cost speed, and nothing else.
 
 ## A second reader's verdict on the check of lists
 
@@ -318,3 +319,6 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | The planted bugs `hide-an-unwritten-tombstone`, `shun-no-machine` and `overlook-a-guest-that-a-disk-names` | | The first two plant the same bugs, but **no longer applied** after later changes, and are mended. The third must now break a promise |
 | The black-box recorder takes a `status` with no `rows` | Yes. It crashed on the right answer for a lost manifest, which the command did not use to give | Stricter. Such an answer was a failed query, and is now judged as one over HTTP is: `a_manifest_is_called_lost_only_if_it_is` demands a search of the disks for any status without tables, so the command cannot drop its rows unseen |
 | `plant` and `assert_kept` in `users_files.rs` are public | No | The same. The fix with [checksums](bugs/marks-do-not-prove-a-file.md) changed no other test, and only added some |
+| The cluster tests' rig sets `TIDEWARP_DEBUG_WORKERS` | It holds runs by stopping workers, which its timeout of a minute used to allow | **Coverage was lost, and is mended.** `a_silent_worker_is_replaced` had a short timeout, and so the vigil. It now tests the timeout alone, and no test of the suite had the vigil find a real process. `a_stopped_worker_is_replaced_however_long_the_timeout` does |
+| `workers_may_retreat_while_recomputing` | Its drawn plans had all but ceased to retreat | As strict. The first 120 plans, the faults, the checks and the five that must reach both marks are the same. Only the further plans have another model, and each must keep every promise too |
+| The kernel's `interleaving.rs` | No. It follows the new interface | Stricter. The models, seeds and assertions are the same. Five sweeps and retreats in eight are whole, as all were, the rest break off, and memory is collected at random |

@@ -8,3 +8,5 @@ Nothing checked a model's spec. Its manifest then failed validation at every age
 the submission, and by the sequential engine itself. An invalid message now ends only the epoch that it names.
 
 The tests are `a_span_that_no_engine_could_run_is_refused_by_commands_and_by_agents` and `an_invalid_message_troubles_only_its_own_epoch`.
+
+**Tried against it.** In local runs only: an end one tick before the start exits with 2, an empty span finishes, and a span that ends at 2^63 - 1 runs until the model's own failure stops it. Nothing was found.

@@ -6,3 +6,5 @@ It had been done for tests that stop workers on purpose. The vigil is now kept w
 The cluster tests' rig sets it for all its agents, so there only the timeout replaces a silent worker. The simulator and the black-box check run with the vigil.
 
 The test is `a_stopped_worker_is_found_within_a_second_however_long_the_timeout`.
+
+**Tried against it.** No test had a real process stopped with the vigil on. `a_stopped_worker_is_replaced_however_long_the_timeout` now does, under a timeout of 50 minutes, and passes.

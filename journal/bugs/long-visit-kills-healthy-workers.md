@@ -11,3 +11,6 @@ a tile's events have lately been slow, and otherwise after every 32nd. If that i
 The kernel's interleaving test also breaks off work at random.
 
 A single call of a handler must still end within the worker timeout, since nothing can tell it from one that never will.
+
+**Tried against it.** Events of 5 ms with a timeout of 1 s, a step of 1,000 delays and half the tiles moved at every rebalance. Four fifths of the work was undone, and no worker was replaced.
+A slow `start` or `close` did get workers killed, which [has its own entry](slow-start-kills-healthy-workers.md).

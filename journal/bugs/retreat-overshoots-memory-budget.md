@@ -13,3 +13,6 @@ An ordinary rollback breaks off in the same way. A retreat that would keep a pol
 
 Collecting undone history now spares most small plans a retreat, so `workers_may_retreat_while_recomputing` no longer found five that do. It still runs its first 120 plans as drawn and demands five,
 but the further plans that it looks through have a hungrier model.
+
+**Tried against it.** Retreats over states of 4 KiB, events of 1 KiB, and 5,000 pushes and pops in each event, and with most tiles moved at every rebalance. The digests held. Moves in the midst of
+speculation reached 1.41 of the budget, which [is mended](moving-tiles-overshoot-the-budget.md).

@@ -11,4 +11,8 @@ when it has taken an eighth of the room, and pairs of event and anti-message are
 `events_that_speculation_sends_count_against_their_sender` and `many_senders_do_not_flood_a_slow_worker` in `testing/simulator/tests/limits` fail on the old code, with heaps of 709 and 268 MiB under a budget of 32.
 The first case now peaks at 71 MiB.
 
-It costs a few additions for each event. A share is never cut finer than for 64 senders, so more than that many, all flooding one worker at once, can put more than the fifth into it. What a single event makes is not bounded.
+It costs a few additions for each event.
+
+**Tried against it.** Broadcasts to 100,000 and a million LPs on one to four workers, events of 1 KiB, equal events sent three times, long-lived ones, and floods into one LP from 4 to 130 workers, on an
+overloaded machine. Every run that ended had the sequential digests. Two kinds broke the bound, and are mended: [a flood into one tile](crowded-tile-is-copied-many-times.md), and
+[hundreds of senders](hundreds-of-senders-flood-a-worker.md). What one event makes [is still not bounded](one-call-escapes-the-budget.md).

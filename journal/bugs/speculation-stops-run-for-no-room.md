@@ -10,3 +10,6 @@ A tile now reports its LPs and the number of its events. If a worker's tiles com
 `deep_rollbacks_add_nothing_to_the_state` in `testing/simulator/tests/limits` fails on the old code, which reported 37 MiB for a state of under 8.
 
 It costs a worker that is over 55% full one pass over its events and history at each measurement.
+
+**Tried against it.** A model with long queues, 200 pushes and pops and 20 long-lived messages for each event, under 80 MiB: on one worker, on three with a step of 1,000 delays, and on three with no pacing.
+None stopped, and all had the sequential digests. Nor did any of the runs that were tried against [the flood of events](sent-events-escape-the-memory-budget.md) stop for room.

@@ -9,3 +9,5 @@ The simulator's seeds now draw that setting however long their runs are, and 3,0
 
 The `rollback` benchmark with no pacing was run twice more, on 10 workers of an overloaded machine. `committed` was 3.6 and 1.8 times as fast as `cpu-time`, which undid 57% and 40% of its work.
 That is too rough to replace the README's 2.3x, which was measured before this change.
+
+**Tried against it.** Two models with no pacing on an overloaded machine: 30% of events remote on four workers, and long queues with 20 messages for each event on three. They undid 32% and 10% of their work, and had the sequential digests.

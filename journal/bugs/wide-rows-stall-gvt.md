@@ -11,3 +11,7 @@ even with events at GVT. A row counts twice, since a cut copies it. A rollback's
 `speculative_rows_do_not_stall_gvt` in `testing/simulator/tests/limits` fails on the old code, where the heap reached 97 MiB under a budget of 32. The first case then took 10 s on an overloaded machine.
 
 It costs more checkpoints where rows are heavy: one is asked for when they fill a quarter of the room, and not a third.
+
+**Tried against it.** Rows of 16 columns on three workers of 32 MiB, 500 rows for each event with a step of 1,000 delays, 20,000 LPs with every event tied, and rows with churn and three killed workers.
+All had the sequential digests, GVT kept moving, and no peak was over 1.16 of the budget. One tile with half a model's state and rows reached 1.47, which [is mended](crowded-tile-is-copied-many-times.md).
+Rows that `close` emits [are not bounded](one-call-escapes-the-budget.md).

@@ -41,6 +41,17 @@ fn no_process_outlives_a_signal_not_even_a_paused_one() {
 }
 
 #[test]
+fn a_stopped_worker_is_replaced_however_long_the_timeout() {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --worker-timeout 50m --out out"));
+    rig.wait_for_workers(&mut run, "out", 2).workers()[0].signal(Signal::STOP);
+    run.exits_with(0);
+    rig.assert_results("out", &expected);
+    assert!(rig.summary("out").recoveries > 0);
+}
+
+#[test]
 fn a_killed_worker_and_a_killed_agent_are_replaced() {
     let rig = Rig::new();
     let expected = rig.sequential(PHOLD);

@@ -32,9 +32,11 @@ impl Writer {
     }
 
     pub fn list<'a, T: Pod>(&mut self, values: impl IntoIterator<Item = &'a T>) {
-        let start = self.plain.len();
+        let (start, values) = (self.plain.len(), values.into_iter());
         self.count(0);
-        let count = values.into_iter().map(|value| self.value(value)).fold(0u32, |count, ()| count + 1);
+        // One more byte, for the tag that follows a tile's events.
+        self.plain.reserve(values.size_hint().0 * size_of::<T>() + 1);
+        let count = values.map(|value| self.value(value)).fold(0u32, |count, ()| count + 1);
         self.plain[start..start + 4].copy_from_slice(&count.to_ne_bytes());
     }
 

@@ -10,6 +10,8 @@ use crate::Garbled;
 /// Four words share a byte of tags.
 const GROUP_BYTES: usize = 16;
 const LENGTH_BYTES: usize = size_of::<u64>();
+/// More than this is compressed in pieces, so that the buffers stay small.
+const PIECE_BYTES: usize = 512 << 10;
 
 /// It keeps its memory from one tile to the next.
 #[derive(Default)]
@@ -20,6 +22,23 @@ pub struct Compressor {
 
 impl Compressor {
     pub fn compress(&mut self, plain: &[u8]) -> Vec<u8> {
+        let mut pieces = plain.chunks(PIECE_BYTES);
+        let (tags, data) = self.encode(pieces.next().unwrap_or_default());
+        let later_tags = vec![0; plain.len().div_ceil(GROUP_BYTES) - tags.len()];
+        let mut compressed = [&(plain.len() as u64).to_le_bytes(), tags, &later_tags, data].concat();
+        let mut next_tag = LENGTH_BYTES + tags.len();
+        for piece in pieces {
+            let (tags, data) = self.encode(piece);
+            compressed[next_tag..][..tags.len()].copy_from_slice(tags);
+            next_tag += tags.len();
+            compressed.extend_from_slice(data);
+        }
+        compressed.shrink_to_fit();
+        compressed
+    }
+
+    /// Gives the tags and the words' bytes.
+    fn encode(&mut self, plain: &[u8]) -> (&[u8], &[u8]) {
         let groups = plain.len().div_ceil(GROUP_BYTES);
         self.words.resize(4 * groups, 0);
         let (filled, padding) = bytemuck::cast_slice_mut(&mut self.words).split_at_mut(plain.len());
@@ -28,7 +47,7 @@ impl Compressor {
         self.output.resize(self.output.len().max(groups + groups * GROUP_BYTES), 0);
         let (tags, data) = self.output.split_at_mut(groups);
         let used = Coder0124::new().encode(&self.words, tags, data);
-        [&(plain.len() as u64).to_le_bytes(), &self.output[..groups + used]].concat()
+        (tags, &data[..used])
     }
 }
 
@@ -50,6 +69,15 @@ mod tests {
     use tidewarp_model::hash::mix;
 
     use super::*;
+
+    #[test]
+    fn pieces_make_one_whole() {
+        for length in [PIECE_BYTES, PIECE_BYTES + 1, 3 * PIECE_BYTES - 5] {
+            let plain: Vec<u8> =
+                (0..length as u64).map(|index| (mix(index) & mix(!index) & 3) as u8).collect();
+            assert_eq!(decompress(&Compressor::default().compress(&plain)).unwrap(), plain);
+        }
+    }
 
     #[test]
     fn any_bytes_come_back_and_no_damage_panics() {

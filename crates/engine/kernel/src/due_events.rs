@@ -92,8 +92,11 @@ impl<E: Pod + Ord> DueEvents<E> {
     }
 
     /// The list must be empty.
-    pub fn shrink(&mut self) {
-        (self.followers, self.crowd) = Default::default();
+    pub fn shrink(&mut self, kept_bytes: usize) {
+        self.crowd.shrink_to(kept_bytes / size_of::<(Envelope<E>, Slot)>());
+        if size_of_val(&*self.followers) > kept_bytes {
+            self.followers = Vec::new();
+        }
     }
 
     pub fn peek(&self) -> Option<Slot> {

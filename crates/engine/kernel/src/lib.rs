@@ -70,11 +70,14 @@ pub trait Kernel: Send {
     /// Takes out every tile that belongs elsewhere, with all its history.
     fn release(&mut self) -> Vec<Released>;
     fn tiles(&self) -> usize;
+    fn has_tile(&self, tile: TileId) -> bool;
 
     /// Takes in the events of another worker's [`Batch`].
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled>;
     /// Empties the outboxes.
     fn take_batches(&mut self) -> Vec<Batch>;
+    /// From the next commit on, what is sent to each worker counts this many times in [`Footprint::sent`], and not once.
+    fn weigh_receivers(&mut self, weights: &[usize]);
     /// The time of the earliest event waiting in a tile.
     fn next_time(&self) -> Time;
     /// The earliest send time in an outbox.
@@ -143,6 +146,8 @@ pub struct Footprint {
     pub events: usize,
     /// The most that such work has added to those of any one other worker. It is no part of the total.
     pub sent: usize,
+    /// The most that any one tile's pending events have taken of late.
+    pub crowd: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

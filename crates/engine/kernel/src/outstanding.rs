@@ -11,8 +11,8 @@ pub struct Outstanding {
     most: usize,
 }
 
-#[derive(Default)]
 struct Account {
+    weight: usize,
     /// Events less anti-messages, with those that are still in the outbox.
     events: usize,
     /// The latest send time in each batch that has left, and its events.
@@ -22,7 +22,12 @@ struct Account {
 }
 
 impl Outstanding {
-    /// For any one receiver.
+    pub fn weigh(&mut self, weights: &[usize]) {
+        self.accounts.resize_with(self.accounts.len().max(weights.len()), Account::new);
+        self.accounts.iter_mut().zip(weights).for_each(|(account, &weight)| account.weight = weight);
+    }
+
+    /// For any one receiver, times its weight.
     pub fn most(&self) -> usize {
         self.most
     }
@@ -30,11 +35,11 @@ impl Outstanding {
     #[inline]
     pub fn count(&mut self, to: WorkerId, is_anti: bool) {
         if self.accounts.len() <= to as usize {
-            self.accounts.resize_with(to as usize + 1, Account::default);
+            self.accounts.resize_with(to as usize + 1, Account::new);
         }
-        let events = &mut self.accounts[to as usize].events;
+        let Account { events, weight, .. } = &mut self.accounts[to as usize];
         *events = events.saturating_add_signed(if is_anti { -1 } else { 1 });
-        self.most = self.most.max(*events);
+        self.most = self.most.max(*events * *weight);
     }
 
     /// The receiver's outbox has left, with nothing in it that was sent after `latest`.
@@ -57,11 +62,15 @@ impl Outstanding {
             account.events -= events;
             account.in_batches -= events;
         }
-        self.most = self.accounts.iter().map(|account| account.events).max().unwrap_or(0);
+        self.most = self.accounts.iter().map(|account| account.events * account.weight).max().unwrap_or(0);
     }
 }
 
 impl Account {
+    fn new() -> Self {
+        Self { weight: 1, events: 0, batches: Vec::new(), in_batches: 0 }
+    }
+
     /// It is the newest work that is undone, as a rule.
     fn write_off_cancelled(&mut self) {
         while self.in_batches > self.events

@@ -11,7 +11,7 @@ use crate::envelope::Envelope;
 use crate::outboxes::Outboxes;
 use crate::pending::Pending;
 use crate::stint::Stint;
-use crate::tile::{Scratch, Tile};
+use crate::tile::{KEPT_BYTES, Scratch, Tile};
 use crate::{Activity, Allowance, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const ABSENT: u32 = u32::MAX;
@@ -164,9 +164,11 @@ impl<M: Model> TimeWarp<M> {
 
     /// Sends on what a tile has just produced, and notes what has become of it.
     fn settle(&mut self, slot: usize) {
+        self.scratch.shrink();
         let mut outgoing = std::mem::take(&mut self.scratch.outgoing);
         let remote: u64 = outgoing.iter().map(|event| u64::from(self.deliver(event))).sum();
         outgoing.clear();
+        outgoing.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
         self.scratch.outgoing = outgoing;
         self.scratch.activity.remote_messages += remote;
         self.next_times[slot] = self.tiles[slot].pending.earliest();
@@ -182,6 +184,7 @@ impl<M: Model> TimeWarp<M> {
         all.total = all.total + new.total - old.total;
         all.rows = all.rows + new.rows - old.rows;
         all.events = all.events + new.events - old.events;
+        all.crowd = all.crowd.max(new.events);
     }
 
     /// Drops the oldest visit from the history, if it is a fossil.
@@ -242,6 +245,10 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.tiles.len()
     }
 
+    fn has_tile(&self, tile: TileId) -> bool {
+        self.slots[tile as usize] != ABSENT
+    }
+
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
         let events = unpack(events, size_of::<Envelope<M::Event>>())?;
         for event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(&events).map_err(|_| Garbled)? {
@@ -255,6 +262,10 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn take_batches(&mut self) -> Vec<Batch> {
         self.outboxes.take_batches()
+    }
+
+    fn weigh_receivers(&mut self, weights: &[usize]) {
+        self.outboxes.outstanding.weigh(weights);
     }
 
     fn next_time(&self) -> Time {
@@ -328,8 +339,8 @@ impl<M: Model> Kernel for TimeWarp<M> {
             self.compact_history();
         }
         self.scratch.history.shrink(TIGHT_SLACK);
-        self.scratch.shrink();
         self.outboxes.outstanding.settle(self.gvt, self.latest());
+        self.footprint.crowd = 0;
         for slot in 0..self.tiles.len() {
             self.tiles[slot].squeeze();
             self.settle(slot);
@@ -339,11 +350,11 @@ impl<M: Model> Kernel for TimeWarp<M> {
     fn footprint(&self) -> Footprint {
         let history = self.scratch.history.bytes();
         let total = self.footprint.total + history + self.outboxes.bytes();
-        let rows = self.footprint.rows;
         // The growth may have gone to other workers.
         let events = (self.scratch.history.growth() * Self::EVENT_BYTES)
             .min(self.footprint.events + self.outboxes.bytes());
-        Footprint { total, history, rows, events, sent: self.outboxes.outstanding.most() * Self::EVENT_BYTES }
+        let sent = self.outboxes.outstanding.most() * Self::EVENT_BYTES;
+        Footprint { total, history, events, sent, ..self.footprint }
     }
 
     fn committed_rows(&self) -> usize {
@@ -352,6 +363,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn take_loads(&mut self, doubtful_bytes: usize) -> Vec<TileLoad> {
         self.scratch.history.shrink(EASY_SLACK);
+        self.footprint.crowd = 0;
         for slot in 0..self.tiles.len() {
             self.tiles[slot].shrink();
             self.measure(slot);

@@ -325,6 +325,8 @@ pub enum ToCoordinator {
     /// The piece is synced on the sender's disk.
     Kept(PieceId),
     ManifestKept(CheckpointId),
+    /// A worker that is silent has gone on from one LP to another.
+    Headway,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

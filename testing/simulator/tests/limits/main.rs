@@ -21,7 +21,15 @@ fn tokens(lps: u32, end: u64) -> Heavy {
 /// The step is far too long, so only the budget holds the workers.
 fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
     let settings = Settings { memory: BUDGET, ..Settings::default() };
-    Trial { model, settings, steps: [1 << 30; 2], speeds, most_rounds: 1000, is_wary: false }
+    Trial {
+        model,
+        settings,
+        steps: [1 << 30; 2],
+        speeds,
+        most_rounds: 1000,
+        is_wary: false,
+        has_moves: false,
+    }
 }
 
 fn keeps_to_its_budget(trial: Trial) -> Findings {
@@ -48,6 +56,36 @@ fn many_senders_do_not_flood_a_slow_worker() {
         Heavy { messages: 100, is_for_the_first: true, ..tokens(64, 200 * DELAY) },
         &[1, 8, 8, 8, 8, 8],
     ));
+}
+
+#[test]
+fn hundreds_of_senders_do_not_flood_a_slow_worker() {
+    const SPEEDS: [u32; 512] = {
+        let mut speeds = [8; 512];
+        speeds[0] = 1;
+        speeds
+    };
+    let model = Heavy { messages: 20, is_for_the_first: true, ..tokens(512, 25 * DELAY) };
+    let settings = Settings { memory: 16 << 20, ..Settings::default() };
+    keeps_to_its_budget(Trial { settings, most_rounds: 2000, ..trial(model, &SPEEDS) });
+}
+
+#[test]
+fn a_tile_moves_without_the_speculation_that_would_not_fit() {
+    let model = Heavy { cell_writes: 100, ..tokens(2, 100_000 * DELAY) };
+    keeps_to_its_budget(Trial { has_moves: true, ..trial(model, &[4, 100]) });
+}
+
+#[test]
+fn a_crowded_tile_is_run_and_saved_without_many_copies() {
+    keeps_to_its_budget(trial(Heavy { tokens_each: 140_000, rows: 1, ..tokens(1, 2 * DELAY) }, &[8]));
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic = "peak_bytes"]
+fn what_one_event_makes_is_kept_to_the_budget() {
+    keeps_to_its_budget(trial(Heavy { cell_writes: 3_000_000, ..tokens(1, 4 * DELAY) }, &[8]));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_balance::HostSample;
+use tidewarp_balance::{HostSample, Move};
 use tidewarp_checkpoint::{Counters, Settings};
 use tidewarp_kernel::{Catalog, CutSums};
 use tidewarp_model::{Model, Time, WorkerId};
@@ -23,6 +23,8 @@ pub struct Trial {
     /// If the run needs more, GVT is creeping.
     pub most_rounds: u64,
     pub is_wary: bool,
+    /// In every tenth round, the last tile moves between the first worker and the last.
+    pub has_moves: bool,
 }
 
 #[derive(Debug, Default)]
@@ -54,7 +56,10 @@ impl Trial {
             assert!(round <= self.most_rounds, "GVT has come only to {gvt} of {}", spec.end);
             let pace = Pace { step: self.steps[usize::from(round > 1)], window: 8 };
             let cut = (gvt > last_cut && (rig.report.wants_cut || gvt > spec.end)).then_some(0);
-            rig.poll(&Poll { round, gvt, cut, moves: Vec::new(), measure: round % 4 == 0, pace, sent_us: 0 });
+            let to = (round / 10 + 1) as WorkerId % 2 * (self.speeds.len() as WorkerId - 1);
+            let is_moving = self.has_moves && round % 10 == 0 && cut.is_none();
+            let moves = Vec::from_iter(is_moving.then_some(Move { tile: spec.tiles() - 1, to }));
+            rig.poll(&Poll { round, gvt, cut, moves, measure: round % 4 == 0, pace, sent_us: 0 });
             if gvt > spec.end {
                 break;
             }

@@ -13,8 +13,10 @@ use crate::envelope::Envelope;
 
 /// Events within this many steps are scanned at every visit, and the rest about once in this many visits.
 const SOON_STEPS: Time = 10;
-/// The events of a flood are not to be held twice.
-const KEPT_INBOX_EVENTS: usize = 4096;
+/// The events of a flood are not to be held twice, so no more than this is copied at a time.
+const MOST_COPIED_BYTES: usize = 256 << 10;
+/// Finding the earliest due events takes a pass over them all, so at least one in this many is taken.
+const VISITS_FOR_A_FLOOD: usize = 8;
 const DUE: usize = 0;
 const SOON: usize = 1;
 const FAR: usize = 2;
@@ -85,6 +87,7 @@ pub struct Pending<E> {
 impl<E: Pod + Ord> Pending<E> {
     /// What an event takes, with the spare room that lists usually have.
     pub const EVENT_BYTES: usize = size_of::<Stored<E>>() * 9 / 8 + 2 * size_of::<Key>();
+    const MOST_COPIED: usize = MOST_COPIED_BYTES.div_ceil(size_of::<Envelope<E>>());
 
     pub fn new() -> Self {
         let (inbox, slots, vacant, rungs) = Default::default();
@@ -187,12 +190,27 @@ impl<E: Pod + Ord> Pending<E> {
     }
 
     pub fn empty_inbox(&mut self) {
-        for index in 0..self.inbox.len() {
-            self.push(self.inbox[index].into());
+        while !self.inbox.is_empty() {
+            let rest = self.inbox.len().saturating_sub(Self::MOST_COPIED);
+            for index in rest..self.inbox.len() {
+                self.push(self.inbox[index].into());
+            }
+            self.inbox.truncate(rest);
+            self.inbox.shrink_to(Self::MOST_COPIED);
         }
-        self.inbox.clear();
-        self.inbox.shrink_to(KEPT_INBOX_EVENTS);
         self.earliest_in_inbox = Time::MAX;
+    }
+
+    /// Putting due events in order may copy them. So if there is a flood, only its earliest part stays due. Gives the horizon.
+    pub fn limit_due(&mut self, sweep: Sweep) -> Time {
+        let due = &mut self.rungs[DUE];
+        if due.len() <= Self::MOST_COPIED {
+            return sweep.horizon;
+        }
+        let most = Self::MOST_COPIED.max(due.len() / VISITS_FOR_A_FLOOD);
+        let horizon = due.select_nth_unstable_by_key(most, |key| key.time).1.time + 1;
+        self.make_due(Sweep { horizon, ..sweep });
+        horizon
     }
 
     #[inline(always)]

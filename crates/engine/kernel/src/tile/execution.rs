@@ -48,7 +48,8 @@ impl<M: Model> Tile<M> {
         let before = scratch.activity;
         self.pending.make_due(sweep);
         self.pending.empty_inbox();
-        scratch.due_events.start(self.pending.earliest(), sweep.horizon);
+        let horizon = self.pending.limit_due(sweep);
+        scratch.due_events.start(self.pending.earliest(), horizon);
         self.prefetched = 0;
         let due = self.pending.due().len();
         let (enough, most_sent) =

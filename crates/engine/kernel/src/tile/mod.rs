@@ -23,8 +23,8 @@ use crate::lps::Lps;
 use crate::pending::Pending;
 use crate::{Activity, Clock};
 
-/// What each list that the tiles share may keep when memory is short.
-const KEPT_BYTES: usize = 256 << 10;
+/// What each list that the tiles share may keep between visits. No footprint counts them.
+pub const KEPT_BYTES: usize = 256 << 10;
 
 /// Its fields are in the order given, so that a delivery touches only the first cache line.
 #[repr(C, align(64))]
@@ -114,9 +114,11 @@ impl<M: Model> Scratch<M> {
 
     /// Returns the memory that a burst of events has left.
     pub fn shrink(&mut self) {
-        self.outgoing.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
         self.effects.sent.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
-        self.due_events.shrink();
+        self.due_events.shrink(KEPT_BYTES);
+        if self.spare_journal.bytes() > KEPT_BYTES {
+            self.spare_journal = Journal::default();
+        }
     }
 }
 

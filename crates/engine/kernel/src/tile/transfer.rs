@@ -59,12 +59,14 @@ impl<M: Model> Tile<M> {
             encode_core(self.id, &past.sums, &past.lps, &past.events, &mut scratch.writer);
             scratch.writer.value(&SAVED);
         }
+        drop(past);
         cut.tiles.push((self.id, scratch.writer.finish()));
     }
 
     fn look_back(&self, time: Time, history: &History<M>) -> Past<M> {
         let waiting = self.pending.iter().chain(self.orphans.iter().copied());
-        let events = waiting.filter(|event| event.sent < time).collect();
+        let mut events = Vec::with_capacity(self.pending.count());
+        events.extend(waiting.filter(|event| event.sent < time));
         let mut past = Past { lps: self.lps.clone(), events, sums: self.sums };
         history.walk_back(self.lps.chains(), time, |done, changes| {
             past.lps.restore(done.event.lp, done.state_before, changes);
@@ -112,6 +114,7 @@ impl<M: Model> Tile<M> {
             writer.value(&fault.lp);
             writer.list(fault.reason.as_bytes());
         }
+        drop(self);
         writer.finish()
     }
 

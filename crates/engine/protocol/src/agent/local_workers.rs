@@ -180,6 +180,19 @@ impl LocalWorkers {
         self.vigil.get_or_insert_with(|| Vigil::new(Concern::Lagging)).concern = Concern::Lagging;
     }
 
+    /// Starting or closing LPs cannot be broken off, so a worker has more time while it goes on from one to another. Says
+    /// whether any has.
+    pub fn note_headway(&mut self, now: Duration, usages: &BTreeMap<WorkerId, Usage>) -> bool {
+        let handlers = self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?)));
+        let before = std::mem::replace(&mut self.handlers, handlers.collect());
+        let has_moved =
+            self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp));
+        if has_moved {
+            self.deadline = self.deadline.max(now + self.work.settings.worker_timeout);
+        }
+        has_moved
+    }
+
     /// Gives a worker that has been found to be hardly running.
     pub fn look(
         &mut self,
@@ -187,12 +200,6 @@ impl LocalWorkers {
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
     ) -> Option<WorkerId> {
-        let handlers = self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?)));
-        let before = std::mem::replace(&mut self.handlers, handlers.collect());
-        // Starting or closing the LPs cannot be broken off, so it is enough that it goes on from one to another.
-        if self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp)) {
-            self.deadline = self.deadline.max(now + self.work.settings.worker_timeout);
-        }
         let vigil = self.vigil.as_mut()?;
         self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
         let verdict = vigil.look(now, usages, crowding)?;

@@ -358,7 +358,7 @@ impl Member {
         }
     }
 
-    fn tell_coordinator(&self, body: ToCoordinator, outbox: &mut Outbox) {
+    pub fn tell_coordinator(&self, body: ToCoordinator, outbox: &mut Outbox) {
         outbox.send(&self.coordinator, Message::ToCoordinator { epoch: self.epoch, body });
     }
 

@@ -7,6 +7,7 @@ use tidewarp_checkpoint::EpochId;
 use tidewarp_model::WorkerId;
 
 use super::{Agent, Usage, member_in};
+use crate::ToCoordinator;
 use crate::message::{DiskFault, TroubleSource};
 use crate::task::Task;
 use crate::{Ailment, timing};
@@ -80,6 +81,9 @@ impl Agent {
         let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.is_at_work()) else {
             return;
         };
+        if member.local_workers.as_mut().is_some_and(|it| it.note_headway(now, &usages)) {
+            member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
+        }
         if let Some(worker) = member.local_workers.as_mut().and_then(|it| it.look(now, usages, crowding)) {
             member.complain_of_silence(format!("worker {worker} does not answer, and is hardly running"));
             self.health.note_idle_worker(now, crowding, &mut self.outbox);

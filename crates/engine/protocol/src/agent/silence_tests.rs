@@ -15,7 +15,11 @@ use crate::tree::Tree;
 use crate::{AgentInput, AgentOutput, Broadcast, Message, Pace, Poll, ToAgent, Work};
 
 /// Polls a worker that never answers and uses no core, and gives the complaint and its time.
-fn complaint(worker_timeout: Duration, is_asleep: bool, lp: Option<LpId>) -> (String, Duration) {
+fn complaint(
+    worker_timeout: Duration,
+    is_asleep: bool,
+    lp: impl Fn(Duration) -> Option<LpId>,
+) -> (String, Duration) {
     let (tree, outbox) = (Tree::new(["a".into()].into(), [vec![0]].into()), &mut Outbox::new("a".into()));
     let work = Work {
         scenario: manifest(1, 0).scenario.id,
@@ -33,10 +37,13 @@ fn complaint(worker_timeout: Duration, is_asleep: bool, lp: Option<LpId>) -> (St
     loop {
         now += TICK;
         workers.keep_vigil(now, false, outbox);
-        let usages = [(0, Usage { cpu: Duration::ZERO, is_asleep, lp })].into();
+        let usages = [(0, Usage { cpu: Duration::ZERO, is_asleep, lp: lp(now) })].into();
         let looks = matches!(outbox.outputs.pop_back(), Some(AgentOutput::LookAtWorkers(_)));
-        if looks && workers.look(now, usages, 1.0).is_some() {
-            return ("hardly running".into(), now);
+        if looks {
+            workers.note_headway(now, &usages);
+            if workers.look(now, usages, 1.0).is_some() {
+                return ("hardly running".into(), now);
+            }
         }
         if let Some(reason) = workers.overdue(now) {
             return (reason, now);
@@ -46,13 +53,19 @@ fn complaint(worker_timeout: Duration, is_asleep: bool, lp: Option<LpId>) -> (St
 
 #[test]
 fn a_stopped_worker_is_found_within_a_second_however_long_the_timeout() {
-    assert!(complaint(Duration::from_secs(3600), false, None).1 < Duration::from_secs(1));
+    assert!(complaint(Duration::from_secs(3600), false, |_| None).1 < Duration::from_secs(1));
 }
 
 #[test]
 fn a_handler_that_never_returns_is_named_by_its_lp() {
-    let (reason, _) = complaint(Duration::from_secs(2), true, Some(17));
+    let (reason, _) = complaint(Duration::from_secs(2), true, |_| Some(17));
     assert_eq!(reason, "worker 0 does not answer from the handler of LP 17");
+}
+
+#[test]
+fn a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another() {
+    let (reason, time) = complaint(Duration::from_secs(2), true, |now| Some(now.as_secs().min(100) as LpId));
+    assert_eq!((&reason[..], time.as_secs()), ("worker 0 does not answer from the handler of LP 100", 102));
 }
 
 #[test]

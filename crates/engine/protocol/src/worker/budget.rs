@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
 use tidewarp_kernel::{Allowance, Footprint, Kernel};
-use tidewarp_model::{Scenario, Time};
+use tidewarp_model::{Scenario, Time, WorkerId};
 
 use super::Host;
 use super::interface::HostClock;
@@ -18,7 +18,8 @@ const PROCESS_BYTES: usize = 8 << 20;
 const USABLE_PERCENT: usize = 70;
 /// However much committed state there is, speculation gets this much. Shedding that state is the balancer's job.
 const LEAST_ROOM_PERCENT: usize = 10;
-/// What other workers' speculation may put into this one. Each has an equal share, but never less than with this many.
+/// What other workers' speculation may put into this one. Each has an equal share, but the few that it calls its
+/// neighbours have no less than with this many.
 const INCOMING_PERCENT: usize = 20;
 const MOST_SENDERS: usize = 64;
 /// A row counts twice, since a cut copies it.
@@ -31,7 +32,11 @@ const COLLECTION_PERCENT: usize = 3;
 const DOUBTFUL_PERCENT: usize = 55;
 /// A poll waits for a retreat, so a longer one is spread over several.
 const LONGEST_RETREAT: Duration = Duration::from_millis(100);
+/// A tile takes its speculation with it, to a worker that has its own. If either has more than this, it is undone first.
+const MOVABLE_PERCENT: usize = 15;
 const TRIM_PERCENT: usize = 90;
+/// The process is weighed this often, and whenever this much has been allocated.
+const TRIM_STEP_PERCENT: usize = 5;
 const TRIM_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Budget {
@@ -40,8 +45,10 @@ pub struct Budget {
     bytes: Option<usize>,
     /// What the worker holds whatever its tiles: the program, and the scenario's files.
     fixed: usize,
-    /// What its speculation may put into any one other worker.
+    /// What its speculation may put into any one neighbour. Any other worker takes that much less.
     share: usize,
+    strangers_weight: usize,
+    workers: usize,
     /// How far past GVT the worker has found that it can afford to run.
     reach: Time,
     remedy: Remedy,
@@ -54,6 +61,10 @@ pub struct Budget {
     /// The lowest total since spare memory was last collected.
     least_total: usize,
     next_trim: Duration,
+    /// The total when it was last seen, and all that it has risen by since the process was weighed.
+    last_total: usize,
+    risen: usize,
+    has_been_large: bool,
     is_wary: bool,
 }
 
@@ -75,6 +86,8 @@ impl Budget {
             bytes,
             fixed: PROCESS_BYTES + scenario.files.values().map(|file| file.len()).sum::<usize>(),
             share: bytes.map_or(usize::MAX, |bytes| (bytes / 100 * INCOMING_PERCENT / senders).max(1)),
+            strangers_weight: workers.saturating_sub(1).div_ceil(MOST_SENDERS).max(1),
+            workers,
             reach: Time::MAX,
             remedy: Remedy::None,
             squeezed: false,
@@ -83,7 +96,19 @@ impl Budget {
             is_sweeping: false,
             least_total: 0,
             next_trim: Duration::ZERO,
+            last_total: 0,
+            risen: 0,
+            has_been_large: false,
             is_wary,
+        }
+    }
+
+    /// `neighbours` are the workers that tell this one their clocks. Each tells only a few, so it can spare them more room.
+    pub fn share_out(&self, kernel: &mut dyn Kernel, neighbours: &[WorkerId]) {
+        if self.strangers_weight > 1 {
+            let mut weights = vec![self.strangers_weight; self.workers];
+            neighbours.iter().for_each(|&worker| weights[worker as usize] = 1);
+            kernel.weigh_receivers(&weights);
         }
     }
 
@@ -114,8 +139,7 @@ impl Budget {
                 self.reach = (self.reach.min(kernel.latest() - gvt) / 2).max(1);
                 counters.retreats += 1;
             }
-            let allowance = self.allowance(kernel, host.glance() + LONGEST_RETREAT);
-            if !kernel.retreat(gvt + self.reach, allowance, &mut HostClock(host)) {
+            if !self.retreat(kernel, gvt + self.reach, host) {
                 self.remedy = Remedy::RestOfRetreat;
             }
             self.comfortable = false;
@@ -124,16 +148,44 @@ impl Budget {
         }
     }
 
+    /// Called after a review, if tiles are about to leave or come.
+    pub fn make_room_for_moves(
+        &self,
+        kernel: &mut dyn Kernel,
+        gvt: Time,
+        host: &mut impl Host,
+        counters: &mut Counters,
+    ) {
+        let most = self.percent(MOVABLE_PERCENT);
+        if charge(kernel.footprint()) <= most {
+            return;
+        }
+        kernel.collect();
+        let speculation = charge(kernel.footprint()) - ROW_WEIGHT * kernel.committed_rows();
+        if speculation > most && kernel.latest() > gvt {
+            counters.retreats += 1;
+            self.retreat(kernel, gvt + 1, host);
+        }
+    }
+
     /// Lists that grow leave gaps in the heap, which no footprint counts. Clearing those pages again takes time, so they
-    /// are given back only while the process is near its budget, or a cut's copies would bring it there.
-    pub fn trim(&mut self, footprint: Footprint, is_cut_next: bool, now: Duration, host: &mut impl Host) {
-        let coming = if is_cut_next { ROW_WEIGHT * footprint.rows } else { 0 };
-        if self.fixed + footprint.total > self.percent(33) && (now >= self.next_trim || is_cut_next) {
+    /// are given back only while the process is near its budget, or the copies that are `coming` would bring it there.
+    pub fn trim(&mut self, footprint: Footprint, coming: usize, now: Duration, host: &mut impl Host) {
+        self.risen +=
+            footprint.total.saturating_sub(std::mem::replace(&mut self.last_total, footprint.total));
+        self.has_been_large |= self.fixed + footprint.total > self.percent(33);
+        let is_due = now >= self.next_trim || self.risen + coming > self.percent(TRIM_STEP_PERCENT);
+        if self.has_been_large && is_due {
             if host.resident_bytes().0 as usize + coming > self.percent(TRIM_PERCENT) {
                 host.release_free_memory();
             }
-            self.next_trim = now + TRIM_INTERVAL;
+            (self.next_trim, self.risen) = (now + TRIM_INTERVAL, 0);
         }
+    }
+
+    /// About what it takes to copy out the state and the rows.
+    pub fn copy_bytes(footprint: Footprint) -> usize {
+        footprint.total - footprint.history + footprint.rows
     }
 
     pub fn wants_cut(&self, footprint: Footprint) -> bool {
@@ -153,7 +205,8 @@ impl Budget {
 
     pub fn allowance(&self, kernel: &dyn Kernel, deadline: Duration) -> Allowance {
         let bytes = self.room(kernel.footprint()) / SLICES_IN_THE_ROOM;
-        Allowance { deadline, bytes, sent_bytes: self.share / SLICES_IN_THE_ROOM, is_wary: self.is_wary }
+        let sent_bytes = self.share / SLICES_IN_THE_ROOM.max(2 * self.strangers_weight);
+        Allowance { deadline, bytes, sent_bytes, is_wary: self.is_wary }
     }
 
     pub fn note_work(&mut self, has_finished_sweep: bool) {
@@ -168,6 +221,12 @@ impl Budget {
 
     pub fn doubtful_bytes(&self) -> usize {
         self.memory / 100 * DOUBTFUL_PERCENT
+    }
+
+    /// Says whether it got all the way.
+    fn retreat(&self, kernel: &mut dyn Kernel, time: Time, host: &mut impl Host) -> bool {
+        let allowance = self.allowance(kernel, host.glance() + LONGEST_RETREAT);
+        kernel.retreat(time, allowance, &mut HostClock(host))
     }
 
     /// Collects spare memory if it is short, and gives the share of the room that is then in use.
@@ -192,6 +251,8 @@ impl Budget {
     /// The bytes that speculation, unsaved rows and buffers may take.
     fn room(&self, footprint: Footprint) -> usize {
         let rest = self.fixed + footprint.total - footprint.history - footprint.events - footprint.rows;
+        // A tile's events are copied when their list grows, when they are put in order, and when they are saved.
+        let rest = rest + footprint.crowd;
         self.percent(USABLE_PERCENT).saturating_sub(rest).max(self.percent(LEAST_ROOM_PERCENT)).max(1)
     }
 

@@ -111,6 +111,10 @@ impl FrameLedger {
         std::mem::take(&mut self.early_tiles)
     }
 
+    pub fn neighbours(&self) -> &[WorkerId] {
+        &self.heard
+    }
+
     pub fn slowest_neighbour(&self) -> Option<WorkerId> {
         self.heard.iter().copied().min_by_key(|&from| self.channels[from as usize].clock_heard)
     }

@@ -145,6 +145,7 @@ impl Worker {
         self.stop_waiting(began);
         let buffered = host.buffered_bytes();
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
+        self.budget.trim(self.kernel.footprint(), 0, began, host);
         let is_new = self.sweep.is_none();
         let may_go_on = |sweep: &Sweep| sweep.horizon <= memory_limit && !self.pacer.has_outrun(*sweep);
         let sweep = match self.sweep.take().filter(may_go_on) {
@@ -225,13 +226,21 @@ impl Worker {
         self.recorder.note_poll(Stamp { wall: began, ..host.woken_at() }, poll.sent_us);
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
-        self.budget.trim(self.kernel.footprint(), poll.cut.is_some(), began, host);
+        let is_moving =
+            poll.moves.iter().any(|shift| shift.to == self.id || self.kernel.has_tile(shift.tile));
+        let footprint = self.kernel.footprint();
+        let coming = if poll.cut.is_some() || is_moving { Budget::copy_bytes(footprint) } else { 0 };
+        self.budget.trim(footprint, coming, began, host);
         if poll.cut.is_some() {
             self.recording(Activity::Saving, host, |worker, host| worker.cut(poll.gvt, host));
         }
+        self.budget.share_out(&mut *self.kernel, self.ledger.neighbours());
         self.kernel.commit(poll.gvt);
         self.pacer.follow(poll);
         self.budget.review(&mut *self.kernel, poll.gvt, host, &mut self.counters);
+        if is_moving {
+            self.budget.make_room_for_moves(&mut *self.kernel, poll.gvt, host, &mut self.counters);
+        }
 
         // Tiles leave under the new colour, so the report counts them first.
         let earliest =
@@ -242,6 +251,7 @@ impl Worker {
         poll.moves.iter().for_each(|shift| self.kernel.assign(shift.tile, shift.to));
         if !poll.moves.is_empty() || self.ledger.take_early_tiles() {
             self.recording(Activity::Moving, host, |worker, _| worker.ship_tiles());
+            self.budget.trim(self.kernel.footprint(), coming, measured_at, host);
         }
         self.counters.migrating_ns += nanoseconds(host.now() - measured_at);
         self.count_activity();
