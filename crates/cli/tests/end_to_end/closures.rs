@@ -36,6 +36,22 @@ fn drivers_learn_to_go_round_a_narrowed_link_for_a_slight_gain_each() {
 }
 
 #[test]
+fn so_they_do_if_it_was_built_narrow_or_a_project_narrows_it() {
+    let (rig, all_go_round) = (fork(60, 1500), 1500.0 * 4260.0 / 60_000.0);
+    rig.import("");
+    let base = hours(&rig.assign("", "study"));
+    let narrowed = base - rig.saving("[[change]]\nlinks = ['main']\ncapacity_factor = 0.1", 20);
+    assert!(narrowed < 1.25 * all_go_round, "{narrowed}");
+
+    let rig = fork(60, 1500);
+    let links = std::fs::read_to_string(rig.path("files/link.csv")).unwrap();
+    rig.write("files/link.csv", &links.replace("3,60,1,60,1800", "3,60,1,60,180"));
+    rig.import("");
+    let built = hours(&rig.assign("", "study"));
+    assert!(built < 1.25 * all_go_round, "{built}");
+}
+
+#[test]
 fn closing_a_road_for_good_does_not_beat_closing_it_for_a_while() {
     let rig = fork(3000, 1500);
     rig.import("");

@@ -19,6 +19,9 @@ const SAMPLED_TRIPS: u64 = 20_000;
 /// than that share of its traversals were forced.
 const MOST_UNFINISHED: f64 = 0.01;
 const MOST_FORCED: f64 = 0.001;
+/// A loading has stalled if its gap is small, although this share of its time is spent held before a free way round.
+const MOST_HELD: f64 = 0.1;
+const SMALL_GAP: f64 = 0.05;
 
 /// Carries out the runs of a study.
 pub trait Runner {
@@ -65,9 +68,20 @@ pub struct Iteration {
 
 impl Iteration {
     /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough. Nor is it behind a
-    /// driver who waits at an incident.
+    /// link that holds up drivers who could go round it.
     pub fn has_converged(&self, goal: f64) -> bool {
-        self.gap < goal && !self.has_extra_storage() && !self.is_locked_up() && self.diverted() == 0
+        self.gap < goal && !self.has_extra_storage() && !self.is_locked_up() && !self.has_needless_queues()
+    }
+
+    pub fn has_needless_queues(&self) -> bool {
+        self.diverted() > 0 || self.has_stalled()
+    }
+
+    /// A queue that blocks a fork holds up both its ways alike. What each driver could save there is then too small a share
+    /// of the trip for the gap to show, or for the usual rule to move anyone. The rule for incidents goes first.
+    fn has_stalled(&self) -> bool {
+        let [held_ms, own_ms] = ["held_ms", "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0));
+        self.gap < SMALL_GAP && self.diverted() == 0 && held_ms as f64 > MOST_HELD * own_ms as f64
     }
 
     /// The trips that queued for an incident, although there was a faster way round.
@@ -268,6 +282,8 @@ impl Equilibrium {
             format!("draw={}", u64::from(self.seed) << 32 | self.iterations.len() as u64),
             format!("sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1)),
         ];
+        let has_stalled = step > 0 && self.iterations.last().is_some_and(Iteration::has_stalled);
+        let keys = keys.into_iter().chain(has_stalled.then(|| "frees_the_held=true".into()));
         runner.run(
             name,
             self.in_overtime(with(&self.scenario, keys.map(|key| format!("replanning.{key}")))),

@@ -15,7 +15,7 @@ use tidewarp_model::{
 };
 use tidewarp_traffic::Settings;
 
-use crate::blockages::{Blockages, Driver};
+use crate::blockages::{Blockages, Driver, needless_hold_ms};
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, emit_route, planning_spec};
 use crate::roads::{BaseNetwork, Roads};
@@ -37,6 +37,8 @@ pub struct Replanning<N> {
     plans: EarlierRun,
     loading: EarlierRun,
     has_incidents: bool,
+    /// Whether all who were held needlessly switch.
+    frees_the_held: bool,
     rule: Rule,
     step: u32,
     /// Decides, with a trip's number, its roll.
@@ -61,10 +63,13 @@ pub struct Tally {
     cut_off: u64,
     /// Those that switched because they had queued for an incident.
     diverted: u64,
+    /// Over the sample: the time in queues before a free and faster way round.
+    held_ms: u64,
 }
 
 impl Tally {
-    const NAMES: [&str; 6] = ["own_ms", "best_ms", "expected_ms", "switched", "cut_off", "diverted"];
+    const NAMES: [&str; 7] =
+        ["own_ms", "best_ms", "expected_ms", "switched", "cut_off", "diverted", "held_ms"];
 }
 
 impl<N: BaseNetwork> Model for Replanning<N> {
@@ -89,6 +94,7 @@ impl<N: BaseNetwork> Model for Replanning<N> {
                 plans: keys.get("plans").earlier_run()?,
                 loading: keys.get("loading").earlier_run()?,
                 has_incidents: !root.get("incident").list()?.is_empty(),
+                frees_the_held: keys.get("frees_the_held").or(false).flag()?,
                 rule: keys.get("rule").choice(&Rule::NAMES)?,
                 step: keys.get("step").integer(0..=2 * WHOLE_STEP)?,
                 draw: mix(mix(settings.seed) ^ keys.get("draw").integer(0..=u64::MAX)?),
@@ -171,16 +177,23 @@ impl<N: BaseNetwork> Replanning<N> {
         let sampled_ms = own_ms.filter(|_| mix(trip).is_multiple_of(self.sample_one_in));
         let journey = router.journey(search, ends, plan.time, own_route());
         let after = |arc, elapsed_ms| router.after(arc, plan.time, elapsed_ms);
-        let best_ms = router.fastest_for(search, landmarks, journey, sampled_ms.unwrap_or(to_beat_ms), after);
+        let judged_ms = sampled_ms.or(own_ms.filter(|_| self.frees_the_held));
+        let best_ms = router.fastest_for(search, landmarks, journey, judged_ms.unwrap_or(to_beat_ms), after);
+        let held_ms = judged_ms.and(best_ms).and_then(|_| {
+            needless_hold_ms(router, plan.time, &Vec::from_iter(own_route()), &journey.route(search))
+        });
 
         lp.state.expected_ms += own_ms.map_or(0, u64::from);
         if let Some(own_ms) = sampled_ms {
             let [own_ms, best_ms] = [own_ms, best_ms.unwrap_or(own_ms)].map(u64::from);
             lp.state.own_ms += own_ms;
             lp.state.best_ms += best_ms;
+            lp.state.held_ms += held_ms.map_or(0, u64::from);
             lp.emit(GAP_SAMPLE, &[trip, plan.time, own_ms, best_ms]);
         }
-        let faster = best_ms.filter(|&best_ms| best_ms < to_beat_ms).map(|_| journey.route(search));
+        let is_freed = self.frees_the_held && held_ms.is_some();
+        let faster =
+            best_ms.filter(|&best_ms| best_ms < to_beat_ms || is_freed).map(|_| journey.route(search));
         let way_round = (!blockages.is_empty()).then(|| {
             let driver =
                 Driver { trip: plan.trip, ends, depart: plan.time, route: &Vec::from_iter(own_route()) };

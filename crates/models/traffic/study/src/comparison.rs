@@ -207,8 +207,8 @@ fn case_warning<'a>(
         )
     } else if averaged().any(Iteration::has_extra_storage) {
         "The network locked up, and had extra storage in iterations that were averaged. Give more --iterations.".into()
-    } else if averaged().any(|iteration| iteration.diverted() > 0) {
-        "In iterations that were averaged, drivers queued for an incident that they could go round, and held up everyone \
+    } else if averaged().any(Iteration::has_needless_queues) {
+        "In iterations that were averaged, drivers queued for a link that they could go round, and held up everyone \
          behind them. Give more --iterations."
             .into()
     } else if gap > TOLERATED_GAP * goal {

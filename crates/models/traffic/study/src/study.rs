@@ -165,12 +165,9 @@ impl Study {
              {advice}"
         );
         let unconverged = (last.gap >= self.goal && !last.is_locked_up()).then_some(unconverged);
-        let blocked = (last.diverted() > 0).then(|| {
-            format!(
-                "The study did not converge: {} trips still queue for an incident that they could go round, and hold up \
-                 everyone behind them. More --iterations may move them.",
-                expanded(last.diverted(), expansion)
-            )
+        let blocked = last.has_needless_queues().then(|| {
+            "The study did not converge: drivers still queue for a link that they could go round, and hold up everyone \
+             behind them. More --iterations may move them.".into()
         });
         unconverged.into_iter().chain(blocked).chain(unfinished_warning(last, expansion)).collect()
     }
