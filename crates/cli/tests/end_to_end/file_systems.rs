@@ -38,6 +38,11 @@ fn a_run_finishes_under_a_name_that_is_not_utf8() {
     let mut run = rig.start_as(command, &format!("{PHOLD} {}", crate::rig::SLOWLY));
     rig.wait_for_workers(&mut run, "link", 2);
     run.exits_with(0);
+    for asking in ["status", "follow"] {
+        let mut command = Command::new(PROGRAM);
+        command.arg(asking).arg(out);
+        rig.start_as(command, "").exits_with(0);
+    }
 }
 
 /// A limit on the size of files stands for a full disk.

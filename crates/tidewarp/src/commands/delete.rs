@@ -1,3 +1,4 @@
+use std::ffi::{OsStr, OsString};
 use std::path::Path;
 
 use tidewarp_checkpoint::RunId;
@@ -14,7 +15,7 @@ use crate::request::{Engine, Request};
 pub struct Options {
     /// A run's id, its URL, or its results folder, which is itself left alone
     #[arg(value_name = "RUN", required = true)]
-    runs: Vec<String>,
+    runs: Vec<OsString>,
     #[command(flatten)]
     agents: AgentsOptions,
 }
@@ -22,10 +23,10 @@ pub struct Options {
 pub fn delete(options: &Options) -> anyhow::Result<()> {
     block_on(async {
         // Every name is made out before any run is deleted.
-        let reach = |name: &String| {
+        let reach = |name: &OsString| {
             let (id, target) = match id_in(name)? {
                 Some(id) => (id, None),
-                None => (run_named_by(name)?, Some(name.as_str())),
+                None => (run_named_by(name)?, Some(name.as_os_str())),
             };
             Ok(Run { agents: options.agents.reach(target)?, id })
         };
@@ -41,12 +42,13 @@ pub fn delete(options: &Options) -> anyhow::Result<()> {
 }
 
 /// A folder's name, such as a date, may look like an id.
-fn id_in(name: &str) -> anyhow::Result<Option<RunId>> {
+fn id_in(path: &OsStr) -> anyhow::Result<Option<RunId>> {
+    let name = path.to_string_lossy();
     let Ok(id) = name.parse::<RunId>() else { return Ok(None) };
-    if !Path::new(name).is_dir() {
+    if !Path::new(path).is_dir() {
         return Ok(Some(id));
     }
-    if id.to_string() == name && run_named_by(name).ok() != Some(id) {
+    if id.to_string() == name && run_named_by(path).ok() != Some(id) {
         return Err(Exit::BadInput.because(format!(
             "{name} is a run's id, and also a folder that does not hold that run; write ./{name} for the folder, or the run's URL"
         )));
@@ -55,11 +57,12 @@ fn id_in(name: &str) -> anyhow::Result<Option<RunId>> {
 }
 
 /// Unlike other commands, this one never takes an agent's URL for the cluster's latest run.
-fn run_named_by(name: &str) -> anyhow::Result<RunId> {
+fn run_named_by(path: &OsStr) -> anyhow::Result<RunId> {
+    let name = path.to_string_lossy();
     if name.contains("://") {
-        return run_in_url(name)?.ok_or_else(|| Exit::BadInput.because(format!("`{name}` names no run")));
+        return run_in_url(&name)?.ok_or_else(|| Exit::BadInput.because(format!("`{name}` names no run")));
     }
-    match Request::load(&Folder::at(name))?.engine {
+    match Request::load(&Folder::at(path))?.engine {
         Engine::Cluster { job, .. } => Ok(job.run),
         _ => Err(Exit::BadInput
             .because(format!("{name} was not run on a cluster; removing the folder frees all its space"))),

@@ -1,3 +1,5 @@
+use std::ffi::OsString;
+
 use anyhow::anyhow;
 use tidewarp_client::{RunList, RunStatus};
 
@@ -10,7 +12,7 @@ use crate::progress::say;
 pub struct Options {
     /// A results folder of the cluster's, or an agent's URL
     #[arg(value_name = "DIR|URL", required_unless_present = "cluster")]
-    target: Option<String>,
+    target: Option<OsString>,
     /// Prints JSON, as `GET /runs` gives it
     #[arg(long)]
     json: bool,

@@ -1,5 +1,6 @@
 //! Which agents a command is to ask, and which run `status`, `follow` and `cancel` mean.
 
+use std::ffi::{OsStr, OsString};
 use std::time::Duration;
 
 use tidewarp_checkpoint::RunId;
@@ -19,7 +20,7 @@ pub const FOLDER_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Target {
     /// A results folder, a run's URL, or an agent's URL for the cluster's latest run
     #[arg(value_name = "DIR|URL", required_unless_present = "cluster")]
-    target: Option<String>,
+    target: Option<OsString>,
     /// The run, if it is not the cluster's latest
     #[arg(long, value_name = "ID")]
     run: Option<RunId>,
@@ -38,9 +39,8 @@ pub struct AgentsOptions {
 
 impl AgentsOptions {
     /// The agents named by a folder or by URLs, with any named by `--cluster`.
-    pub fn reach(&self, target: Option<&str>) -> anyhow::Result<Agents> {
-        if let Some(path) = target.filter(|target| !target.contains("://")) {
-            let folder = Folder::at(path);
+    pub fn reach(&self, target: Option<&OsStr>) -> anyhow::Result<Agents> {
+        if let Some((path, folder)) = target.map(OsStr::display).zip(folder_in(target)) {
             let agents = self.of_folder(&folder, &Request::load(&folder)?.engine)?;
             return agents.ok_or_else(|| Exit::BadInput.because(format!("{path} has no agents to ask")));
         }
@@ -57,8 +57,9 @@ impl AgentsOptions {
         }
     }
 
-    fn urls(&self, target: Option<&str>) -> Vec<String> {
-        let named = target.iter().flat_map(|target| target.split(',')).map(String::from);
+    fn urls(&self, target: Option<&OsStr>) -> Vec<String> {
+        let named =
+            target.and_then(OsStr::to_str).into_iter().flat_map(|target| target.split(',')).map(String::from);
         named.chain(self.access.cluster.clone()).collect()
     }
 
@@ -143,7 +144,7 @@ impl Target {
 
 /// Starts the work again if the target is the folder of a local run, and its agents end meanwhile.
 pub async fn again_if_agents_end<T>(
-    target: Option<&str>,
+    target: Option<&OsStr>,
     work: impl AsyncFn() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     // Each command draws another token.
@@ -169,8 +170,8 @@ pub async fn again_if_agents_end<T>(
     }
 }
 
-fn folder_in(target: Option<&str>) -> Option<Folder> {
-    target.filter(|target| !target.contains("://")).map(Folder::at)
+fn folder_in(target: Option<&OsStr>) -> Option<Folder> {
+    target.filter(|target| !target.to_str().is_some_and(|text| text.contains("://"))).map(Folder::at)
 }
 
 pub fn run_in_url(url: &str) -> anyhow::Result<Option<RunId>> {
