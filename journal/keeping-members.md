@@ -59,4 +59,4 @@ again when it asks for the members. That is why the wait is 60 s.
   also at the very beginning if a host comes late. The two that can talk cannot tell whether the third is dead, and we promise to carry on if it is.
 - An etcd process that is frozen for over a minute, while its agent runs, counts as dead. A hung member is replaced after that minute, where
   it used to take about 4 s.
-- Reports are now version 2. An upgrade by machines from version 1 forms a new etcd on the way.
+- Reports are now version 2. An upgrade by machines from version 1 [forms a new etcd on the way](bugs/upgrade-from-first-reports.md).

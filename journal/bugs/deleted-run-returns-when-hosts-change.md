@@ -15,3 +15,6 @@ A disk that came alone drops its note, so that strays never add up. `salvage` ap
 
 **The cost.** One more request between agents. A cluster most of whose first disks are at once replaced by another's takes on that one's deletions,
 even of a run of its own with the same id. One with fewer of the old disks is another cluster, where a disk that missed a deletion and starts first still shows the run.
+
+**Tried against it.** It could [delete a run that it should not](inherited-deletions-destroy-a-kept-run.md), in two ways. Deletions are now inherited
+only once, by the disks that make up the first majority.

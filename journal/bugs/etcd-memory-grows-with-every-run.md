@@ -10,3 +10,6 @@ however large the record is. An operator's etcd gets no such writes.
 **The test.** `a_member_does_not_keep_every_large_record_in_memory`, in `crates/cluster/register/tests/processes/full_disk.rs`.
 
 **The cost.** Those writes, which nothing waits for. There are none while the record is under 8 KiB.
+
+**Tried against it.** The record was made to grow faster, by 351 runs that were each cancelled with a reason of 1,000 bytes. The three members had 113
+to 131 MiB after 150 of them, and 128 to 137 at the end.

@@ -9,3 +9,6 @@
 **The test.** `steady_readers_that_do_not_fit_together_all_finish`, in `crates/cluster/node/src/http/budget/tests.rs`.
 
 **The cost.** A reader whose answer fills the room by itself keeps other large answers waiting for 20 s, where it was 3.
+
+**Tried against it.** If the oldest reader only sipped, it was spared for hours while the others cut each other as before. The reader that is cut is
+now the one that needs longest to finish at its pace so far. The test is `steady_readers_finish_beside_an_older_one_that_only_sips`.

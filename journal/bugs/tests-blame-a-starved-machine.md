@@ -18,7 +18,7 @@ recovery likewise, and were changed likewise. The second now also demands that t
 
 The same demand in `pacing.rs` stays as it is: that run has two machines, so neither can be left out or spared from office.
 
-One way to fail by chance remains. A change of coordinator closes the relay's port, and a test that is just then dialling it is refused.
+Two ways to fail by chance remained, and [are mended](handover-closes-the-port-under-test.md).
 
 **Tried against it.** By reading only. A second reader [found them as strict](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs) unless a log shows
 starvation. An attack that itself starved a machine would be excused.

@@ -6,3 +6,6 @@ Every answer is now counted in one place, `crates/cluster/node/src/http/answerin
 finds the room full is dropped, and made again when there is some.
 
 The tests are `stalled_readers_of_any_answer_stay_within_the_budget` and `a_stalled_reader_of_a_view_is_cut_when_its_room_is_needed`.
+
+**Tried against it.** By reading only: every route behind the token passes the one place that counts, and so do answers that are passed on from the
+coordinator. What the coordinator keeps for those answers [was not counted](notes-escape-the-budget.md), and now is.

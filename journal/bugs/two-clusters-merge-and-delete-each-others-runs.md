@@ -19,7 +19,7 @@ operator's etcd. An id that is drawn at random would have to be agreed before th
 
 **The cost.** With an operator's etcd too, agents whose first five hosts differ no longer work together. A disk that has moved delays its
 agent by up to 15 s. When the first five hosts change, the ids of deleted runs can be used again, and a disk that missed a deletion shows that run
-again if it starts over 15 s before every disk that knows of it. A disk that moves before this build has once labelled it is taken to be at home.
+again if it starts over 15 s before every disk that knows of it. A disk that moved before this build had once labelled it [was taken to be at home](unlabelled-disk-brings-its-tombstones.md).
 
 **Tried against it.** One of three hosts was replaced while a disk had missed a deletion, with disks, with `--store` and with an operator's etcd, and
 the old disk's agent was killed as it started. With the first two [the run came back](deleted-run-returns-when-hosts-change.md), which is mended but for a known issue.

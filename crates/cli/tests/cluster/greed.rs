@@ -7,10 +7,10 @@ use reqwest::{Method, StatusCode};
 use serde_json::json;
 use tidewarp_checkpoint::Settings;
 
-use crate::intruders::{Tls, dial_api, is_open};
+use crate::intruders::{Tls, dial_api, is_open, memory_mib};
 use crate::job::{Job, SCENARIO, command, settings};
 use crate::rig::{Cluster, eventually};
-use crate::scenarios::{peak_mib, submission, submit};
+use crate::scenarios::{peak_mib, put, submission, submit};
 
 const MIB: usize = 1 << 20;
 
@@ -143,4 +143,40 @@ fn a_refusal_quotes_little() {
         assert!(words.contains("expected") || words.contains("unknown key"), "{words}");
     }
     assert!(cluster.log(cluster.coordinator()).len() < MIB / 8);
+}
+
+#[test]
+fn a_long_string_in_the_wrong_place_is_not_quoted() {
+    let cluster = small_cluster();
+    let before = peak_mib(&cluster);
+    let request = cluster.api.request(Method::PUT, cluster.coordinator(), "/runs/1");
+    let body = format!(r#"{{"settings": {{"copies": "\"{}"}}}}"#, "\x7f".repeat(15 * MIB));
+    let answer =
+        request.header("Content-Type", "application/json").timeout(Duration::from_secs(60)).body(body);
+    assert_eq!(answer.send().unwrap().status(), StatusCode::BAD_REQUEST);
+    let growth = peak_mib(&cluster) - before;
+    assert!(growth < 64, "{growth} MiB");
+}
+
+#[test]
+fn long_names_and_overrides_are_refused() {
+    let cluster = small_cluster();
+    let body = crate::job::submission(&[&format!("seed=1{}", " ".repeat(2 * MIB))], &settings());
+    let request = cluster.api.request(Method::PUT, cluster.coordinator(), "/runs/1");
+    let answer = request.timeout(Duration::from_secs(60)).body(body).send().unwrap();
+    assert_eq!(answer.status(), StatusCode::PAYLOAD_TOO_LARGE);
+}
+
+#[test]
+fn the_coordinator_does_not_hold_the_scenarios_of_runs_at_work() {
+    const RUNS: u32 = 6;
+    let cluster = Cluster::pair(&[]);
+    let text = "model = 'phold'\nseed = 1\n[phold]\nlps = 64\nend = 99_000_000_000\nwork_ns = 10_000_000\n#";
+    let settings = Settings { runs_at_once: Some(RUNS), workers: Some(1), ..settings() };
+    let body = submission(&format!("{text}{}", "x".repeat(50 * MIB)), &settings);
+    for run in 1..=RUNS {
+        assert_eq!(put(&cluster, &format!("/runs/{run}"), body.clone()).0, StatusCode::NO_CONTENT);
+    }
+    let coordinator = cluster.agent_pid(cluster.coordinator()).as_raw_nonzero().get() as u64;
+    eventually("it to let go of them", || (memory_mib(coordinator, "VmRSS:") < 250).then_some(()));
 }

@@ -10,10 +10,12 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use tidewarp_checkpoint::Manifest;
 use tidewarp_credentials::Credentials;
+use tidewarp_format::MANIFEST;
 use tidewarp_fuzz::Mutator;
 
-use crate::job::{Job, SCENARIO, on_every_machine, settings};
+use crate::job::{Job, SCENARIO, settings};
 use crate::rig::{Cluster, eventually};
 
 pub type Tls = StreamOwned<ClientConnection, TcpStream>;
@@ -23,6 +25,15 @@ type Listener = (String, &'static [u8]);
 
 fn credentials(cluster: &Cluster) -> Credentials {
     Credentials::load(&cluster.path("credentials")).unwrap()
+}
+
+/// Two hosts of three, so that etcd has peers and needs them both. Among two machines a coordinator stays in office even if
+/// it is starved, so only the attack could start a new epoch, which would close the relay's port.
+fn cluster_that_spares_no_machine() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    (0..2).for_each(|machine| cluster.boot(machine));
+    (0..2).for_each(|machine| cluster.wait_until_healthy(machine));
+    cluster
 }
 
 /// The first machine's listeners for other nodes. The API shares its port with two of them.
@@ -86,8 +97,8 @@ fn is_alert(error: io::Error) -> bool {
 
 #[test]
 fn only_this_clusters_certificate_opens_a_listener_for_nodes() {
-    let cluster = Cluster::start(3);
-    let (mut job, hold) = Job::held(&cluster, &on_every_machine());
+    let cluster = cluster_that_spares_no_machine();
+    let (mut job, hold) = Job::held(&cluster, &settings());
     let (listeners, ours) = (listeners_for_nodes(&cluster), credentials(&cluster));
     cluster.signal_machine(0, Signal::CONT);
     let none = showing(&cluster, &ours.client().unwrap().api_client());
@@ -104,11 +115,16 @@ fn only_this_clusters_certificate_opens_a_listener_for_nodes() {
     }
     hold.release();
     job.finish_undisturbed(&cluster, &hold);
+    assert_eq!(cluster.starved_coordinators(), 0);
 }
 
 pub fn peak_memory_mib(pid: u64) -> u64 {
+    memory_mib(pid, "VmHWM:")
+}
+
+pub fn memory_mib(pid: u64, field: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
@@ -132,9 +148,9 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 
-    let cluster = Cluster::start(3);
-    // The other machines' workers stay frozen, so that the run cannot end before the attack has begun.
-    let (mut job, hold) = Job::held(&cluster, &on_every_machine());
+    let cluster = cluster_that_spares_no_machine();
+    // The other machine's worker stays frozen, so that the run cannot end before the attack has begun.
+    let (mut job, hold) = Job::held(&cluster, &settings());
     cluster.signal_machine(0, Signal::CONT);
     let (listeners, agent) = (listeners_for_nodes(&cluster), cluster.agent(0));
     let pids = [&agent["pid"], &agent["etcd_pid"], &agent["worker_pids"][0]].map(|pid| pid.as_u64().unwrap());
@@ -163,12 +179,11 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
 
     hold.release();
     eventually("the run to go on, and the crowded machine to say so", || {
-        cluster
-            .api
-            .json(0, &job.path)
-            .filter(|status| status["published_gvt"].as_u64() > Some(hold.manifest.gvt))
+        let manifest = cluster.api.get(0, &format!("{}/manifest", job.path))?;
+        (MANIFEST.decode::<Manifest>(&manifest).unwrap().gvt > hold.manifest.gvt).then_some(())
     });
     job.finish_undisturbed(&cluster, &hold);
+    assert_eq!(cluster.starved_coordinators(), 0);
     eventually("the crowd to be turned out", || {
         crowd.retain(is_open);
         crowd.is_empty().then_some(())

@@ -133,7 +133,7 @@ impl Job {
         manifest
     }
 
-    /// [`Self::finish`], for a run [`on_every_machine`] that must not have gone back since it was held.
+    /// [`Self::finish`], for a run that needs every machine, and must not have gone back since it was held.
     pub fn finish_undisturbed(&mut self, cluster: &Cluster, hold: &Hold) {
         let (before, after) = (&hold.manifest, self.finish(cluster));
         match cluster.starved_coordinators() {

@@ -7,6 +7,7 @@ mod copies;
 mod disks;
 mod failures;
 mod formats;
+mod full_etcd;
 mod greed;
 mod intruders;
 mod job;

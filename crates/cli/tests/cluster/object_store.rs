@@ -33,3 +33,17 @@ fn a_run_outlives_every_machine_and_its_disk_and_can_be_salvaged_from_the_store(
     let verify = cluster.command("verify").arg(&out).output().unwrap();
     assert!(verify.status.success(), "{verify:?}");
 }
+
+#[test]
+fn an_agent_removes_what_its_last_life_left_half_written_in_a_folder() {
+    let mut cluster = Cluster::only_operators_etcd(1);
+    cluster.store = Some(format!("file://{}", cluster.path("store").display()));
+    let [own, neighbours] = [0, 1].map(|machine| {
+        let folder = cluster.path("store").join(&cluster.api.addresses[machine]);
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join("tombstones#1"), "half").unwrap();
+        folder.join("tombstones#1")
+    });
+    let _cluster = cluster.booted();
+    assert!(!own.exists() && neighbours.exists());
+}

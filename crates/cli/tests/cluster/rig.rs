@@ -39,7 +39,7 @@ pub fn signal(pid: Pid, signal: Signal) {
 /// A client of every agent, including one more than the hosts, for a machine that joins.
 #[derive(Clone)]
 pub struct Api {
-    http: Client,
+    pub http: Client,
     pub token: String,
     pub addresses: Vec<String>,
 }
@@ -95,6 +95,10 @@ impl Cluster {
 
     /// The same, with no agent started.
     pub fn only_operators_etcd(hosts: usize) -> Self {
+        Self::only_operators_etcd_with(hosts, &[])
+    }
+
+    pub fn only_operators_etcd_with(hosts: usize, etcds_flags: &[&str]) -> Self {
         let mut cluster = Self::new(hosts);
         let url = |port| format!("http://{}", cluster.api.addresses[hosts].replace("7400", port));
         let (peers, clients) = (url("2380"), url("2379"));
@@ -103,6 +107,7 @@ impl Cluster {
             .args(["--initial-cluster", &format!("default={peers}")])
             .args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers])
             .args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients])
+            .args(etcds_flags)
             .stderr(Stdio::null())
             .spawn();
         cluster.operators_etcd = Some((etcd.unwrap(), clients));
@@ -177,12 +182,18 @@ impl Cluster {
     /// How often a coordinator has left office because its trial got no core, which the tests beside this one can cause.
     /// No machine may have been sick in any other way.
     pub fn starved_coordinators(&self) -> u64 {
-        let logs: String = (0..self.agents.len()).map(|machine| self.log(machine)).collect();
         let mut handovers = 0;
-        for (line, next) in logs.lines().zip(logs.lines().skip(1).chain([""])) {
-            if line.contains("this machine is sick") {
-                assert!(line.contains("almost no time on a core"), "{line}");
-                handovers += u64::from(next.contains("no longer coordinating"));
+        for machine in 0..self.agents.len() {
+            let mut has_excuse = false;
+            for line in self.log(machine).lines() {
+                if line.contains("this machine is sick") {
+                    assert!(line.contains("almost no time on a core"), "{line}");
+                    has_excuse = true;
+                } else if line.contains("no longer coordinating") {
+                    handovers += u64::from(std::mem::take(&mut has_excuse));
+                } else if line.contains("well again") || line.contains("coordinator changed") {
+                    has_excuse = false;
+                }
             }
         }
         handovers

@@ -33,7 +33,7 @@ pub fn submit(cluster: &Cluster, path: &str, text: &str) -> (StatusCode, String)
     put(cluster, path, submission(text, &settings()))
 }
 
-fn put(cluster: &Cluster, path: &str, body: Vec<u8>) -> (StatusCode, String) {
+pub fn put(cluster: &Cluster, path: &str, body: Vec<u8>) -> (StatusCode, String) {
     eventually("an answer to a submission", || {
         let request =
             cluster.api.request(Method::PUT, cluster.coordinator(), path).timeout(Duration::from_secs(90));

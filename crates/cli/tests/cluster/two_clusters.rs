@@ -158,3 +158,90 @@ fn disks_that_come_back_together_do_not_bring_the_deletion_of_a_run_that_stayed_
     assert!((1..3).all(|machine| !has_file(&first, machine, "heir-of")));
     assert!(has_file(&first, 0, &RUN["/runs/".len()..]));
 }
+
+/// Until it has said which cluster it came from for the last time.
+fn await_verdict(cluster: &mut Cluster, machine: usize) {
+    cluster.wait_until_healthy(machine);
+    eventually("a verdict", || (!has_file(cluster, machine, "came-from")).then_some(()));
+}
+
+fn as_an_earlier_build_left_it(cluster: &Cluster, machine: usize) {
+    for file in fs::read_dir(cluster.data(machine).join("saved")).unwrap().flatten() {
+        if file.file_name().to_string_lossy().starts_with("cluster-") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+}
+
+/// Starts a disk as a guest, and demands that its tombstones stay where they are.
+fn assert_guest_deletes_nothing(cluster: &mut Cluster, guest: usize) {
+    cluster.boot(guest);
+    await_verdict(cluster, guest);
+    assert!(has_file(cluster, guest, "once-in"), "it brought its deletions");
+    assert_eq!(status_of(cluster, RUN), StatusCode::OK);
+}
+
+#[test]
+fn a_cluster_that_began_with_anothers_disks_does_not_take_its_later_deletions() {
+    let mut first = Cluster::start(4);
+    finish(&first, RUN);
+    (0..4).for_each(|machine| first.kill(machine));
+    let second = first.beside(2);
+    for machine in 0..2 {
+        let (from, to) = (first.data(machine).join("saved"), second.data(machine).join("saved"));
+        fs::create_dir_all(&to).unwrap();
+        for file in fs::read_dir(from).unwrap().flatten() {
+            fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
+    }
+    let mut second = second.booted();
+    (0..2).for_each(|machine| await_verdict(&mut second, machine));
+
+    let mut first = first.booted();
+    delete(&first, RUN);
+    first.kill(3);
+    move_disk((&first, 3), (&second, 2));
+    assert_guest_deletes_nothing(&mut second, 2);
+}
+
+#[test]
+fn a_disk_that_comes_back_keeps_the_run_that_was_deleted_as_a_stray_while_it_was_down() {
+    let mut first = Cluster::start(3);
+    finish(&first, RUN);
+    (0..3).for_each(|machine| first.kill(machine));
+    let second = first.beside(3);
+    (1..3).for_each(|machine| move_disk((&first, machine), (&second, machine)));
+    let mut second = second.booted();
+    assert_eq!(status_of(&second, RUN), StatusCode::OK);
+    second.kill(2);
+    delete(&second, RUN);
+    (0..2).for_each(|machine| second.kill(machine));
+
+    (1..3).for_each(|machine| move_disk((&second, machine), (&first, machine)));
+    fs::remove_dir_all(first.data(0).join("saved")).unwrap();
+    assert!(has_file(&first, 2, &RUN["/runs/".len()..]));
+    let first = first.booted();
+    assert!(has_file(&first, 2, &RUN["/runs/".len()..]), "its last files are gone");
+}
+
+#[test]
+fn an_earlier_builds_disks_keep_their_deletions_at_home_and_bring_none_elsewhere() {
+    let mut first = Cluster::start(2);
+    let mut second = first.beside(3).booted();
+    [&first, &second].iter().for_each(|cluster| finish(cluster, RUN));
+    second.kill(2);
+    delete(&second, RUN);
+    (0..2).for_each(|machine| [&mut first, &mut second].into_iter().for_each(|it| it.kill(machine)));
+    (0..2).for_each(|machine| as_an_earlier_build_left_it(&first, machine));
+    (0..3).for_each(|machine| as_an_earlier_build_left_it(&second, machine));
+
+    let mut first = first.booted();
+    (0..2).for_each(|machine| await_verdict(&mut first, machine));
+    move_disk((&second, 1), (&first, 2));
+    assert_guest_deletes_nothing(&mut first, 2);
+
+    let second = second.booted();
+    eventually("its files to go", || (!has_file(&second, 2, &RUN["/runs/".len()..])).then_some(()));
+    eventually("the tombstone to spread", || has_file(&second, 1, "tombstones").then_some(()));
+    assert!(status_of(&second, RUN).is_client_error());
+}

@@ -62,7 +62,11 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
     let disk: SharedStorage = match &options.store {
-        Some(url) => Arc::new(Bucket::open(url).context("--store")?.of_agent(&identity.address)),
+        Some(url) => {
+            let bucket = Bucket::open(url).context("--store")?.of_agent(&identity.address);
+            bucket.remove_half_written();
+            Arc::new(bucket)
+        }
         None => Arc::new(RealDisk::inside(&options.data)),
     };
     PieceStore(&*disk).remove_leftovers().context("cannot read what this agent has saved")?;
@@ -170,7 +174,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         io::Result::Ok(())
     })?;
     if let Some(origin) = origin {
-        if !origin.is_inherited && !summary.shares.is_empty() {
+        // A disk that is back may have the last copy of a run of this cluster, which was deleted as a stray over there.
+        if !origin.is_inherited && !origin.is_back && !summary.shares.is_empty() {
             PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(origin.cluster)))?;
             summary = PieceStore(&*disk).summary(&config.address)?;
         }

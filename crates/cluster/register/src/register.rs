@@ -91,6 +91,11 @@ impl Register {
             Backend::Etcd(etcd) => etcd.swap(expected, new, deadline).await,
         }
     }
+
+    /// Whether etcd is known to have filled its quota. It then serves reads, and refuses every write.
+    pub async fn is_full(&self) -> bool {
+        matches!(&self.0.backend, Backend::Etcd(etcd) if etcd.is_full().await)
+    }
 }
 
 async fn on_disk<T: Send + 'static>(

@@ -79,6 +79,7 @@ impl Manifest {
 
     pub fn summary(&self) -> ManifestSummary {
         ManifestSummary {
+            has_moved: false,
             history: self.history(),
             id: self.id,
             submitted_in: self.submitted_in,
@@ -168,6 +169,8 @@ pub struct ManifestSummary {
     pub decided_in: EpochId,
     pub cancels: Cancels,
     pub demand: Demand,
+    /// Whether the disk that has it served under another address then, and so perhaps in another cluster.
+    pub has_moved: bool,
 }
 
 /// What a run asks of the cluster, as far as the queue must know it.

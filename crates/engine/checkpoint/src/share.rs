@@ -58,7 +58,10 @@ impl Share {
         let own = || manifest.pieces().filter(|piece| piece.holders.contains(machine));
         let itself = FileId::Manifest(manifest.run(), manifest.id);
         Self {
-            manifest: manifest.summary(),
+            manifest: ManifestSummary {
+                has_moved: !manifest.scenario.holders.contains(machine),
+                ..manifest.summary()
+            },
             files: own().map(|piece| FileId::Piece(piece.id)).chain([itself]).collect(),
             own_copysets: own().map(CopysetId::of).collect(),
             copysets: BTreeSet::from_iter(manifest.pieces().map(CopysetId::of)).len(),

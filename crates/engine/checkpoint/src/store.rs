@@ -291,11 +291,15 @@ impl PieceStore<'_> {
 
     /// Takes all the tombstones that the disk is to have.
     pub fn keep_tombstones(self, tombstones: &Tombstones) -> io::Result<()> {
-        self.keep(TOMBSTONES_FILE, &with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter()))))?;
+        self.keep_tombstones_in(TOMBSTONES_FILE, tombstones)?;
         self.remove_where(|name| Tombstone::parse(name).is_some_and(|it| tombstones.contains(it.run)))
     }
 
-    /// For a disk that is too full for that, but takes empty files.
+    pub fn keep_tombstones_in(self, name: &str, tombstones: &Tombstones) -> io::Result<()> {
+        self.keep(name, &with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter()))))
+    }
+
+    /// For a disk that is too full for a file of them, but takes empty files.
     pub fn keep_tombstones_as_names(self, tombstones: &Tombstones) -> io::Result<()> {
         let kept = self.tombstones()?;
         let missing = Vec::from_iter(tombstones.iter().filter(|it| !kept.contains(it.run)));

@@ -175,7 +175,8 @@ impl Disks {
             }
         }
         // The hosts may have changed since, and the disks that know of a deletion may have left its cluster.
-        for cluster in deletions.iter().filter_map(|it| it.cluster).collect::<HashSet<_>>() {
+        let clusters = deletions.iter().map(|it| it.cluster.unwrap_or(ClusterId::UNNAMED));
+        for cluster in clusters.collect::<HashSet<_>>() {
             let set_aside = disks.iter().filter_map(|(disk, _)| tombstones_set_aside(&**disk, cluster).ok());
             deletions.extend(set_aside.map(|tombstones| Deletions { cluster: Some(cluster), tombstones }));
         }

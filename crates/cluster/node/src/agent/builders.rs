@@ -181,7 +181,12 @@ async fn run(order: &ModelOrder, limits: Limits) -> Result<Built, Setback> {
 }
 
 fn is_frozen(pid: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
+    std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| shows_a_stop(&status))
+}
+
+/// By a signal or by a debugger.
+fn shows_a_stop(status: &str) -> bool {
+    ["State:\tT", "State:\tt"].iter().any(|state| status.contains(state))
 }
 
 fn spawn() -> io::Result<(tokio::process::Child, UnixStream)> {
@@ -211,4 +216,13 @@ async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -
         socket.write_all(frame).await?;
     }
     framing::receive(socket, LARGEST_FRAME).await
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_builder_that_a_debugger_holds_is_frozen() {
+        let states = ["T (stopped)", "t (tracing stop)", "S (sleeping)"];
+        assert_eq!(states.map(|state| super::shows_a_stop(&format!("State:\t{state}"))), [true, true, false]);
+    }
 }

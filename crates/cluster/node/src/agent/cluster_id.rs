@@ -14,6 +14,9 @@ pub(crate) const FIRST_HOSTS: usize = 5;
 pub struct ClusterId(u64);
 
 impl ClusterId {
+    /// Stands for whichever cluster a disk served under a build that did not label it.
+    pub const UNNAMED: Self = Self(0);
+
     pub(crate) fn of(hosts: &[Address], name_in_operators_etcd: Option<&str>) -> Self {
         let first = hosts[..hosts.len().min(FIRST_HOSTS)].join(",");
         Self(xxh3_64(format!("{first} {}", name_in_operators_etcd.unwrap_or_default()).as_bytes()))

@@ -69,6 +69,11 @@ impl Coordination {
         }
     }
 
+    /// A supervised etcd is compacted, and is never full.
+    pub(crate) async fn is_operators_etcd_full(&self) -> bool {
+        self.supervision.is_none() && self.register.is_full().await
+    }
+
     /// The operator's own etcd is the operator's to repair, so there this does nothing.
     pub(crate) async fn declare_dead(&self, hosts: &[usize]) -> tidewarp_register::Result<()> {
         match &self.supervision {

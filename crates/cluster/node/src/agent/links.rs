@@ -308,9 +308,12 @@ impl Outbound {
                     Some(message) => message,
                     None => self.queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
                 };
+                if self.lane != Lane::Control {
+                    traffic.bytes_sent.inc_by(framing::send(&mut writer, message).await? as u64);
+                    continue;
+                }
                 let mut batch = framing::encode_without_blocking(message).await?;
                 while batch.len() < BATCH_BYTES
-                    && self.lane == Lane::Control
                     && let Ok(message) = self.queue.try_recv()
                 {
                     batch.extend(framing::encode_without_blocking(message).await?);

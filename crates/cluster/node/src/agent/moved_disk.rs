@@ -21,7 +21,7 @@ const ONCE_IN: &str = "once-in-";
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Origin {
     pub cluster: ClusterId,
-    /// Whether the present cluster is known to be that one under other hosts.
+    /// Whether the present cluster is that one under other hosts, and this disk has taken up its deletions.
     pub is_inherited: bool,
     /// Whether the disk has served the present cluster before, which shows that there were two.
     pub is_back: bool,
@@ -33,6 +33,10 @@ fn set_aside_for(cluster: ClusterId) -> String {
 
 fn marked<'a>(names: &'a [String], mark: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
     names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(mark)?))
+}
+
+fn is_mark(name: &str) -> bool {
+    [LABEL, CAME_FROM, HEIR_OF, ONCE_IN].iter().any(|mark| name.starts_with(mark))
 }
 
 /// The cluster whose tombstones a disk has, unless it is a local run's or an earlier build's.
@@ -50,10 +54,13 @@ pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Optio
     Ok(find(HEIR_OF, true).or(find(CAME_FROM, false)))
 }
 
-/// Makes the disk this cluster's, and says where it came from. It may be cut short at any point. A disk with no label is
-/// new, or of an earlier build, and is taken to be at home.
+/// Makes the disk this cluster's, and says where it came from. It may be cut short at any point.
 pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Option<Origin>> {
-    let names = disk.list()?;
+    let mut names = disk.list()?;
+    let is_of_an_earlier_build = !names.is_empty() && !names.iter().any(|name| is_mark(name));
+    if is_of_an_earlier_build && disk.put(&format!("{LABEL}{}", ClusterId::UNNAMED), &[]).is_ok() {
+        names = disk.list()?;
+    }
     if let Some(former) = marked(&names, LABEL).find(|&label| label != cluster) {
         for mark in [CAME_FROM, HEIR_OF] {
             marked(&names, mark).try_for_each(|earlier| remark(disk, earlier, mark, ONCE_IN))?;
@@ -78,9 +85,17 @@ pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Op
     origin(disk, cluster)
 }
 
-/// A stray no longer says where it came from, so that strays which come one at a time never add up to a majority.
-pub(crate) fn settle(disk: &dyn Storage, origin: Origin) -> io::Result<()> {
-    remark(disk, origin.cluster, CAME_FROM, if origin.is_inherited { HEIR_OF } else { ONCE_IN })
+/// The disk takes up its former cluster's deletions for all that came with it, and so must know them all.
+pub(crate) fn become_heir(disk: &dyn Storage, former: ClusterId, deleted: &Tombstones) -> io::Result<()> {
+    if deleted.digest() != tombstones_set_aside(disk, former)?.digest() {
+        PieceStore(disk).keep_tombstones_in(&set_aside_for(former), deleted)?;
+    }
+    remark(disk, former, CAME_FROM, HEIR_OF)
+}
+
+/// It no longer says where it came from, so that strays which come one at a time never add up to a majority.
+pub(crate) fn forget_origin(disk: &dyn Storage, former: ClusterId) -> io::Result<()> {
+    remark(disk, former, CAME_FROM, ONCE_IN)
 }
 
 fn remark(disk: &dyn Storage, cluster: ClusterId, from: &str, to: &str) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use axum::Extension;
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, Method, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
@@ -50,6 +50,19 @@ pub(super) async fn count(
         }))
     };
     Ok(Response::from_parts(head, body))
+}
+
+/// A full etcd leaves the cluster unsure in many ways, none of which points to the cause.
+pub(super) async fn blame_full_etcd(State(api): Shared, request: Request, next: Next) -> Response {
+    let response = next.run(request).await;
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE
+        && api.context.coordination.is_operators_etcd_full().await
+    {
+        let cause = "etcd has filled its quota, and takes no writes. Run `etcdctl compact`, `etcdctl defrag` and \
+                     `etcdctl alarm disarm` (see docs/guide/cluster.md)";
+        return Failure::unsure(cause).into_response();
+    }
+    response
 }
 
 /// Gives the framework's own refusals the body that every failure has, and a stranger only one answer.

@@ -8,9 +8,10 @@ use axum::extract::{Path, Request, State};
 use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures_util::future::join_all;
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{Storage, Tombstone, Tombstones};
+use tidewarp_checkpoint::{Address, Storage, Tombstone, Tombstones};
 use tidewarp_format::TOMBSTONES;
 use tidewarp_protocol::AgentInput;
 use tokio::time::{sleep, timeout};
@@ -54,51 +55,80 @@ pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, F
 }
 
 impl Api {
-    /// If this cluster is the disk's former one under other hosts, that one's deletions hold here, however late the disk comes.
-    pub(super) async fn inherit_deletions(&self, mut origin: Origin) {
+    /// If this cluster is the disk's former one under other hosts, that one's deletions hold here.
+    pub(super) async fn inherit_deletions(&self, origin: Origin) {
         let former = origin.cluster;
-        if !origin.is_inherited {
-            origin.is_inherited = self.have_others_come_along(origin).await;
-            // If this fails, the others are asked again at the next start.
-            self.on_disk(move |disk| moved_disk::settle(disk, origin)).await.ok();
-        }
-        if !origin.is_inherited {
-            return;
-        }
-        loop {
+        let theirs = if origin.is_inherited {
+            Some(Tombstones::default())
+        } else {
+            self.deletions_of_fellows(origin).await
+        };
+        // If the disk fails to note the outcome, the others are asked again at the next start.
+        let Some(theirs) = theirs else {
+            return drop(self.on_disk(move |disk| moved_disk::forget_origin(disk, former)).await);
+        };
+        let deleted: Tombstones = loop {
             match self.on_disk(move |disk| moved_disk::tombstones_set_aside(disk, former)).await {
-                Ok(tombstones) => return self.context.agent.tell(AgentInput::Inherited(tombstones)).await,
+                Ok(own) => break own.iter().chain(theirs.iter()).collect(),
                 Err(_) => sleep(ASKING_INTERVAL).await,
             }
+        };
+        self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
+        if !origin.is_inherited {
+            self.on_disk(move |disk| moved_disk::become_heir(disk, former, &deleted)).await.ok();
         }
     }
 
-    /// Whether most of the first hosts' disks have. If one of those is only coming back, all must have, since the others may
-    /// hold runs of their own that were deleted as strays over there. It waits until enough hosts have answered.
-    async fn have_others_come_along(&self, own: Origin) -> bool {
+    /// What the disks know that came with this one, if most of the first hosts' did. If one of those is only coming back,
+    /// all must have, since the others may hold runs of their own that were deleted as strays over there.
+    ///
+    /// Deletions are inherited once. The former cluster may have lived on, and a later disk may know what it deleted since.
+    async fn deletions_of_fellows(&self, own: Origin) -> Option<Tombstones> {
         let identity = &self.context.identity;
         let first = &identity.hosts[..identity.hosts.len().min(FIRST_HOSTS)];
-        let mut unheard = Vec::from_iter(first.iter().filter(|&host| *host != identity.address).cloned());
+        let mut unheard = Vec::from_iter(first.iter().filter(|&host| *host != identity.address));
         let (mut fellows, mut is_any_back) = (first.len() - unheard.len(), own.is_back);
-        let decode = |body: bytes::Bytes| serde_json::from_slice::<Option<Origin>>(&body).ok();
+        let mut deleted = Vec::new();
         loop {
+            let asked = std::mem::take(&mut unheard);
+            let answers = join_all(asked.iter().map(|host| self.ask_if_from(host, own.cluster))).await;
+            for (host, answer) in asked.into_iter().zip(answers) {
+                match answer {
+                    Some(Some((theirs, _))) if theirs.is_inherited => return None,
+                    Some(Some((theirs, tombstones))) => {
+                        fellows += 1;
+                        is_any_back |= theirs.is_back;
+                        deleted.extend(tombstones);
+                    }
+                    Some(None) => {}
+                    None => unheard.push(host),
+                }
+            }
             let needed = if is_any_back { first.len() } else { first.len() / 2 + 1 };
             if fellows >= needed || fellows + unheard.len() < needed {
-                return fellows >= needed;
+                return (fellows >= needed).then(|| deleted.into_iter().collect());
             }
-            let host = unheard.remove(0);
-            match timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], "/origin", decode)).await {
-                Ok(Some(Some(theirs))) if theirs.cluster == own.cluster => {
-                    fellows += 1;
-                    is_any_back |= theirs.is_back;
-                }
-                Ok(Some(_)) => {}
-                _ => {
-                    unheard.push(host);
-                    sleep(ASKING_INTERVAL).await;
-                }
-            }
+            sleep(ASKING_INTERVAL).await;
         }
+    }
+
+    /// `None` if the host does not answer, and `Some(None)` if its disk is not from that cluster.
+    async fn ask_if_from(
+        &self,
+        host: &Address,
+        former: ClusterId,
+    ) -> Option<Option<(Origin, Vec<Tombstone>)>> {
+        let decode = |body: Bytes| serde_json::from_slice::<Option<Origin>>(&body).ok();
+        let origin = timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], "/origin", decode));
+        match origin.await.ok()??.filter(|origin| origin.cluster == former) {
+            Some(origin) => Some(Some((origin, self.ask_for_tombstones(host, former).await?))),
+            None => Some(None),
+        }
+    }
+
+    async fn ask_for_tombstones(&self, host: &Address, former: ClusterId) -> Option<Vec<Tombstone>> {
+        let (path, decode) = (format!("/tombstones/{former}"), |body: Bytes| TOMBSTONES.unpack(&body).ok());
+        timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], &path, decode)).await.ok()?
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -112,20 +142,15 @@ impl Api {
     /// What a cluster had deleted, as far as the disks know that have come here from it. Its word holds for this agent's
     /// own disk, which has just left it, and for no other.
     pub(super) async fn deletions_missed_in(&self, former: ClusterId) -> Tombstones {
-        let (identity, path) = (&self.context.identity, format!("/tombstones/{former}"));
+        let identity = &self.context.identity;
         let others = identity.hosts.iter().filter(|&host| *host != identity.address);
         let (mut unheard, mut deleted) = (Vec::from_iter(others.take(MOST_HOSTS_ASKED)), Vec::new());
         let ask_all = async {
             loop {
                 let has_formed = self.context.coordination.register.read().await.is_ok();
-                let decode = |body: bytes::Bytes| TOMBSTONES.unpack::<Vec<Tombstone>>(&body).ok();
-                let ask = |&host: &&_| {
-                    timeout(ANSWER_LIMIT, self.fetch_from_any(vec![Clone::clone(host)], &path, decode))
-                };
-                let mut answers = join_all(unheard.iter().map(ask)).await.into_iter();
-                unheard.retain(|_| {
-                    answers.next().and_then(|it| it.ok()?).map(|it| deleted.extend(it)).is_none()
-                });
+                let asked = unheard.iter().map(|host| self.ask_for_tombstones(host, former));
+                let mut answers = join_all(asked).await.into_iter();
+                unheard.retain(|_| answers.next().flatten().map(|it| deleted.extend(it)).is_none());
                 if has_formed || unheard.is_empty() {
                     break;
                 }

@@ -21,6 +21,8 @@ use super::{Api, Failure, Run, Shared};
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MOST_DEAD_GUESTS: usize = 1000;
+const LARGE_SUBMISSION: usize = 1 << 20;
+const LONGEST_QUOTED_STRING: usize = 64 << 10;
 
 #[derive(Deserialize)]
 pub(super) struct FirstTry {
@@ -36,10 +38,15 @@ pub(super) async fn submit(
     State(api): Shared,
     Run(run): Run,
     Query(first_try): Query<FirstTry>,
-    request: BufferedRequest,
+    mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let first_tried_under =
         first_try.lineage.map(|text| text.parse()).transpose().map_err(Failure::bad_input)?;
+    // A large one is held only once: as it came until this agent is found to coordinate, and decoded from then on.
+    let is_large = request.body.len() > LARGE_SUBMISSION;
+    if is_large && let Some(response) = search(&request, || api.pass_on(&request)).await {
+        return Ok(response);
+    }
     let content_type = request.headers.get(header::CONTENT_TYPE);
     let is_json = content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"));
     let (body, requests) = (request.body.clone(), api.budget.requests.clone());
@@ -48,11 +55,15 @@ pub(super) async fn submit(
         let _turn = turn;
         let Submission { scenario, settings } =
             if is_json { json(&body)? } else { SUBMISSION.decode(&body).map_err(Failure::bad_input)? };
+        requests.check_names(scenario.unshared_bytes())?;
         let (room, history) =
             (requests.take_more(body.len(), scenario.bytes())?, HistoryId::of(run, &scenario));
         Ok::<_, Failure>((Command::Submit { history, scenario, settings, first_tried_under }, room))
     };
     let (command, _room) = tokio::task::spawn_blocking(decode).await.map_err(Failure::unsure)??;
+    if is_large {
+        request.spend();
+    }
     api.command(command, &request).await
 }
 
@@ -106,8 +117,51 @@ pub(super) async fn cancels(State(api): Shared, Run(run): Run) -> Result<String,
     Ok(retry_while_unsure(|| api.record()).await?.cancels_seen(run).to_string())
 }
 
+/// Tries until the answer is not 503, or the search for a coordinator has lasted too long. An attempt may end it with no answer.
+async fn search<F>(request: &BufferedRequest, attempt: impl Fn() -> F) -> Option<Response>
+where
+    F: Future<Output = Result<Option<Response>, Failure>>,
+{
+    let began = Instant::now();
+    loop {
+        let response = attempt().await.transpose()?.into_response();
+        let final_try = request.was_passed_on() || began.elapsed() > LONGEST_SEARCH;
+        if final_try || response.status() != StatusCode::SERVICE_UNAVAILABLE {
+            return Some(response);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
 fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    if let Some(outline) = without_long_strings(body) {
+        serde_json::from_slice::<T>(&outline).map_err(Failure::bad_input)?;
+    }
     serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(Failure::bad_input)
+}
+
+/// The decoder quotes a misplaced string whole, at up to six times its size. So the shape is checked without the long ones.
+fn without_long_strings(json: &[u8]) -> Option<Vec<u8>> {
+    let (mut outline, mut copied, mut opened) = (Vec::new(), 0, None);
+    let mut bytes = json.iter().enumerate();
+    while let Some((at, byte)) = bytes.next() {
+        match (byte, opened) {
+            (b'\\', _) => _ = bytes.next(),
+            (b'"', None) => opened = Some(at + 1),
+            (b'"', Some(start)) => {
+                if at - start > LONGEST_QUOTED_STRING {
+                    outline.extend(json[copied..start].iter().chain(b"..."));
+                    copied = at;
+                }
+                opened = None;
+            }
+            _ => {}
+        }
+    }
+    (copied > 0).then(|| {
+        outline.extend(&json[copied..]);
+        outline
+    })
 }
 
 impl Api {
@@ -153,15 +207,8 @@ impl Api {
     }
 
     async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
-        let began = Instant::now();
-        loop {
-            let response = self.try_command(&command, request).await.into_response();
-            let final_try = request.was_passed_on() || began.elapsed() > LONGEST_SEARCH;
-            if final_try || response.status() != StatusCode::SERVICE_UNAVAILABLE {
-                return Ok(response);
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
+        let attempt = || async { self.try_command(&command, request).await.map(Some) };
+        Ok(search(request, attempt).await.expect("every attempt gives an answer"))
     }
 
     async fn try_command(&self, command: &Command, request: &BufferedRequest) -> Result<Response, Failure> {

@@ -105,6 +105,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
+        .layer(middleware::from_fn_with_state(api.clone(), answering::blame_full_etcd))
         .layer(middleware::from_fn_with_state(api.clone(), answering::count))
         .layer(middleware::from_fn_with_state(api.clone(), clusters::demand_own))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));

@@ -15,6 +15,7 @@ use tidewarp_credentials::Credentials;
 use tidewarp_protocol::Agent;
 use tokio::time::timeout;
 
+use super::budget::Room;
 use super::{Api, Failure};
 
 /// Marks a request that has been passed on once, and must not be again.
@@ -59,6 +60,9 @@ pub(super) struct BufferedRequest {
     pub uri: Uri,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// Whether the body has been let go of, so that only this agent can carry the request out.
+    is_spent: bool,
+    _room: Option<Arc<Room>>,
 }
 
 impl axum::extract::FromRequest<Arc<Api>> for BufferedRequest {
@@ -67,13 +71,19 @@ impl axum::extract::FromRequest<Arc<Api>> for BufferedRequest {
     async fn from_request(request: Request<Body>, api: &Arc<Api>) -> Result<Self, Failure> {
         let (Parts { method, uri, headers, .. }, body) = request.into_parts();
         let largest = if method == Method::PUT { usize::MAX } else { LARGEST_BUT_FOR_A_SUBMISSION };
-        Ok(Self { body: api.budget.requests.read(body, largest).await?, method, uri, headers })
+        let (body, room) = api.budget.requests.read(body, largest).await?;
+        Ok(Self { method, uri, headers, body, is_spent: false, _room: Some(room) })
     }
 }
 
 impl BufferedRequest {
     pub(super) fn was_passed_on(&self) -> bool {
         self.headers.contains_key(PASSED_ON)
+    }
+
+    /// Leaves the body's room to what has been decoded from it.
+    pub(super) fn spend(&mut self) {
+        (self.body, self.is_spent) = (Bytes::new(), true);
     }
 }
 
@@ -102,7 +112,7 @@ impl Api {
         if coordinator == self.context.identity.address {
             return Ok(None);
         }
-        if request.was_passed_on() {
+        if request.was_passed_on() || request.is_spent {
             return Err(Failure::unsure("the coordinator is changing"));
         }
         let replaced = async {
@@ -134,6 +144,8 @@ impl Api {
             uri: path.parse().ok()?,
             headers: HeaderMap::new(),
             body: Bytes::new(),
+            is_spent: false,
+            _room: None,
         };
         let (request, check) = (&request, &check);
         let mut untried = agents.into_iter().filter(|agent| *agent != self.context.identity.address);

@@ -71,7 +71,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.connection.note_written();
+        self.connection.note_written(written);
         Poll::Ready(self.count(written).map(|()| written))
     }
 

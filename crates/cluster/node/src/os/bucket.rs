@@ -1,9 +1,9 @@
 //! An object store in place of an agent's disk.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -23,6 +23,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(5);
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     folder: Path,
+    is_on_this_machine: bool,
     runtime: Arc<Runtime>,
     /// Whether each object was intact. A store tells nothing cheaply of a later write, so that is found only by reading.
     checked: Arc<Mutex<BTreeMap<Path, bool>>>,
@@ -47,6 +48,7 @@ impl Bucket {
         Ok(Self {
             store,
             folder: Path::from_url_path(url.path())?,
+            is_on_this_machine: url.scheme() == "file",
             runtime: runtime.into(),
             checked: Arc::default(),
         })
@@ -55,6 +57,17 @@ impl Bucket {
     /// Each agent has a folder of its own inside this one, since it deletes files without asking the others.
     pub(crate) fn of_agent(&self, address: &str) -> Self {
         Self { folder: self.path(address), ..self.clone() }
+    }
+
+    /// In a folder on this machine, an object is written as `NAME#NUMBER` and then renamed, and no listing shows such a file.
+    /// Nothing else may be writing.
+    pub(crate) fn remove_half_written(&self) {
+        let is_staged = |name: &str| name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok());
+        let folder = self.is_on_this_machine.then(|| LocalFileSystem::new().path_to_filesystem(&self.folder));
+        let files = folder.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
+        for file in files.filter(|file| is_staged(&file.file_name().to_string_lossy())) {
+            fs::remove_file(file.path()).ok();
+        }
     }
 
     /// The folders of all the agents that have saved anything here.

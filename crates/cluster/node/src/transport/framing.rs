@@ -1,10 +1,11 @@
 //! Every stream between two processes is a series of frames: a length, then that many bytes.
 
-use std::io;
+use std::io::{self, Write};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
 
 pub(crate) const HEADER_BYTES: usize = 8;
 /// The limit for a peer that has proved who it is.
@@ -13,6 +14,9 @@ pub(crate) const LARGEST_FRAME: usize = 16 << 30;
 pub(crate) const LARGEST_GREETING: usize = 1024;
 /// Larger frames are encoded and decoded on another thread.
 const QUICK_BYTES: usize = 128 << 10;
+/// A larger frame is encoded in portions as it is sent, which holds a thread for that long.
+const HUGE_BYTES: usize = 16 << 20;
+const PORTION_BYTES: usize = 1 << 20;
 
 pub(crate) fn header(length: usize) -> [u8; HEADER_BYTES] {
     (length as u64).to_le_bytes()
@@ -44,6 +48,50 @@ pub(crate) async fn encode_without_blocking(value: impl Serialize + Send + 'stat
         Ok(encode(&value))
     } else {
         Ok(tokio::task::spawn_blocking(move || encode(&value)).await?)
+    }
+}
+
+/// Writes a frame, and gives its length. A huge one is never in memory whole, since it may go to many at once.
+pub(crate) async fn send(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: impl Serialize + Send + 'static,
+) -> io::Result<usize> {
+    let (portions, mut queue) = mpsc::channel(2);
+    if postcard::to_io(&value, Allowance(QUICK_BYTES)).is_ok() {
+        portions.try_send(encode(&value)).expect("it has room");
+        drop(portions);
+    } else {
+        tokio::task::spawn_blocking(move || encode_in_portions(&value, Portions(portions)));
+    }
+    let mut length = 0;
+    while let Some(portion) = queue.recv().await {
+        stream.write_all(&portion).await?;
+        length += portion.len();
+    }
+    stream.flush().await.map(|()| length)
+}
+
+/// Fails only if the portions are no longer wanted.
+fn encode_in_portions(value: &impl Serialize, portions: Portions) -> io::Result<()> {
+    let length = postcard::experimental::serialized_size(value).expect("every message can be encoded");
+    if length <= HUGE_BYTES {
+        return portions.0.blocking_send(encode(value)).map_err(io::Error::other);
+    }
+    let mut writer = io::BufWriter::with_capacity(PORTION_BYTES, portions);
+    writer.write_all(&header(length))?;
+    postcard::to_io(value, writer).map_err(io::Error::other)?.flush()
+}
+
+struct Portions(mpsc::Sender<Vec<u8>>);
+
+impl io::Write for Portions {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let portion = &bytes[..bytes.len().min(PORTION_BYTES)];
+        self.0.blocking_send(portion.into()).map(|()| portion.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -151,6 +199,15 @@ mod tests {
         }
         assert_eq!(splitter.partial.capacity(), 0);
         Ok(frames)
+    }
+
+    #[tokio::test]
+    async fn a_frame_of_any_size_arrives_as_it_was_sent() {
+        for length in [9, QUICK_BYTES, HUGE_BYTES + 9] {
+            let (value, mut stream) = ((1u8, "x".repeat(length), 2u8), Vec::new());
+            assert_eq!(send(&mut stream, value.clone()).await.unwrap(), stream.len());
+            assert!(stream == encode(&value));
+        }
     }
 
     #[test]

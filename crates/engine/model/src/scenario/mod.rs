@@ -4,12 +4,12 @@ mod bounded;
 mod clock;
 mod earlier_run;
 mod setting;
+mod text;
 mod tree;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use clock::{format_clock, parse_clock, parse_duration};
 pub use earlier_run::{EarlierRun, EarlierRuns, RowKeys, RowSource};
 pub use setting::Setting;
+use text::Text;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Scenario {
@@ -24,8 +25,7 @@ pub struct Scenario {
     pub model: String,
     /// The file's name, for messages.
     pub file: String,
-    /// Shared, like the files, since a scenario is cloned on its way to a run.
-    pub text: Arc<str>,
+    pub text: Text,
     /// `KEY=VALUE` settings that replace the text's.
     #[serde(deserialize_with = "bounded::overrides")]
     pub overrides: Vec<String>,
@@ -90,10 +90,14 @@ impl Scenario {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
         const BYTES_FOR_AN_ITEM: usize = 128;
-        let files = self.files.iter().map(|(key, contents)| key.len() + contents.len());
-        let items =
-            self.overrides.iter().map(String::len).chain(files).map(|bytes| bytes + BYTES_FOR_AN_ITEM);
-        self.model.len() + self.file.len() + self.text.len() + items.sum::<usize>()
+        let shared = self.text.len() + self.files.values().map(Bytes::len).sum::<usize>();
+        shared + self.unshared_bytes() + BYTES_FOR_AN_ITEM * (self.overrides.len() + self.files.len())
+    }
+
+    /// Of its names and overrides, which every clone copies.
+    pub fn unshared_bytes(&self) -> usize {
+        let names = [&self.model, &self.file].into_iter().chain(self.files.keys());
+        names.chain(&self.overrides).map(String::len).sum()
     }
 
     /// The settings, with no check for unknown keys: for a look at one of them.

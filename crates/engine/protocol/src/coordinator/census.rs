@@ -85,8 +85,9 @@ fn obey_cancels<'a>(mut entry: Entry, found: impl Iterator<Item = &'a ManifestSu
 }
 
 fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
-    // Two scenarios under one id can come only from a client that used the id again while this run was out of reach.
-    let history = found.iter().max_by_key(|found| found.submitted_in)?.history;
+    // Two scenarios under one id come from another cluster's disk, or from a client that used the id again while this run was
+    // out of reach.
+    let history = found.iter().max_by_key(|found| (!found.has_moved, found.submitted_in))?.history;
     let found = || found.iter().copied().filter(|found| found.history == history);
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let mut cancels = Cancels::default();

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 
 use tidewarp_checkpoint::{Address, ByCause, Holdups, MachineHoldup};
 use tidewarp_model::WorkerId;
-use tidewarp_telemetry::{Holder, Trace, critical_path};
+use tidewarp_telemetry::{Holder, Span, Trace, critical_path};
 
 use crate::Measurement;
 
 /// These go into every manifest.
 const MOST_MACHINES_NAMED: usize = 12;
-/// A trace stops growing at about 250 MB.
+/// However large the budget is.
 const MOST_SPANS_TRACED: usize = 8_000_000;
 
 #[derive(Default)]
@@ -28,6 +28,12 @@ impl HoldupMeter {
     pub fn resuming(Holdups { causes_us, machines }: Holdups) -> Self {
         let machines = machines.into_iter().map(|holdup| (holdup.machine, holdup.causes_us)).collect();
         Self { all: causes_us, machines, ..Self::default() }
+    }
+
+    pub fn trace_bytes(&self) -> usize {
+        self.spans_traced * size_of::<Span>()
+            + size_of_val(&self.trace.logs[..])
+            + size_of_val(&self.trace.critical_path[..])
     }
 
     pub fn begin_epoch(&mut self) {

@@ -193,6 +193,9 @@ impl Coordinator {
             self.roster.vouch_for(&members.audience.regulars, members.polled_at);
         }
         self.roster.tick(now);
+        let is_at_work = |run| self.jobs.get(run).is_some_and(|job| !job.is_repair());
+        self.telemetry.iter_mut().filter(|(run, _)| !is_at_work(*run)).for_each(|(_, it)| it.note_end(now));
+        telemetry::share_room(now, &mut self.telemetry, (self.budget_bytes / 4) as usize);
         self.is_review_due = true;
     }
 

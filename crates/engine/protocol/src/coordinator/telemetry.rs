@@ -1,6 +1,6 @@
 //! The coordinator's notes on one run: statistics, the timeline, and what the live page shows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
@@ -14,6 +14,10 @@ use crate::{Incident, MachineOverview, Measurement, Overview, TileMap, TimelineR
 /// Past these, a very long run's notes stop growing.
 const MOST_TIMELINE_ROWS: usize = 2_000_000;
 const MOST_INCIDENTS: usize = 1000;
+/// For a client to fetch the trace of a run that has ended.
+const TIME_TO_COLLECT: Duration = Duration::from_secs(10);
+/// Its position, owner, load and size.
+const BYTES_FOR_A_TILE: usize = 20;
 /// These go into every manifest.
 const MOST_SAVES: usize = 16;
 
@@ -36,6 +40,37 @@ pub struct Telemetry {
     taken_up_at: Duration,
     /// Why the run's epochs have ended since it last got anywhere, so that a lasting fault is reported once.
     last_endings: BTreeSet<String>,
+    ended_at: Option<Duration>,
+    crowding: Crowding,
+}
+
+/// How full the room is that the notes on all runs share.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Crowding {
+    #[default]
+    Roomy,
+    /// Traces stop growing first, since every run has a timeline and few ask for a trace.
+    Tight,
+    Full,
+}
+
+/// Keeps the notes on all runs within `room` bytes. Those on runs that have ended give way, from the oldest.
+pub fn share_room(now: Duration, all: &mut BTreeMap<RunId, Telemetry>, room: usize) {
+    let (mut held, tight) = (all.values().map(Telemetry::bytes).sum::<usize>(), room / 4 * 3);
+    let is_stale = |it: &Telemetry| it.ended_at.is_some_and(|then| now >= then + TIME_TO_COLLECT);
+    let is_wanted = all.values().any(|it| it.ended_at.is_none() && it.notes.is_some());
+    while is_wanted && held > tight {
+        let stale = all.values_mut().filter(|it| it.notes.is_some() && is_stale(it));
+        let Some(oldest) = stale.min_by_key(|it| it.ended_at) else { break };
+        held -= oldest.bytes();
+        oldest.drop_notes();
+    }
+    let crowding = match () {
+        () if held > room => Crowding::Full,
+        () if held > tight => Crowding::Tight,
+        () => Crowding::Roomy,
+    };
+    all.values_mut().for_each(|it| it.crowding = crowding);
 }
 
 struct Notes {
@@ -45,6 +80,8 @@ struct Notes {
     timeline: Vec<TimelineRow>,
     holdups: HoldupMeter,
     is_traced: bool,
+    /// Whether the trace has lacked room in this epoch.
+    is_cut: bool,
     machine_of_worker: Vec<u32>,
     /// A moment, and how long the run had then been going.
     clock: (Duration, Duration),
@@ -76,12 +113,21 @@ impl Telemetry {
         self.notes.as_ref().map(|_| self.taken_up_at)
     }
 
+    fn bytes(&self) -> usize {
+        let Some(Notes { timeline, holdups, tiles, .. }) = &self.notes else { return 0 };
+        size_of_val(&timeline[..]) + holdups.trace_bytes() + BYTES_FOR_A_TILE * tiles.owners.len()
+    }
+
     pub fn drop_notes(&mut self) {
         self.notes = None;
     }
 
     pub fn take_up(&mut self, now: Duration) {
-        self.taken_up_at = now;
+        (self.taken_up_at, self.ended_at) = (now, None);
+    }
+
+    pub fn note_end(&mut self, now: Duration) {
+        self.ended_at.get_or_insert(now);
     }
 
     pub fn note_ending(&mut self, now: Duration, run: RunId, epoch: Option<EpochId>, why: String) {
@@ -170,6 +216,7 @@ impl Telemetry {
             timeline,
             holdups,
             is_traced,
+            is_cut: false,
             machine_of_worker,
             clock,
         });
@@ -232,12 +279,20 @@ impl Telemetry {
     pub fn note_measurements(&mut self, now: Duration, measurements: &[Measurement], owners: &[WorkerId]) {
         let Some(notes) = &mut self.notes else { return };
         let wall_ms = notes.elapsed(now).as_millis() as u64;
+        if notes.is_traced && self.crowding != Crowding::Roomy && !std::mem::replace(&mut notes.is_cut, true)
+        {
+            notes.add_incident(
+                now,
+                "the trace lacks what follows, until the coordinator's --memory has room".into(),
+            );
+        }
         let Notes { overview, lps_of_tile, tiles, timeline, holdups, is_traced, machine_of_worker, .. } =
             notes;
         let machine_of =
             |worker: WorkerId| &overview.machines[machine_of_worker[worker as usize] as usize].address;
         let round_us = overview.statistics.gvt_round_ns / overview.statistics.gvt_rounds.max(1) / 1000;
-        overview.holder = holdups.follow(measurements, machine_of, round_us, *is_traced);
+        let is_traced = *is_traced && self.crowding == Crowding::Roomy;
+        overview.holder = holdups.follow(measurements, machine_of, round_us, is_traced);
         overview.statistics.critical_path = holdups.holdups();
         tiles.owners.copy_from_slice(owners);
         overview.machines.iter_mut().for_each(|machine| machine.tiles = 0);
@@ -263,7 +318,8 @@ impl Telemetry {
             machine.events_committed += row.events_committed;
             machine.events_undone += row.events_undone;
             overview.events_committed += row.events_committed;
-            timeline.extend((timeline.len() < MOST_TIMELINE_ROWS).then_some(row));
+            let has_room = timeline.len() < MOST_TIMELINE_ROWS && self.crowding != Crowding::Full;
+            timeline.extend(has_room.then_some(row));
         }
     }
 
@@ -289,5 +345,69 @@ impl Notes {
     fn add_incident(&mut self, now: Duration, text: String) {
         let incident = Incident { wall_ms: self.elapsed(now).as_millis() as u64, text };
         self.overview.incidents.extend((self.overview.incidents.len() < MOST_INCIDENTS).then_some(incident));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_checkpoint::Settings;
+    use tidewarp_telemetry::{Activity, Span, SpanLog};
+
+    use super::*;
+    use crate::coordinator::Coordinator;
+    use crate::fixtures::{config, manifest};
+    use crate::outbox::Outbox;
+    use crate::{AgentConfig, Record};
+
+    const ROOM: usize = 100_000;
+
+    fn traced_run() -> Telemetry {
+        let (mut telemetry, manifest) = (Telemetry::default(), manifest(1, 0));
+        let work = Work {
+            scenario: manifest.scenario.id,
+            settings: Settings { trace: true, ..Settings::default() },
+            gvt: 0,
+            workers_per_machine: vec![1],
+            owners: Vec::new(),
+            sources: Vec::new(),
+            is_wary: false,
+        };
+        let tree = Tree::new(["a".into()].into(), [vec![0]].into());
+        let map = TileGeometry { sizes: Vec::new(), positions: None, borders: Vec::new() };
+        telemetry.begin_epoch(Duration::ZERO, &manifest, &tree, &work, &map, false);
+        telemetry
+    }
+
+    fn measure(telemetry: &mut Telemetry, round: u64) {
+        let span = Span { length_us: 10, activity: Activity::Working { cpu_us: 10, clock: round } };
+        let spans = SpanLog { start_us: 200 * round, spans: vec![span; 20] };
+        let load = Default::default();
+        let measurement =
+            Measurement { load, events_undone: 0, clock: round, memory_bytes: 0, rss_bytes: 0, spans };
+        telemetry.note_measurements(Duration::ZERO, &[measurement], &[]);
+    }
+
+    #[test]
+    fn the_notes_on_all_runs_share_a_quarter_of_the_budget() {
+        let config = AgentConfig { budget_bytes: 4 * ROOM as u64, ..config() };
+        let mut coordinator =
+            Coordinator::new(Duration::ZERO, &config, Record::default(), None, &mut Outbox::new("a".into()));
+        coordinator.telemetry.extend((1..=3).map(|run| (RunId(run), traced_run())));
+        for round in 0..1000 {
+            coordinator.telemetry.values_mut().for_each(|it| measure(it, round));
+            coordinator.tick(Duration::ZERO);
+        }
+        let all = &mut coordinator.telemetry;
+        assert!(all.values().map(Telemetry::bytes).sum::<usize>() < ROOM + 1000);
+        assert!(
+            all[&RunId(1)].overview().unwrap().incidents.iter().any(|it| it.text.contains("the trace lacks"))
+        );
+
+        all.insert(RunId(4), traced_run());
+        let traces = |all: &BTreeMap<_, Telemetry>| all.values().filter_map(Telemetry::trace).count();
+        share_room(Duration::ZERO, all, ROOM);
+        assert_eq!(traces(all), 4, "their clients may be about to fetch them");
+        share_room(TIME_TO_COLLECT, all, ROOM);
+        assert!(traces(all) < 4 && all[&RunId(4)].crowding == Crowding::Roomy);
     }
 }

@@ -110,7 +110,7 @@ impl WorkerProcess {
     ) -> io::Result<()> {
         let slot = self.segment.layout.endpoint_of(assignment.worker);
         writer.write_all(&framing::encode(&self.setup)).await?;
-        writer.write_all(&framing::encode_without_blocking(assignment).await?).await?;
+        framing::send(&mut writer, assignment).await?;
         writer.write_all(&framing::encode(&files.ranges)).await?;
         while let Some(mut order) = orders.recv().await {
             // The worker reads only when it is signalled, and an order may be larger than the socket holds.

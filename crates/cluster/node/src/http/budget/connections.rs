@@ -51,18 +51,18 @@ impl Connections {
         open.push(Arc::downgrade(newcomer));
     }
 
-    /// Cuts the readers that have stalled, and with `is_urgent` the one that has had its answer longest but for one. That one
-    /// is spared, or readers that all need longer than a jam lasts would cut each other for ever. Says whether any connection
-    /// holds an answer.
+    /// Cuts the readers that have stalled, and with `is_urgent` the one that needs longest to finish. So the quickest always
+    /// gets to the end, where readers that all need longer than a jam lasts could cut each other for ever. Says whether any
+    /// connection holds an answer.
     pub(super) fn win_back_room(&self, is_urgent: bool) -> bool {
         let open = self.open.lock().expect("nothing panics while holding the lock");
         let mut holders: Vec<_> =
             open.iter().filter_map(Weak::upgrade).filter(|it| it.activity().unsent > 0).collect();
         holders.iter().filter(|it| it.activity().moved_at.elapsed() > STALL).for_each(|it| it.cut());
         if is_urgent {
-            holders.sort_by_cached_key(|it| it.activity().changed_at);
+            holders.sort_by_cached_key(|it| it.activity().time_to_finish());
             match &holders[..] {
-                [_, next, ..] => next.cut(),
+                [_, .., slowest] => slowest.cut(),
                 [only] if only.activity().changed_at.elapsed() > LONGEST_HOLD_ON_ALL_THE_ROOM => only.cut(),
                 _ => {}
             }
@@ -81,8 +81,11 @@ struct Activity {
     requests: usize,
     /// Messages that it has been given to send, and has not yet written.
     unsent: usize,
-    /// When either of these last changed.
+    unsent_bytes: usize,
+    /// When any of these last changed.
     changed_at: Instant,
+    /// Since then.
+    written_bytes: usize,
     /// The same, or when the socket last took something.
     moved_at: Instant,
 }
@@ -91,12 +94,25 @@ impl Activity {
     fn is_idle(&self) -> bool {
         self.requests + self.unsent == 0
     }
+
+    /// In microseconds, at its pace so far.
+    fn time_to_finish(&self) -> u128 {
+        let left = self.unsent_bytes.saturating_sub(self.written_bytes);
+        self.changed_at.elapsed().as_micros() * left as u128 / self.written_bytes.max(1) as u128
+    }
 }
 
 impl Connection {
     pub(in crate::http) fn new() -> Arc<Self> {
         let now = Instant::now();
-        let activity = Activity { requests: 0, unsent: 0, changed_at: now, moved_at: now };
+        let activity = Activity {
+            requests: 0,
+            unsent: 0,
+            unsent_bytes: 0,
+            changed_at: now,
+            written_bytes: 0,
+            moved_at: now,
+        };
         Arc::new(Self { activity: activity.into(), is_cut: watch::Sender::new(false) })
     }
 
@@ -108,13 +124,16 @@ impl Connection {
     }
 
     pub(in crate::http) fn track(self: &Arc<Self>, message: Bytes) -> Bytes {
-        self.change(|activity| activity.unsent += 1);
-        let connection = self.clone();
-        guarded(message, OnDrop(move || connection.change(|activity| activity.unsent -= 1)))
+        let (connection, bytes) = (self.clone(), message.len());
+        self.change(|it| (it.unsent, it.unsent_bytes) = (it.unsent + 1, it.unsent_bytes + bytes));
+        let sent =
+            move |it: &mut Activity| (it.unsent, it.unsent_bytes) = (it.unsent - 1, it.unsent_bytes - bytes);
+        guarded(message, OnDrop(move || connection.change(sent)))
     }
 
-    pub(in crate::http) fn note_written(&self) {
-        self.activity().moved_at = Instant::now();
+    pub(in crate::http) fn note_written(&self, bytes: usize) {
+        let mut activity = self.activity();
+        (activity.moved_at, activity.written_bytes) = (Instant::now(), activity.written_bytes + bytes);
     }
 
     pub(in crate::http) fn is_cut(&self) -> bool {
@@ -146,7 +165,7 @@ impl Connection {
     fn change(&self, change: impl FnOnce(&mut Activity)) {
         let (mut activity, now) = (self.activity(), Instant::now());
         change(&mut activity);
-        (activity.changed_at, activity.moved_at) = (now, now);
+        (activity.changed_at, activity.moved_at, activity.written_bytes) = (now, now, 0);
     }
 
     fn activity(&self) -> MutexGuard<'_, Activity> {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 pub(super) use self::answers::{Answers, Size, Source, Turn};
 pub(super) use self::connections::{Connection, Connections};
-pub(super) use self::requests::Requests;
+pub(super) use self::requests::{Requests, Room};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 

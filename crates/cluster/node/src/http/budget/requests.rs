@@ -16,6 +16,8 @@ use crate::http::Failure;
 
 /// Requests of up to this size take no room, so that a cancel never waits behind an upload.
 const SMALL_REQUEST: usize = 16 << 10;
+/// Room that is taken ahead of what has come could be kept from others for as long as the rest may take.
+const LARGEST_STEP: usize = 256 << 10;
 /// What a body grows to is known only once it has been decoded.
 const DECODED_AT_ONCE: usize = 4;
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
@@ -42,12 +44,12 @@ impl Requests {
         Arc::new(Self { limit, held: AtomicUsize::new(0), waiting: AtomicUsize::new(0), decoding })
     }
 
-    /// Reads a body of at most `largest` bytes, which keeps its room until its last clone is dropped.
+    /// Reads a body of at most `largest` bytes. Its room is kept until both that and the body's last clone are dropped.
     pub(in crate::http) async fn read(
         self: &Arc<Self>,
         body: Body,
         largest: usize,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<(Bytes, Arc<Room>), Failure> {
         let announced = body.size_hint().exact().map(|bytes| bytes as usize);
         let mut chunks = body.into_data_stream();
         let read = self.read_chunks(&mut chunks, announced, largest.min(self.limit)).await;
@@ -69,30 +71,39 @@ impl Requests {
         if more <= SMALL_REQUEST || room.try_to_grow(more, more) { Ok(room) } else { Err(busy()) }
     }
 
+    /// A scenario's names and overrides are copied many times on its way to a run.
+    pub(in crate::http) fn check_names(&self, bytes: usize) -> Result<(), Failure> {
+        let largest = self.limit / 16;
+        let reason =
+            format!("no room: a scenario's names and overrides may have {largest} bytes, a 64th of --memory");
+        if bytes <= largest { Ok(()) } else { Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, reason)) }
+    }
+
     async fn read_chunks(
         self: &Arc<Self>,
         chunks: &mut (impl Stream<Item = Result<Bytes, axum::Error>> + Unpin),
         announced: Option<usize>,
         largest: usize,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<(Bytes, Arc<Room>), Failure> {
         self.check_size(announced.unwrap_or(0), largest)?;
         let (mut body, mut room) = (Vec::new(), Room { requests: self.clone(), bytes: 0 });
         let mut paces = [LEAST_PACE, LEAST_PACE_IN_THE_WAY].map(Pace::new);
         loop {
             match timeout(LEAST_PACE_IN_THE_WAY.1 / 4, chunks.next()).await {
-                Ok(None) => return Ok(guarded(body.into(), room)),
+                Ok(None) => {
+                    let room = Arc::new(room);
+                    return Ok((guarded(body.into(), room.clone()), room));
+                }
                 Ok(Some(chunk)) => {
                     let chunk = chunk.map_err(Failure::bad_input)?;
                     let needed = body.len() + chunk.len();
                     self.check_size(needed, largest)?;
-                    if needed > body.capacity() {
-                        let capacity =
-                            needed.next_power_of_two().min(announced.unwrap_or(largest)).max(needed);
-                        if capacity > SMALL_REQUEST {
-                            room.grow(capacity, announced.unwrap_or(capacity)).await?;
-                            paces.iter_mut().for_each(|pace| pace.begin_again(needed));
-                        }
-                        body.reserve_exact(capacity - body.len());
+                    if needed > room.bytes.max(SMALL_REQUEST) {
+                        let step = needed.next_power_of_two().min(LARGEST_STEP);
+                        let bytes =
+                            needed.next_multiple_of(step).min(announced.unwrap_or(largest)).max(needed);
+                        room.grow(bytes, announced.unwrap_or(bytes)).await?;
+                        paces.iter_mut().for_each(|pace| pace.begin_again(needed));
                     }
                     body.extend_from_slice(&chunk);
                     if announced == Some(needed) {

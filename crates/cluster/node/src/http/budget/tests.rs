@@ -48,10 +48,10 @@ async fn status(requests: Arc<Requests>, body: Body) -> StatusCode {
 async fn requests_wait_for_room_and_oversized_ones_are_refused() {
     let requests = Budget::new(4 << 20).requests;
     let read = |bytes| requests.read(vec![0; bytes].into(), usize::MAX);
-    assert_eq!(read(MIB + 1).await.unwrap_err().status, StatusCode::PAYLOAD_TOO_LARGE);
+    assert_eq!(read(MIB + 1).await.err().unwrap().status, StatusCode::PAYLOAD_TOO_LARGE);
     let first = read(MIB).await.unwrap();
     assert!(read(100).now_or_never().is_some());
-    assert!(read(MIB / 2).await.unwrap_err().is_unsure());
+    assert!(read(MIB / 2).await.err().unwrap().is_unsure());
     assert!(requests.take_more(100, MIB / 2).is_err());
     drop(first);
     assert!(read(MIB / 2).await.is_ok());
@@ -69,6 +69,14 @@ async fn slow_uploads_keep_nobody_out() {
     for slow in drips.into_iter().chain([trickle]) {
         assert_eq!(slow.await.unwrap(), StatusCode::REQUEST_TIMEOUT);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_is_just_quick_enough_keeps_only_the_room_that_it_has_filled() {
+    let requests = Requests::new(128 * MIB);
+    tokio::spawn(status(requests.clone(), upload(128 * MIB, 65 * MIB, 128 << 10)));
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(status(requests, vec![0; 32 * MIB].into()).await, StatusCode::OK);
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,7 +123,7 @@ async fn a_reader_that_only_sips_does_not_keep_its_room_from_others() {
     let held = reader.track(answers.count(vec![0; 600].into()));
     tokio::spawn(async move {
         while !reader.is_cut() {
-            reader.note_written();
+            reader.note_written(1);
             sleep(STALL / 2).await;
         }
         drop(held);
@@ -132,7 +140,7 @@ async fn steady_readers_that_do_not_fit_together_all_finish() {
         let _held = reader.track(answers.count(vec![0; 300].into()));
         drop(turn);
         for _ in 0..150 {
-            reader.note_written();
+            reader.note_written(2);
             sleep(STALL / 10).await;
             (!reader.is_cut()).then_some(())?;
         }
@@ -140,6 +148,31 @@ async fn steady_readers_that_do_not_fit_together_all_finish() {
     };
     let readers = (0..5).map(async |_| while try_to_read().await.is_none() {});
     assert!(tokio::time::timeout(200 * STALL, futures_util::future::join_all(readers)).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_readers_finish_beside_an_older_one_that_only_sips() {
+    let Budget { answers, connections, .. } = Budget::new(1_000_000);
+    let try_to_read = async |pace: usize| {
+        let (reader, turn) = (enter(&connections), answers.turn(Source::Here, Size::Any).await.ok()?);
+        let _held = reader.track(answers.count(vec![0; 300_000].into()));
+        drop(turn);
+        for _ in 0..300_000 / pace {
+            reader.note_written(pace);
+            sleep(STALL / 10).await;
+            (!reader.is_cut()).then_some(())?;
+        }
+        Some(())
+    };
+    let read = async |pace| while try_to_read(pace).await.is_none() {};
+    let steady = async {
+        sleep(STALL).await;
+        futures_util::future::join_all([2000; 3].map(read)).await
+    };
+    tokio::select! {
+        () = read(1) => unreachable!("it takes hours"),
+        finished = tokio::time::timeout(200 * STALL, steady) => assert!(finished.is_ok()),
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,6 +22,7 @@ methods! {
     Put => "KV/Put" -> ();
     Transaction => "KV/Txn" -> TransactionResponse;
     Compact => "KV/Compact" -> ();
+    Status => "Maintenance/Status" -> StatusResponse;
     ListMembers => "Cluster/MemberList" -> ListMembersResponse;
     AddMember => "Cluster/MemberAdd" -> ();
     RemoveMember => "Cluster/MemberRemove" -> ();
@@ -101,6 +102,16 @@ pub struct TransactionResponse {
 pub struct Compact {
     #[prost(int64, tag = 1)]
     pub revision: i64,
+}
+
+#[derive(Message)]
+pub struct Status {}
+
+#[derive(Message)]
+pub struct StatusResponse {
+    /// Among them are the alarms of all members.
+    #[prost(string, repeated, tag = 8)]
+    pub errors: Vec<String>,
 }
 
 #[derive(Message)]

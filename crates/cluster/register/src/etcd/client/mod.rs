@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use channel::{Channel, Endpoint};
-use messages::{Compact, Entry, Put, Transaction};
+use messages::{Compact, Entry, Put, Status, Transaction};
 pub use settings::EtcdTls;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::register::by;
 use crate::{Error, Result, Swap};
@@ -91,6 +91,12 @@ impl EtcdRegister {
                 return Ok(Swap::Done);
             }
         }
+    }
+
+    pub async fn is_full(&self) -> bool {
+        let Some((_, channel)) = self.last_winner.lock().unwrap().clone() else { return false };
+        let status = timeout(HEAD_START, channel.call(Status {})).await;
+        status.is_ok_and(|it| it.is_ok_and(|it| it.errors.iter().any(|error| error.contains("NOSPACE"))))
     }
 
     /// Reads from whichever member answers first, starting with the one that did last time.

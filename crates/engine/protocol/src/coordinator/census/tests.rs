@@ -61,6 +61,16 @@ fn a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision() {
 }
 
 #[test]
+fn a_run_from_another_cluster_does_not_take_the_id_of_one_that_was_saved_here() {
+    let (mut own, mut stray) =
+        (manifest(2, FINAL), Manifest { submitted_in: epoch(9), ..manifest(9, FINAL) });
+    stray.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
+    (own.scenario.holders, stray.scenario.holders) = (vec!["a".into()], vec!["elsewhere".into()]);
+    let found = [Share::of(&own, &"a".into()).manifest, Share::of(&stray, &"b".into()).manifest];
+    assert_eq!(first_entry(&found.each_ref(), NEW).unwrap().history, HISTORY);
+}
+
+#[test]
 fn a_late_disk_silences_an_entry_and_overrules_only_what_an_earlier_record_decided() {
     use {Outcome::*, Standing::*};
     let (found, own) = (epoch(3), EpochId { number: 3, lineage: NEW });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{EpochId, PieceKind, StopReason};
+use tidewarp_checkpoint::{EpochId, Manifest, PieceKind, StopReason};
 use tidewarp_model::Scenario;
 
 use super::findings::Findings;
@@ -13,10 +13,18 @@ use crate::{ToAgent, timing};
 
 pub enum Model {
     Unknown,
-    Fetching { epoch: EpochId, deadline: Duration },
+    Fetching {
+        epoch: EpochId,
+        deadline: Duration,
+    },
     Unbuilt(Scenario),
-    Building { epoch: EpochId, scenario: Scenario },
+    Building {
+        epoch: EpochId,
+        scenario: Scenario,
+    },
     Built(Scenario, Result<ModelInfo, StopReason>),
+    /// The disks have the scenario, which would otherwise be held for every run at work.
+    Saved(ModelInfo),
 }
 
 impl Model {
@@ -27,6 +35,12 @@ impl Model {
     pub fn take_info(&mut self, info: Result<ModelInfo, StopReason>) {
         if let Self::Building { scenario, .. } = self {
             *self = Self::Built(std::mem::take(scenario), info);
+        }
+    }
+
+    pub fn note_saved(&mut self) {
+        if let Self::Built(_, Ok(info)) = self {
+            *self = Self::Saved(info.clone());
         }
     }
 
@@ -48,16 +62,21 @@ impl Model {
         Self::Building { epoch, scenario }
     }
 
-    /// A step that an earlier epoch left unfinished is begun again, since its answer would be dropped.
+    /// A step that an earlier epoch left unfinished is begun again, since its answer would be dropped. The scenario is
+    /// left out only if `base` fits the model, so that no first manifest has to be made.
     pub fn advance(
         &mut self,
         findings: &Findings,
+        base: Option<&Manifest>,
         is_saved: bool,
         context: &mut JobContext,
-    ) -> Result<Option<(Scenario, ModelInfo)>, EpochEnd> {
+    ) -> Result<Option<(Option<Scenario>, ModelInfo)>, EpochEnd> {
         let current = findings.epoch;
         match (&*self, &findings.scenario) {
-            (Self::Built(scenario, Ok(info)), _) => return Ok(Some((scenario.clone(), info.clone()))),
+            (Self::Built(scenario, Ok(info)), _) => return Ok(Some((Some(scenario.clone()), info.clone()))),
+            (Self::Saved(info), _) if base.is_some_and(|base| base.spec == info.spec) => {
+                return Ok(Some((None, info.clone())));
+            }
             (Self::Built(_, Err(reason)), _) => return Err(EpochEnd::Fatal(reason.clone())),
             (Self::Building { epoch, .. }, _) if *epoch == current => {}
             (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
@@ -68,7 +87,7 @@ impl Model {
                     return Err(EpochEnd::Failure("the scenario could not be fetched".into()));
                 }
             }
-            (Self::Unknown | Self::Fetching { .. }, None) => {
+            (Self::Unknown | Self::Saved(_) | Self::Fetching { .. }, None) => {
                 let (&piece, holders) =
                     (findings.holders.iter().find(|(piece, _)| piece.kind == PieceKind::Scenario))
                         .expect("a base that has work has its scenario");

@@ -29,7 +29,7 @@ pub struct Launch {
     pub turn: Turn,
     /// The most machines that the queue lets it have workers on.
     pub allotment: u32,
-    pub scenario: Scenario,
+    pub scenario: Option<Scenario>,
     pub info: ModelInfo,
     pub settings: Settings,
     pub follows_failure: bool,
@@ -167,7 +167,7 @@ fn first_manifest(
     earlier: Option<&Manifest>,
 ) -> (Manifest, Option<Bytes>) {
     let spec = &launch.info.spec;
-    let bytes = Bytes::from(SCENARIO.encode(&launch.scenario));
+    let bytes = Bytes::from(SCENARIO.encode(launch.scenario.as_ref().expect("it is fetched for this")));
     let scenario = PieceId::of(findings.history, PieceKind::Scenario, &bytes);
     let manifest = Manifest {
         id: CheckpointId::default(),

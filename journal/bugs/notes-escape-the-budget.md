@@ -1,0 +1,9 @@
+# The coordinator's traces and timelines escaped the budget
+
+This was found by reading. Each run's trace could take about 200 MB and its timeline as much, whatever `--memory` was, and those of eight ended runs
+were kept too.
+
+They now share a quarter of the budget. Those of ended runs give way first, then traces stop growing, and then timelines. The test is
+`the_notes_on_all_runs_share_a_quarter_of_the_budget`, in `crates/engine/protocol/src/coordinator/telemetry.rs`.
+
+The cost is that with the usual `--memory` a trace stops at about four million spans, and not at eight. An incident of the run says so.

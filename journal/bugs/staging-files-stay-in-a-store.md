@@ -1,0 +1,7 @@
+# Half-written files stayed in a store for good
+
+With `--store file://`, an object is written as `NAME#NUMBER` and then renamed. No listing shows such a file, so one that a killed agent left was
+never removed.
+
+An agent now removes them from its own folder as it starts. The test is `an_agent_removes_what_its_last_life_left_half_written_in_a_folder`. The fix
+cost nothing.
