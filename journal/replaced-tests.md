@@ -322,3 +322,4 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | The cluster tests' rig sets `TIDEWARP_DEBUG_WORKERS` | It holds runs by stopping workers, which its timeout of a minute used to allow | **Coverage was lost, and is mended.** `a_silent_worker_is_replaced` had a short timeout, and so the vigil. It now tests the timeout alone, and no test of the suite had the vigil find a real process. `a_stopped_worker_is_replaced_however_long_the_timeout` does |
 | `workers_may_retreat_while_recomputing` | Its drawn plans had all but ceased to retreat | As strict. The first 120 plans, the faults, the checks and the five that must reach both marks are the same. Only the further plans have another model, and each must keep every promise too |
 | The kernel's `interleaving.rs` | No. It follows the new interface | Stricter. The models, seeds and assertions are the same. Five sweeps and retreats in eight are whole, as all were, the rest break off, and memory is collected at random |
+| The two tests of memory in `pacing.rs` start their workers for debugging too | Yes. They [lost what kept a starved worker](bugs/long-timeout-hides-stopped-workers.md) from being replaced | No demand or limit has changed, but this has had no second reader |

@@ -10,4 +10,4 @@ refused on Lima.
 **Test.** `the_documents_studies_work_as_they_are_typed`, in `crates/cli/tests/end_to_end/study_figures.rs`.
 
 **Tried against it.** The guides' counts and their incident by link ids were run on Lima, and work. The crash in the Python guide was a
-circle in degrees, which Lima's map in feet refuses. It now names a link.
+circle in degrees, which Lima's map in feet refuses. It now [uses the example's town](python-guide-crash-is-refused.md).

@@ -39,7 +39,7 @@ fn cores_used(processes: &[Process], over: Duration) -> f64 {
 fn without_pacing_light_workers_race_ahead_and_their_history_grows_without_bound() {
     let rig = Rig::new();
     // Only this nearer end keeps them from taking all of the machine's memory.
-    let mut run = rig.start(&format!("{LOPSIDED} --pacing off --set phold.end=2000000000"));
+    let mut run = rig.start_debugged(&format!("{LOPSIDED} --pacing off --set phold.end=2000000000"));
     let workers = rig.wait_for_workers(&mut run, "out", 4).workers();
     run.wait_until("a worker has five times its budget", || {
         (peak_memory(&workers) > 5 * BUDGET).then_some(())
@@ -69,7 +69,7 @@ fn with_pacing_memory_is_bounded_even_while_a_worker_is_stopped_for_30_seconds()
 #[test]
 fn the_budget_alone_bounds_memory_when_the_other_limits_are_far_away() {
     let rig = Rig::new();
-    let mut run = rig.start(&format!("{LOPSIDED} --step 10000000 --lead 1000"));
+    let mut run = rig.start_debugged(&format!("{LOPSIDED} --step 10000000 --lead 1000"));
     let workers = rig.wait_for_workers(&mut run, "out", 4).workers();
     run.wait_until("a worker nears its budget", || (peak_memory(&workers) > BUDGET / 2).then_some(()));
     wait_for_gvt(&rig, &mut run, 40_000_000);

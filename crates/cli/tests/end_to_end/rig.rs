@@ -65,7 +65,7 @@ impl Rig {
         self.start_as(Command::new(env!("CARGO_BIN_EXE_tidewarp")), line)
     }
 
-    /// For a run whose workers are to be stopped on purpose, and not replaced.
+    /// For a run whose workers must not be replaced, though they are stopped on purpose or starved by other tests.
     pub fn start_debugged(&self, line: &str) -> Running {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewarp"));
         command.env("TIDEWARP_DEBUG_WORKERS", "1");
