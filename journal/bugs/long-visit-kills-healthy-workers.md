@@ -12,5 +12,6 @@ The kernel's interleaving test also breaks off work at random.
 
 A single call of a handler must still end within the worker timeout, since nothing can tell it from one that never will.
 
-**Tried against it.** Events of 5 ms with a timeout of 1 s, a step of 1,000 delays and half the tiles moved at every rebalance. Four fifths of the work was undone, and no worker was replaced.
+**Tried against it.** Events of 5 ms with a timeout of 1 s, a step of 1,000 delays and half the tiles moved at every rebalance. Over four fifths of the work was undone, so it took 30 to 60 s, and once over 90, where the sequential run takes 4.
+The runs that ended replaced no worker, and the digests that were compared held.
 A slow `start` or `close` did get workers killed, which [has its own entry](slow-start-kills-healthy-workers.md).
