@@ -165,6 +165,8 @@ pub enum Fault {
     ResumeWithOtherCopies,
     /// The register can be read but takes no write, as when the record is too large for it.
     FullRegister,
+    /// No machine has the memory for two runs, and each kills the workers of the later. It is never drawn.
+    ScarceMemory,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.

@@ -129,6 +129,12 @@ pub fn machine_bytes() -> u64 {
     total.min(limit.unwrap_or(u64::MAX))
 }
 
+/// How many processes the system has killed for want of memory since it started, in any container.
+pub fn kills_for_memory() -> u64 {
+    let counters = read_to_string("/proc/vmstat").unwrap_or_default();
+    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()).unwrap_or(0)
+}
+
 fn bytes_in(report: &str, field: &str) -> u64 {
     let kibibytes = report.split_once(field).and_then(|(_, rest)| rest.split_whitespace().next());
     kibibytes.and_then(|number| number.parse::<u64>().ok()).unwrap_or(0) << 10

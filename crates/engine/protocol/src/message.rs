@@ -104,6 +104,8 @@ pub enum TroubleSource {
     /// The channel between its relay and this machine's, which no probe tries.
     Channel(Address),
     WorkerDeath,
+    /// A worker's death for want of memory, which other runs may have taken.
+    Memory,
     /// The run's own input, which no machine could read.
     Input,
     /// Anything else on the machine itself.

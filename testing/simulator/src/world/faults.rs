@@ -190,6 +190,10 @@ impl World<'_> {
                 extend(&mut machine.workers_doomed_until, until);
                 worker.into_iter().for_each(|pid| self.kill_worker(pid));
             }
+            Fault::ScarceMemory => {
+                self.machines.iter_mut().for_each(|it| extend(&mut it.memory_scarce_until, until));
+                return Vec::new();
+            }
             Fault::FilteredRelay => extend(&mut machine.relay_filtered_until, until),
             Fault::DyingZones => return self.kill_workers_elsewhere(victim, until),
             Fault::RestartingAgent => self.restart_again_and_again(victim, until),

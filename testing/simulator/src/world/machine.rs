@@ -40,6 +40,7 @@ pub struct Machine {
     pub workers_crash_until: Duration,
     pub workers_doomed_until: Duration,
     pub relay_filtered_until: Duration,
+    pub memory_scarce_until: Duration,
     pub restarts_until: Duration,
     pub starved_until: Duration,
     pub writes_hang_until: Duration,

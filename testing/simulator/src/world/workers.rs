@@ -210,7 +210,17 @@ impl World<'_> {
         let machine = &self.machines[agent.machine];
         if self.now < machine.workers_crash_until.max(machine.workers_doomed_until) {
             self.kill_worker(pid);
+        } else if self.now < machine.memory_scarce_until && self.is_beside_another_run(pid) {
+            let WorkerProcess { epoch, id: worker, .. } = self.workers[pid];
+            self.notify(pid, AgentInput::Notice { epoch, worker, notice: Notice::OutOfMemory });
+            self.kill_worker(pid);
         }
+    }
+
+    fn is_beside_another_run(&self, pid: Pid) -> bool {
+        let run_of = |pid: Pid| self.checker.run_of_epoch[&self.workers[pid].epoch];
+        let mut fellows = self.machines[self.workers[pid].machine].workers.values();
+        fellows.any(|&other| self.workers[other].state.is_some() && run_of(other) != run_of(pid))
     }
 
     /// Those of one epoch, or all.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::Fault;
+use tidewarp_simulator::{Fault, Mark};
 
 use crate::wire::{Blow, finish_after, needed_an_operator};
 
@@ -44,4 +44,14 @@ fn most_machines_kill_a_runs_workers_and_the_rest_are_enough() {
 #[test]
 fn two_machines_relays_cannot_be_reached() {
     goes_on(5, &[1, 3].map(|machine| (Fault::FilteredRelay, machine, 1000, 120_000)));
+}
+
+#[test]
+fn a_run_that_has_no_memory_beside_another_waits_for_it() {
+    for seed in 1..=5 {
+        let blows = [(Fault::ScarceMemory, 0, 1000, 120_000), (Fault::OtherRun, 0, 1000, 0)];
+        let story = finish_after(seed, 3, &blows, |plan| plan.settings.patience = Duration::from_secs(3));
+        assert!(story.marks.contains_key(&Mark::Queued) && !needed_an_operator(&story), "{story:?}");
+        assert!(story.marks.contains_key(&Mark::OtherRunFinished), "{story:?}");
+    }
 }

@@ -196,6 +196,10 @@ impl Member {
             Notice::Trouble(reason) | Notice::RelayFailed(RelayFailure::Other(reason)) => {
                 self.complain(format!("worker {worker} failed: {reason}"))
             }
+            Notice::OutOfMemory => self.blame(
+                TroubleSource::Memory,
+                format!("the system killed worker {worker} for want of memory"),
+            ),
             Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
             Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
                 let reason = format!("the channel to {peer} broke");

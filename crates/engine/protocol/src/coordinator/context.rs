@@ -1,9 +1,10 @@
 //! What a job is given, and what it gives back.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Demand, EpochId, StopReason};
+use tidewarp_checkpoint::{Address, Demand, EpochId, RunId, StopReason};
 
 use super::queue::Queue;
 use super::roster::Roster;
@@ -88,6 +89,8 @@ pub enum JobEvent {
     Dismiss(EpochId),
     /// Each of the rest ends the job.
     Done,
+    /// The run goes back to the queue, until these others have given up their memory.
+    CrowdedOut(BTreeSet<RunId>),
     Repaired,
     RepairFailed(EpochEnd),
     GaveUp(Refusal),

@@ -478,10 +478,18 @@ impl Coordinator {
             JobEvent::Advanced => {
                 self.roster.failures = 0;
                 self.roster.forget_suspects();
+                self.queue.note_checkpoint(run);
                 self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::Failed => self.roster.failures += 1,
             JobEvent::Done => _ = self.end_job(run),
+            JobEvent::CrowdedOut(others) => {
+                self.end_job(run);
+                self.settle(run);
+                self.queue.hold_back(run, others);
+                let entry = self.record.entry(run).cloned();
+                entry.into_iter().for_each(|entry| self.record.enter(Entry { turn: Turn::Queued, ..entry }));
+            }
             JobEvent::Repaired => {
                 self.is_short = false;
                 attempts::forget(&mut self.record, run);

@@ -43,7 +43,10 @@ impl Suspects {
                 self.strike(machine, BROKEN_CHANNEL / 2);
                 self.strike(peer, BROKEN_CHANNEL);
             }
-            TroubleSource::WorkerDeath => self.strike(machine, STRIKE),
+            TroubleSource::WorkerDeath | TroubleSource::Memory => {
+                self.deaths.push(machine.clone());
+                self.strike(machine, STRIKE);
+            }
             TroubleSource::Machine => {
                 self.by_machine
                     .entry(machine.clone())
@@ -51,7 +54,6 @@ impl Suspects {
                 self.strike(machine, STRIKE);
             }
         }
-        self.deaths.extend((*source == TroubleSource::WorkerDeath).then(|| machine.clone()));
     }
 
     pub fn note_checkpoint(&mut self, now: Duration, has_taken_part: impl Fn(&Address) -> bool) {

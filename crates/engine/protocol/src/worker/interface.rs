@@ -54,6 +54,8 @@ pub enum Notice {
     RelayFailed(crate::RelayFailure),
     /// An earlier run that the model reads is gone, so no worker could go on in any epoch.
     InputGone(String),
+    /// The system has killed the worker for want of memory.
+    OutOfMemory,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -176,10 +176,19 @@ impl Workers {
             layout: segment.layout,
             relay_port,
         };
+        let earlier_kills = tidewarp_process::kills_for_memory();
         let (_epoch_end, epoch_end) = watch::channel(());
         let (agent, pool) = (self.agent.clone(), self.pool.clone());
         Ok(Group {
-            process: WorkerProcess { agent, pool, setup, segment, files: Arc::default(), epoch_end },
+            process: WorkerProcess {
+                agent,
+                pool,
+                setup,
+                segment,
+                files: Arc::default(),
+                earlier_kills,
+                epoch_end,
+            },
             _epoch_end,
             ports,
             orders: Vec::new(),

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewarp_process::kills_for_memory;
 use tidewarp_protocol::{AgentInput, Assignment, Notice};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -22,6 +24,7 @@ use crate::worker::{INPUT_GONE, Setup};
 
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
+const KILLED: i32 = rustix::process::Signal::KILL.as_raw();
 const STDERR_TAIL_BYTES: usize = 2048;
 
 #[derive(Clone)]
@@ -32,6 +35,8 @@ pub(super) struct WorkerProcess {
     pub segment: Arc<Segment>,
     /// The first worker of the epoch to get here makes them for all.
     pub files: Arc<OnceCell<ScenarioFiles>>,
+    /// What [`kills_for_memory`] gave as the epoch began.
+    pub earlier_kills: u64,
     /// It closes when the epoch is over.
     pub epoch_end: watch::Receiver<()>,
 }
@@ -94,8 +99,12 @@ impl WorkerProcess {
             }
         };
         let status = child.wait().await?;
-        if status.code() == Some(INPUT_GONE) {
-            let notice = Notice::InputGone(stderr_tail.clone());
+        let notice = match (status.code(), status.signal()) {
+            (Some(INPUT_GONE), _) => Some(Notice::InputGone(stderr_tail.clone())),
+            (_, Some(KILLED)) if kills_for_memory() > self.earlier_kills => Some(Notice::OutOfMemory),
+            _ => None,
+        };
+        if let Some(notice) = notice {
             self.agent.tell(AgentInput::Notice { epoch, worker, notice }).await;
         }
         Ok(if stderr_tail.is_empty() { status.to_string() } else { stderr_tail })

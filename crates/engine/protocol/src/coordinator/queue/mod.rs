@@ -54,6 +54,8 @@ pub struct Queue {
     /// Runs whose last checkpoint has been found on too few disks. They need a repair and no workers, so nobody waits
     /// behind them.
     pub at_end: BTreeSet<RunId>,
+    /// Runs that came back for want of memory and have saved nothing since, each with those that it still waits for.
+    crowded_out: BTreeMap<RunId, BTreeSet<RunId>>,
 }
 
 struct Started {
@@ -74,9 +76,10 @@ impl Queue {
         let mut queued = record.runs.iter().filter(|entry| {
             entry.is_queued()
                 && size_class(entry.demand) == size_class(demand)
-                && (entry.run() == run || !self.at_end.contains(&entry.run()))
+                && (entry.run() == run
+                    || !(self.at_end.contains(&entry.run()) || self.is_held_back(entry.run())))
         });
-        if queued.next().is_some_and(|first| first.run() != run) {
+        if queued.next().is_some_and(|first| first.run() != run) || self.is_held_back(run) {
             return None;
         }
         let limits = self.class_of(demand).map(|other| other.demand).chain([demand]);
@@ -128,6 +131,32 @@ impl Queue {
 
     pub fn end(&mut self, run: RunId) {
         self.started.remove(&run);
+        self.crowded_out.remove(&run);
+        self.crowded_out.values_mut().for_each(|others| _ = others.remove(&run));
+    }
+
+    pub fn note_checkpoint(&mut self, run: RunId) {
+        self.crowded_out.remove(&run);
+    }
+
+    /// Whether it has already waited for memory in vain.
+    pub fn was_held_back(&self, run: RunId) -> bool {
+        self.crowded_out.contains_key(&run)
+    }
+
+    fn is_held_back(&self, run: RunId) -> bool {
+        self.crowded_out.get(&run).is_some_and(|others| !others.is_empty())
+    }
+
+    /// The other runs that have workers on this machine.
+    pub fn others_on(&self, machine: &Address, run: RunId) -> BTreeSet<RunId> {
+        let on_it = self.started.iter().filter(|&(&other, it)| other != run && it.machines.contains(machine));
+        on_it.map(|(&other, _)| other).collect()
+    }
+
+    /// Offers the run nothing until these have ended, or have come back to the queue themselves. Nobody waits behind it.
+    pub fn hold_back(&mut self, run: RunId, others: BTreeSet<RunId>) {
+        self.crowded_out.insert(run, others);
     }
 
     /// Says of each machine whether it is among the `wanted` that the fewest other runs use, those of the run's own
