@@ -55,3 +55,8 @@ fn a_run_that_has_no_memory_beside_another_waits_for_it() {
         assert!(story.marks.contains_key(&Mark::OtherRunFinished), "{story:?}");
     }
 }
+
+#[test]
+fn one_machine_is_starved_and_another_kills_a_runs_workers() {
+    goes_on(4, &[(Fault::StarvedMachine, 0, 1000, 120_000), (Fault::DoomedWorkers, 2, 0, 120_000)]);
+}

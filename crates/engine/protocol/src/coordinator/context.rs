@@ -41,14 +41,9 @@ pub struct JobContext<'a> {
 impl JobContext<'_> {
     /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
     pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
-        let machines = Vec::from_iter(machines);
-        let mut out =
-            triage::to_leave_out(&Vec::from_iter(machines.iter().map(|it| self.ailment_of(it))), least);
-        // Slow machines stay if they are many, but on these the run gets nowhere.
-        let is_left = |at: &usize| self.shunned.contains_key(machines[*at]) && !out.contains(at);
-        out.extend(Vec::from_iter((0..machines.len()).filter(is_left)));
-        out.truncate(machines.len().saturating_sub(least));
-        out
+        let (ailments, shunned): (Vec<_>, Vec<_>) =
+            machines.map(|it| (self.ailment_of(it), self.shunned.contains_key(it))).unzip();
+        triage::to_leave_out(&ailments, &shunned, least)
     }
 
     /// See [`Roster::adds_a_zone`].

@@ -4,14 +4,16 @@ use crate::Ailment;
 
 /// Gives the positions of those to leave out, so that at least `least` machines remain.
 ///
-/// If half of the machines are slow, then slow is what this cluster is, and they all stay.
-pub fn to_leave_out(ailments: &[Option<Ailment>], least: usize) -> Vec<usize> {
-    let is_slow = |ailment| !matches!(ailment, Ailment::WorkersDie | Ailment::Restarts);
-    let slow = ailments.iter().filter(|it| it.is_some_and(is_slow)).count();
-    let slow_are_few = slow < ailments.iter().filter(|it| it.is_none()).count();
-    let is_unwanted = |ailment| slow_are_few || !is_slow(ailment);
-    let mut sick: Vec<_> = (0..ailments.len()).filter(|&it| ailments[it].is_some_and(is_unwanted)).collect();
-    sick.sort_by_key(|&position| std::cmp::Reverse(ailments[position]));
+/// If half of the machines are slow, then slow is what this cluster is, and they all stay. On those that are `shunned`
+/// the run gets nowhere, so they go however many they are, and do not count as slow.
+pub fn to_leave_out(ailments: &[Option<Ailment>], shunned: &[bool], least: usize) -> Vec<usize> {
+    let is_slow =
+        |&at: &usize| !shunned[at] && !matches!(ailments[at], Some(Ailment::WorkersDie | Ailment::Restarts));
+    let mut sick: Vec<_> = (0..ailments.len()).filter(|&at| ailments[at].is_some()).collect();
+    let slow_are_few = sick.iter().copied().filter(is_slow).count() < ailments.len() - sick.len();
+    sick.retain(|at| slow_are_few || !is_slow(at));
+    let is_mild = |at: usize| !shunned[at] && ailments[at] <= Some(Ailment::Starved);
+    sick.sort_by_key(|&at| (is_mild(at), std::cmp::Reverse(ailments[at])));
     sick.truncate(ailments.len().saturating_sub(least));
     sick
 }
@@ -21,6 +23,10 @@ mod tests {
     use Ailment::*;
 
     use super::*;
+
+    fn to_leave_out(ailments: &[Option<Ailment>], least: usize) -> Vec<usize> {
+        super::to_leave_out(ailments, &[false; 4], least)
+    }
 
     #[test]
     fn the_worst_go_first_and_enough_stay() {
