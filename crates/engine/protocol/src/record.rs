@@ -296,6 +296,9 @@ impl Entry {
         // A run that catches up takes back no rows that it will pass again. Those of an unproved end were never offered.
         let will_pass = |old: &&Self| {
             let furthest = ahead.map_or(0, |ahead| ahead.gvt.min(ahead.spec.end));
+            // What this record has saved stays on offer even while its manifest is out of reach.
+            let is_own = old.manifest.epoch.lineage == manifest.id.epoch.lineage;
+            let furthest = if is_own { manifest.spec.end } else { furthest };
             manifest.outcome == Outcome::Running && old.gvt <= furthest
         };
         let kept = old.filter(|old| standing != Standing::CatchingUp || will_pass(old)).filter(stands);

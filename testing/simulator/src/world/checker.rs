@@ -256,14 +256,17 @@ impl World<'_> {
         assert!(was_found || !is_whole(last, is_held), "a stopped run has gained rows");
     }
 
-    /// One record offers fewer rows than it did only if their manifest is out of reach, or the run has stopped short of them.
+    /// One record offers fewer rows than it did only if the run has stopped short of them, or if it had only found them and
+    /// their manifest is out of reach.
     fn check_rows_stay(&self, old: &Entry, new: &Entry) {
         let was_offered = old.gvt <= self.plan.subject.truth.spec.end || old.published_gvt().is_some();
         if was_offered && new.gvt < old.gvt && new.outcome == Outcome::Running {
             let (name, epoch) = (manifest_name(RUN, old.manifest), new.manifest.epoch);
             let has_it =
                 |&it: &MachineId| self.machines[it].disk.has_held(&name, self.checker.epochs_up_to(epoch));
-            assert!(!self.checker.members[&epoch].iter().any(has_it), "rows were taken back");
+            let was_saved =
+                old.manifest.epoch.lineage == epoch.lineage && self.checker.complete.contains(&old.manifest);
+            assert!(!was_saved && !self.checker.members[&epoch].iter().any(has_it), "rows were taken back");
         }
     }
 
