@@ -46,6 +46,12 @@ impl Cancels {
         raise(&mut self.made, &[(lineage, revision)].into());
     }
 
+    /// New settings count as a cancel that is lifted at once, so that a late copy of an earlier command cannot undo them.
+    /// It is dated as their client saw the record, so their own copies are not late.
+    pub fn overtake_all_before(&mut self, seen: &CancelsSeen) {
+        seen.made.get(&seen.lineage).into_iter().for_each(|&revision| self.add(seen.lineage, revision));
+    }
+
     /// For a resumption that was given under this record.
     pub fn lift(&mut self, given_under: Lineage, present: Lineage) {
         self.lifted.clone_from(&self.made);

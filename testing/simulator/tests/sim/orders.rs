@@ -23,3 +23,10 @@ fn a_run_that_is_cancelled_as_a_checkpoint_is_being_saved_gains_no_rows() {
         });
     }
 }
+
+#[test]
+fn a_late_copy_of_a_resumption_undoes_no_later_settings() {
+    let faults = [&[Fault::ResumeWithOtherCopies; 4][..], &[Fault::LateCommand; 4]].concat();
+    let blows = Vec::from_iter(faults.into_iter().map(|fault| (fault, 0, 1500, 1)));
+    (0..4).for_each(|seed| drop(finish_after(seed, 4, &blows, |_| ())));
+}

@@ -44,7 +44,7 @@ impl Coordinator {
             }
             Command::Resume { run, settings, recompute, dead, after } => {
                 self.declare_dead(&dead);
-                let intent = Intent::Resume { settings, recompute, given_under: after.lineage };
+                let intent = Intent::Resume { settings, recompute, after: after.clone() };
                 (run, self.resume(now, run, &after, intent))
             }
             Command::Cancel { run, reason, after } => (run, self.cancel(now, run, &after, reason, outbox)),
