@@ -7,5 +7,3 @@ A worker now always writes the LP that it is starting or closing into the memory
 coordinator so.
 
 The test is `a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another`. Real runs that were stuck in either call named their LP. There is one new message, and one store for each LP at each end of a run.
-
-The coordinator heeds that message while workers load. A close that lasts over four worker timeouts still ends its epoch.

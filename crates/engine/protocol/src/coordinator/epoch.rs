@@ -32,6 +32,8 @@ pub struct Epoch {
     schedule: CutSchedule,
     /// When a member last brought loading or saving a step nearer.
     heard_at: Duration,
+    /// When a worker that keeps a round waiting last went on to another LP.
+    headway_at: Duration,
     worker_timeout: Duration,
     /// Whether it needs pieces from a machine that is not a member, whose failure nobody would report.
     borrows: bool,
@@ -115,6 +117,7 @@ impl Epoch {
             phase,
             schedule,
             heard_at: now,
+            headway_at: now,
             worker_timeout,
             borrows,
         }
@@ -156,6 +159,7 @@ impl Epoch {
             (ToCoordinator::Ready { ports }, Phase::Loading { ports: all, .. }, _) => {
                 _ = all.insert(rank, ports)
             }
+            (ToCoordinator::Headway, ..) => self.headway_at = now,
             (ToCoordinator::Kept(piece), ..) => self.copies.add(piece, from),
             (ToCoordinator::ManifestKept(id), _, Saving::Publishing(publication)) => {
                 publication.take_receipt(rank, id)
@@ -269,7 +273,7 @@ impl Epoch {
         };
         let round = if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None };
         let since = round.into_iter().chain(awaits_members.then_some(self.heard_at)).min();
-        let stall = since.map_or(Duration::ZERO, |since| context.now - since);
+        let stall = since.map_or(Duration::ZERO, |since| context.now - since.max(self.headway_at));
         let is_borrowing = self.borrows && self.manifest.id.sequence == 0;
         let timeouts = if is_borrowing { 1 } else { timing::TIMEOUTS_IN_ENDLESS_STALL };
         if stall > timeouts * self.worker_timeout {
