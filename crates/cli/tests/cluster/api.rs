@@ -6,9 +6,11 @@ use std::process::Command;
 
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
+use tidewarp_checkpoint::Manifest;
+use tidewarp_format::MANIFEST;
 use tidewarp_model::hash::mix;
 
-use crate::job::{Job, SCENARIO, on_every_machine, settings};
+use crate::job::{ENDLESS, Job, SCENARIO, command, on_every_machine, settings, submission};
 use crate::rig::{Cluster, eventually};
 
 fn read_with_pyarrow(cluster: &Cluster, job: &Job, from: usize) -> (Vec<u64>, Value) {
@@ -41,6 +43,22 @@ fn pyarrow_tells_a_stopped_run_from_a_finished_one() {
     let (words, seen) = read_with_pyarrow(&cluster, &job, 100_001);
     assert!(words == job.oracle_rows[300_003..]);
     assert_eq!((&seen["stopped"], &seen["end"]), (&Value::Null, &json!("clean")));
+}
+
+#[test]
+fn a_stream_does_not_say_cancelled_while_saved_rows_are_out_of_reach() {
+    let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
+    command(&cluster, Method::PUT, path, submission(&[ENDLESS], &settings()));
+    eventually("a saved row", || {
+        cluster.api.json(0, path)?["tables"][0]["rows"].as_u64().filter(|&rows| rows > 0)
+    });
+    command(&cluster, Method::POST, &format!("{path}/cancel"), b"{}".into());
+    let manifest = eventually("the manifest", || cluster.api.get(0, &format!("{path}/manifest")));
+    let manifest: Manifest = MANIFEST.decode(&manifest).unwrap();
+    let name = manifest.locate_row(0, 0).unwrap().1.piece.id.to_string();
+    (0..3).for_each(|machine| _ = std::fs::remove_file(cluster.data(machine).join("saved").join(&name)));
+    let stream = cluster.api.request(Method::GET, 2, &format!("{path}/tables/events"));
+    assert_eq!(stream.send().unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::Deserialize;
-use tidewarp_checkpoint::{Outcome, PieceId, PieceKind};
+use tidewarp_checkpoint::{Outcome, PieceId, PieceKind, StopReason};
 use tidewarp_model::Table;
 use tidewarp_rows::{ROWS_IN_A_BATCH, Tail};
 use tokio::sync::watch;
@@ -160,11 +160,7 @@ impl Reader {
         match (manifest.locate_row(self.table, self.position), &entry.outcome) {
             (Some((first, part)), outcome) => {
                 let table = &manifest.spec.tables[self.table];
-                let messages = self.api.encoded(table, part.piece.id, self.position - first).await;
-                let messages = messages.map_err(|failure| match outcome {
-                    Outcome::Stopped { reason } => Failure::stopped(format!("{reason}; {}", failure.error)),
-                    _ => failure,
-                })?;
+                let messages = self.api.encoded(table, part.piece.id, self.position - first, outcome).await?;
                 self.ready.extend(messages.iter().cloned());
                 self.position = first + part.digest.rows;
             }
@@ -180,10 +176,17 @@ impl Reader {
 }
 
 impl Api {
-    async fn encoded(&self, table: &Table, part: PieceId, skip: u64) -> Result<Arc<[Bytes]>, Failure> {
+    async fn encoded(
+        &self,
+        table: &Table,
+        part: PieceId,
+        skip: u64,
+        outcome: &Outcome,
+    ) -> Result<Arc<[Bytes]>, Failure> {
         let encode = async {
             let turn = self.budget.answers.turn(Source::Elsewhere, Size::Modest).await?;
-            let (bytes, table) = (self.piece(part, &turn).await?, table.clone());
+            let bytes = self.piece(part, &turn).await.map_err(|failure| explain_gap(failure, outcome))?;
+            let table = table.clone();
             let messages = self.context.background.spawn_blocking(move || {
                 turn.during(|| match part.kind {
                     PieceKind::Part => transcode_part(bytes, skip as usize),
@@ -197,6 +200,19 @@ impl Api {
         // The cache evicts only when it is made to, and what it holds keeps other readers waiting.
         self.encoded_parts.run_pending_tasks().await;
         messages.map_err(Arc::unwrap_or_clone)
+    }
+}
+
+/// A stop tells a reader that it has every row that there is to be had. So it is told of one short of the last saved row
+/// only if the run has itself waited in vain for its pieces or machines.
+fn explain_gap(failure: Failure, outcome: &Outcome) -> Failure {
+    match outcome {
+        Outcome::Stopped { reason }
+            if reason.is_loss() || matches!(reason, StopReason::TooFewMachines { .. }) =>
+        {
+            Failure::stopped(format!("{reason}; {}", failure.error))
+        }
+        _ => failure,
     }
 }
 
