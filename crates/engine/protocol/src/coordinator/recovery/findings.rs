@@ -101,8 +101,13 @@ impl Findings {
         own.max_by_key(|it| it.id).or(self.latest()).map_or(0, |it| it.machines_planned)
     }
 
-    pub fn settings(&self) -> Option<Settings> {
-        self.latest().map(|manifest| manifest.settings.clone())
+    /// If the manifest that this record published last is out of reach, the record still knows how many copies it asked for.
+    pub fn settings(&self, entry: Option<&Entry>) -> Option<Settings> {
+        let latest = self.latest()?;
+        let later =
+            entry.filter(|it| it.manifest.epoch.lineage == self.epoch.lineage && it.manifest > latest.id);
+        let copies = later.map_or(latest.settings.copies, |entry| entry.demand.copies);
+        Some(Settings { copies, ..latest.settings.clone() })
     }
 
     pub fn choose_base(&self, goal: Goal, entry: Option<&Entry>, roster: &Roster) -> Result<Base, EpochEnd> {
