@@ -8,6 +8,7 @@ another build or a register that takes no write. And after any fault but one, a 
 - Another run's cancel or resumption is on its disks when acknowledged, and holds until the next. That run too gains no rows while it is stopped.
 - Each run has its own number of copies, and a resumption's number holds once it is acknowledged.
 - No run stops for too few machines before its patience is used up.
+- A submission keeps its date. The planted bug `date-a-submission-afresh` had gone uncaught since cancels came to win whatever their dates.
 - Once the faults are over, copies are made again within 20 s, unless some piece has none left or one that has decayed unseen.
 
 The checker had to learn four things, none of which bears on an earlier seed. Its limits on waiting grow by three times any patience beyond 30 s. A queued

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason, manifest_name,
+    Cancels, CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason,
+    manifest_name,
 };
 use tidewarp_model::Time;
 use tidewarp_protocol::{Entry, Poll, Record, Report, Standing, Work};
@@ -295,6 +296,16 @@ impl World<'_> {
         self.check_prefix(&saved);
         let copies = saved.settings.copies;
         assert!(self.copies_of(RUN).contains(&(copies as usize)), "the run has lost its settings");
+        // Otherwise it could outrank a stop or a resumption under a later record, whose epochs may have lower numbers.
+        let is_only_submitted = saved.outcome == Outcome::Running && saved.cancels == Cancels::default();
+        let has_rival_try = self.checker.manifests_of(RUN).any(|it| it.submitted_in != saved.submitted_in);
+        assert!(
+            !is_only_submitted
+                || has_rival_try
+                || self.register.has_forgotten
+                || saved.decided_in == saved.submitted_in,
+            "a submission was dated afresh"
+        );
         self.mark_times(Mark::CopiesChanged, (copies != self.plan.settings.copies).into());
         if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
             self.checker.complete.insert(saved.id);

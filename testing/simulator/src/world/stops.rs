@@ -3,7 +3,7 @@
 use std::iter::repeat;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Outcome, RunId, StopReason};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, StopReason, manifest_name};
 use tidewarp_protocol::{Entry, Record, Standing};
 
 use super::checker::is_whole;
@@ -154,6 +154,13 @@ impl World<'_> {
         let least_gvt =
             entry.filter(|entry| entry.standing == Standing::Current).map_or(0, |entry| entry.gvt);
         let is_held = |name: String| self.sound_machines().any(|machine| machine.disk.holds(&name));
+        // If only another build can load its own, a broken one that is further on is all that it could go on from.
+        let is_further = |it: &Manifest| {
+            entry.is_some_and(|entry| it.gvt > entry.gvt) && is_held(manifest_name(run, it.id))
+        };
+        let needs_further =
+            self.is_saved_by_other_build(run) && self.checker.manifests_of(run).any(is_further);
+        let least_gvt = entry.filter(|_| needs_further).map_or(least_gvt, |entry| entry.gvt + 1);
         !self
             .checker
             .manifests_of(run)
