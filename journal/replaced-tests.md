@@ -323,3 +323,4 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | `workers_may_retreat_while_recomputing` | Its drawn plans had all but ceased to retreat | As strict. The first 120 plans, the faults, the checks and the five that must reach both marks are the same. Only the further plans have another model, and each must keep every promise too |
 | The kernel's `interleaving.rs` | No. It follows the new interface | Stricter. The models, seeds and assertions are the same. Five sweeps and retreats in eight are whole, as all were, the rest break off, and memory is collected at random |
 | The two tests of memory in `pacing.rs` start their workers for debugging too | Yes. They [lost what kept a starved worker](bugs/long-timeout-hides-stopped-workers.md) from being replaced | No demand or limit has changed, but this has had no second reader |
+| `lacks_a_piece` in the simulator counts no checkpoint that only another build can load | Yes. It called a stop false although the run could not have gone on | As strict. It bears only on runs that another build has saved, which were not drawn before. A kept case that had failed for it was read through |

@@ -9,6 +9,7 @@ one's workers until it had "failed again and again" (N25).
 no checkpoint between, such a run goes back to the queue until the other runs on that machine have ended. It does so only once for each checkpoint, so a run
 that is too large by itself still stops, and says that it was for want of memory.
 
-**The test.** `a_run_that_has_no_memory_beside_another_waits_for_it` in `testing/simulator/tests/sim/blame.rs`. The kernel's count was tried by hand, with agents in control groups.
+**The test.** `a_run_that_has_no_memory_beside_another_waits_for_it` in `testing/simulator/tests/sim/blame.rs`. The kernel's count was tried by hand, with two agents in control groups.
+With 440 MiB each, one run was queued and both finished. With 360 MiB it was queued too, but was then killed alone and stopped, though its twin had just fitted.
 
 **The cost.** One more kind of trouble in heartbeats. A run that is too large by itself stops only after its neighbours have ended. A killer outside the kernel is not recognised.
