@@ -126,6 +126,17 @@ def withdrawn_offers(history, oracle):
     return is_withdrawn
 
 
+def rows_made_again(history, oracle, salvage):
+    """If the furthest manifest is still one whose pieces the rig destroyed, the whole parts that `--recompute` has offered since."""
+    furthest = salvage.furthest["rows"] if salvage.furthest else None
+    harmed = min((harm.began for harm in history("harm") if harm.rows == furthest), default=math.inf)
+    if starts := [start.ended for start in fresh_starts(history) if harmed < start.began and start.ended < salvage.began]:
+        offers = [rows_told(e) for e in answers(history, "status") if starts[0] < e.began and e.ended < salvage.began]
+        # A new record offers the harmed checkpoint, until it finds that incomplete.
+        remade = [offer for offer in offers if offer and offer != furthest]
+        return {table: oracle.in_whole_parts(table, max((it[table] for it in remade), default=0)) for table in furthest}
+
+
 def first_submissions(history):
     """For each run that was new when it was submitted through the API, the moment of the first try."""
     asked = {entry.run: entry.began for entry in sorted(history("submission"), key=lambda entry: -entry.began)}

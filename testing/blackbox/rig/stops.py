@@ -60,7 +60,11 @@ def fill_all_disks_but_one(trial):
 
 
 def leave_one_machine(trial):
-    run, lost = trial.run, trial.cluster.others(trial.any_machine())
+    run, left = trial.run, trial.any_machine()
+    lost = trial.cluster.others(left)
+    # It may have joined since the clients were given their URLs.
+    if left.url not in run.api.agents:
+        run.api.agents.append(left.url)
     run.expect_stop(names=[machine.address for machine in lost], pieces="away")
     with trial.cluster.down(*lost):
         run.note("lose all machines but one", *lost)

@@ -52,6 +52,28 @@ def test_salvage_gives_no_fewer_rows_than_were_published(history, gvt_found, wit
     assert history.keeps("saved_rows_outlive_any_one_disk") == within
 
 
+@pytest.mark.parametrize(
+    "harmed, recomputes, found, rows, is_kept",
+    [
+        (75, True, 75, 30, True),
+        (75, True, 75, 29, False),
+        (75, True, 76, 74, False),
+        (75, False, 75, 74, False),
+        (None, True, 75, 74, False),
+    ],
+)
+def test_of_a_destroyed_checkpoint_salvage_owes_the_parts_made_again(history, harmed, recomputes, found, rows, is_kept):
+    history.status(75)
+    if harmed:
+        history.add("harm", rows={"events": harmed})
+    history.status(75, catching_up=True, state="stopped")
+    history.add("resumed", recomputes=recomputes)
+    history.status(35, catching_up=True)
+    history.status(75, catching_up=True)
+    history.salvage(found, rows)
+    assert history.keeps("saved_rows_outlive_any_one_disk") == is_kept
+
+
 @within_and_outside
 def test_a_second_salvage_may_give_less_only_if_it_lacks_the_manifest(history, within):
     history.status(30)

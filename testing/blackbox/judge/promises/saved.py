@@ -3,7 +3,7 @@
 import math
 from itertools import accumulate, combinations
 
-from ..knowledge import READERS_OF_DISKS, answers, gvt_known, gvt_of_rows, may_be_harmed
+from ..knowledge import READERS_OF_DISKS, answers, gvt_known, gvt_of_rows, may_be_harmed, rows_made_again
 
 
 def exactly_the_saved_whole_parts_are_listed(history, oracle):
@@ -76,7 +76,8 @@ def saved_rows_outlive_any_one_disk(history, oracle):
     for entry in history("salvage"):
         found = entry.furthest["salvaged_gvt"] if entry.furthest else 0
         gvt = max(known(entry.began), min(salvaged(entry.began), found))
-        yield all(rows >= oracle.rows_before(table, gvt) for table, rows in entry.rows.items()), (gvt, entry)
+        owed = rows_made_again(history, oracle, entry) or {table: oracle.rows_before(table, gvt) for table in entry.rows}
+        yield all(rows >= owed[table] for table, rows in entry.rows.items()), (owed, entry)
 
 
 def no_saved_row_leaves_an_intact_disk(history, oracle):
