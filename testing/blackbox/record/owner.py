@@ -62,8 +62,9 @@ class Client:
                     if batch.num_rows:
                         self.history.add("rows", began, run=run, seed=self.seeds[run], **describe(batch, row))
                     row += batch.num_rows
-                    if (metadata and b"stopped" in metadata) or now() > began + seconds:
-                        ending = "stopped" if metadata else "left"
+                    has_stopped = metadata and b"stopped" in metadata
+                    if has_stopped or now() > began + seconds:
+                        ending = "stopped" if has_stopped else "left"
                         break
         except (*BROKEN, pa.ArrowException):
             ending = "cut"
