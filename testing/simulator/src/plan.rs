@@ -16,7 +16,7 @@ use crate::rng::Rng;
 /// Every seed that is a multiple of this has 600 workers on 100 machines.
 pub const FULL_SIZE_EVERY: u64 = 5000;
 
-/// Tests and planted bugs rely on the plans of the seeds up to this one, so [`Plan::add_rarities`] leaves them alone.
+/// Tests and planted bugs rely on the plans of the seeds up to this one, so `Plan::add_rarities` leaves them alone.
 pub const LAST_PINNED_SEED: u64 = 20_000;
 
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.

@@ -221,7 +221,13 @@ impl World<'_> {
         let is_final =
             matches!(saved.outcome, Outcome::Stopped { .. }) && self.checker.complete.contains(&saved.id);
         let must_wait = |further: &Manifest| {
-            let may_restate = further.id.sequence == 0 && entry.published_gvt().is_none();
+            let was_made = |new: &Manifest| {
+                new.id.epoch.lineage == saved.id.epoch.lineage
+                    && new.id.sequence > 0
+                    && new.gvt == further.gvt
+            };
+            let may_restate =
+                entry.published_gvt().is_none() && !self.checker.manifests_of(RUN).any(was_made);
             let is_own = further.id.epoch.lineage == saved.id.epoch.lineage && !may_restate;
             is_final && is_own && further.gvt > entry.gvt
         };

@@ -6,7 +6,7 @@ use tidewarp_simulator::{Fault, Mark};
 
 use crate::wire::{Blow, finish_after, needed_an_operator};
 
-fn goes_on(machines: usize, blows: &[Blow]) {
+pub fn goes_on(machines: usize, blows: &[Blow]) {
     for seed in 0..4 {
         let story =
             finish_after(seed, machines, blows, |plan| plan.settings.patience = Duration::from_secs(3));

@@ -6,6 +6,7 @@ mod blame;
 mod cases;
 mod copies;
 mod costs;
+mod known_bugs;
 mod large;
 mod migration;
 mod orders;

@@ -221,8 +221,11 @@ impl Epoch {
         };
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
         self.schedule.note_published(context.now);
+        // The published manifest may be out of reach, and come back.
+        let is_published_ahead = context.record.entry(manifest.run()).is_some_and(|it| it.gvt > manifest.gvt);
+        let is_behind = self.ahead.is_some() || manifest.is_catching_up || is_published_ahead;
         let completeness = match self.copies.completeness() {
-            Completeness::Complete if self.ahead.is_some() || manifest.is_catching_up => Completeness::Behind,
+            Completeness::Complete if is_behind => Completeness::Behind,
             completeness => completeness,
         };
         self.members.broadcast(&Broadcast::Saved(manifest.id, completeness), context);

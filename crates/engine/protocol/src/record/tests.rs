@@ -16,7 +16,8 @@ fn a_named_gvt_never_falls_and_rises_only_with_all_its_copies() {
         (Recomputing, manifest(3, 30), Complete, (50, Recomputing)),
         (Recomputing, stopped(50), Incomplete, (50, Recomputing)),
         (Recomputing, manifest(3, 50), Complete, (50, Current)),
-        (CatchingUp, manifest(3, 30), Complete, (30, CatchingUp)),
+        (CatchingUp, manifest(3, 30), Complete, (50, CatchingUp)),
+        (CatchingUp, stopped(30), Complete, (30, CatchingUp)),
         (CatchingUp, manifest(3, 70), Complete, (70, CatchingUp)),
         (CatchingUp, manifest(3, FINAL), Complete, (FINAL, Current)),
         (CatchingUp, manifest(3, FINAL), Incomplete, (FINAL, CatchingUp)),
@@ -33,18 +34,13 @@ fn a_named_gvt_never_falls_and_rises_only_with_all_its_copies() {
 
 #[test]
 fn a_run_that_catches_up_offers_the_rows_that_it_has_offered_while_their_manifest_is_in_reach() {
-    let offered = |gvt| {
-        let found = manifest(2, gvt);
-        Entry::after_saving(
-            Some(&entry(&found, CatchingUp)),
-            CatchingUp,
-            &manifest(3, 30),
-            Complete,
-            Some(&found),
-        )
-        .gvt
+    let offered = |(gvt, is_in_reach): (_, bool)| {
+        let mut found = manifest(2, gvt);
+        found.id.epoch.lineage = Lineage(2);
+        let (old, ahead) = (entry(&found, CatchingUp), is_in_reach.then_some(&found));
+        Entry::after_saving(Some(&old), CatchingUp, &manifest(3, 30), Complete, ahead).gvt
     };
-    assert_eq!([50, FINAL].map(offered), [50, 30]);
+    assert_eq!([(50, true), (50, false), (FINAL, true)].map(offered), [50, 30, 30]);
 }
 
 #[test]

@@ -81,9 +81,10 @@ pub fn open_to_repair(
     });
     let is_unpublished = |it: &Manifest, entry: &Entry| {
         // While a run catches up, an opening manifest may restate what an earlier record published.
-        let is_own =
-            it.id.epoch.lineage == present && (it.id.sequence > 0 || entry.standing != Standing::CatchingUp);
-        is_own && it.gvt > entry.gvt
+        let was_made =
+            |new: &Arc<Manifest>| new.id.epoch.lineage == present && new.id.sequence > 0 && new.gvt == it.gvt;
+        let is_own = entry.standing != Standing::CatchingUp || manifests.iter().any(was_made);
+        is_own && it.id.epoch.lineage == present && it.gvt > entry.gvt
     };
     manifests.iter().filter(|it| !stopped.is_some_and(|entry| is_unpublished(it, entry))).cloned().collect()
 }

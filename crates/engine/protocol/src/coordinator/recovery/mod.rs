@@ -141,10 +141,12 @@ impl Recovery {
         Ok(awaited.is_empty().then_some(findings))
     }
 
-    /// Ends the epoch, but not before the other pieces have their copies if some are missing even from the sick machines.
+    /// Ends the epoch. If it is to wait for pieces that even the sick machines lack, or for another build, it first makes copies.
     pub fn end(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<(), EpochEnd> {
-        if let (EpochEnd::Shortage(StopReason::MissingPieces { .. }), Step::Fetching { findings, .. }) =
-            (&end, &self.step)
+        if let (
+            EpochEnd::Shortage(StopReason::MissingPieces { .. } | StopReason::OtherBuild),
+            Step::Fetching { findings, .. },
+        ) = (&end, &self.step)
             && self.needs.their_pieces
         {
             self.rescue = Rescue::begin(findings, end.clone(), context);

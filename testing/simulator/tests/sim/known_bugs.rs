@@ -1,0 +1,34 @@
+//! Bugs that are open, and are among the README's known issues. Each test is expected to fail.
+
+use tidewarp_simulator::{Case, Fault};
+
+use crate::blame::goes_on;
+
+fn keeps_the_promises(case: &str) {
+    let case = Case::parse(case).unwrap();
+    (0..16).for_each(|attempt| drop(case.attempt(attempt, false)));
+}
+
+#[test]
+#[should_panic(expected = "the run waits for a fault to end")]
+fn a_run_that_waits_for_pieces_keeps_no_other_in_the_queue() {
+    keeps_the_promises(include_str!("../../open-cases/waiting-run-holds-the-queue.ron"));
+}
+
+#[test]
+#[should_panic(expected = "was left with too few copies")]
+fn the_manifest_of_a_run_that_waits_is_copied_again() {
+    keeps_the_promises(include_str!("../../open-cases/manifest-waits-on-one-copy.ron"));
+}
+
+#[test]
+#[should_panic(expected = "stopped for a reason that is not so")]
+fn two_good_machines_of_twelve_are_enough() {
+    goes_on(12, &Vec::from_iter((0..10).map(|machine| (Fault::DoomedWorkers, machine, 100, 120_000))));
+}
+
+#[test]
+#[should_panic(expected = "the run waits for a fault to end")]
+fn half_of_the_relays_cannot_be_reached() {
+    goes_on(8, &[0, 2, 4, 6].map(|machine| (Fault::FilteredRelay, machine, 100, 120_000)));
+}
