@@ -21,7 +21,7 @@ pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTree
         let submitted_in = found.first()?.submitted_in;
         let entry = match record.entry(run) {
             None => first_entry(&found, lineage)?,
-            Some(old) => revised_entry(old, &found, lineage)?,
+            Some(old) => revised_entry(&with_resumptions(old, roster, lineage), &found, lineage)?,
         };
         Some((submitted_in, entry))
     };
@@ -115,6 +115,17 @@ fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
         cancels,
     };
     Some(obey_cancels(entry, found()))
+}
+
+/// A record that was written for other builds has left it to the disks to say which cancels its resumptions have lifted.
+fn with_resumptions(entry: &Entry, roster: &Roster, lineage: Lineage) -> Entry {
+    let mut entry = entry.clone();
+    for own in roster.manifests(entry.run()).filter(|it| it.id.epoch.lineage == lineage) {
+        if entry.outcome == Outcome::Running && !own.cancels.is_in_force() {
+            entry.cancels.merge(&own.cancels, lineage);
+        }
+    }
+    entry
 }
 
 /// Further checkpoints are left for the run's next epoch to take up. Only two things cannot wait for that.

@@ -177,6 +177,17 @@ fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
 }
 
 #[test]
+fn a_lifted_cancel_stays_lifted_though_the_record_has_left_that_to_the_disks() {
+    let (mut stale, mut resumed) = (stopped(3, 50), manifest(9, 50));
+    stale.cancels.add(Lineage(11), 5);
+    (resumed.id.epoch.lineage, resumed.cancels) = (NEW, stale.cancels.clone());
+    resumed.cancels.lift(NEW, NEW);
+    let mut record = Record::new(NEW);
+    record.enter(Entry { cancels: Cancels::default(), ..entry(&resumed, Standing::CatchingUp) });
+    assert_eq!(census(record, &[stale, resumed]).runs[0].outcome, Outcome::Running);
+}
+
+#[test]
 fn a_run_is_found_though_each_disk_shows_a_cancel_that_another_has_lifted() {
     let lifting = |(lifted, other): (u32, u32)| {
         let mut manifest = stopped(lifted, 50);
