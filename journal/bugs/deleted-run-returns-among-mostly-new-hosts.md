@@ -14,3 +14,6 @@ We keep the run, since it can be deleted again, and a destroyed one cannot be br
 along [did destroy runs](inherited-deletions-destroy-a-kept-run.md).
 
 **The reproducer** is `testing/known-bugs/saving/deleted-run-returns-among-mostly-new-hosts`.
+
+**Tried against it.** The argument was checked by reasoning alone, and holds. The two histories would differ only if a deletion waited for every
+disk that has the run, and then one host that is down would block it.

@@ -18,3 +18,6 @@ A disk that finds an heir brings none. A disk that is coming back does not ask w
 
 **The cost.** If every disk of that first majority had missed a deletion, a later disk no longer undoes the run's return. [Nothing can
 tell](deleted-run-returns-among-mostly-new-hosts.md) that case from the first above.
+
+**Tried against it.** For labelled disks, the order in which heirs and latecomers decide was only read, and no fault was found. To inherit only once
+[lost a deletion](upgrade-drops-or-spreads-deletions.md) in an upgrade by machines, where the former cluster does live on.

@@ -7,3 +7,5 @@ They now share a quarter of the budget. Those of ended runs give way first, then
 `the_notes_on_all_runs_share_a_quarter_of_the_budget`, in `crates/engine/protocol/src/coordinator/telemetry.rs`.
 
 The cost is that with the usual `--memory` a trace stops at about four million spans, and not at eight. An incident of the run says so.
+
+**Tried against it.** It was only read, for a run that is taken up again and could lose its notes as if it had ended. None does.

@@ -24,3 +24,6 @@ KiB on a bulk lane is measured before it is encoded.
 **What is open.** Each agent reads a scenario from its disk as the run's workers start, and a new coordinator reads those of all runs at once. With
 six of 120 MiB, that took it to 1,183 MiB. To read them in turn would let one slow model hold up the recovery of all others, and was not tried. The
 reproducer is `testing/known-bugs/saving/large-scenarios-restart-together`.
+
+**Tried against it.** Six submissions of 25 MB went to one agent at once. All were accepted within 3 s and finished, and no agent passed 395 MiB. A
+run with a scenario of 20 MB lost a follower and its coordinator twice each, and ended with the right digest. A thousand overrides were accepted.

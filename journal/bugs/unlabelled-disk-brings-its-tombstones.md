@@ -11,5 +11,9 @@ there.
 **The test.** `an_earlier_builds_disks_keep_their_deletions_at_home_and_bring_none_elsewhere`, in `crates/cli/tests/cluster/two_clusters.rs`. It makes
 such disks by removing their labels.
 
-**The cost.** At its first start under this build, an agent may wait up to 15 s for the others. A stray among the first hosts in the middle of that
-upgrade cannot be told from them, and a disk that takes no writes at all is still taken to be at home.
+**The cost.** At its first start under this build, an agent may wait up to 15 s for the others.
+
+**Tried against it.** Upgrades from `bd93a2d`, strays among the first hosts, a read-only stray and a full store [broke it in four
+ways](upgrade-drops-or-spreads-deletions.md), and the cluster with no name now has one. After that, upgrades of two and three hosts, with a disk
+that had missed a deletion, with a host down and with a store, kept both their runs and their deletions, through another restart too. They served
+within a second, or within ten with a host down.

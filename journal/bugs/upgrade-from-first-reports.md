@@ -5,3 +5,6 @@ joined. A later supervisor needs both to tell one etcd from another, so it count
 
 The upgrade therefore goes as if all the agents had been stopped at once, which is the other way that `docs/reference/formats.md` offers. Finished
 runs are served from the disks, and an unfinished one stops under any new build. That page now says so.
+
+**Tried against it.** No such build was run. The history confirms that `7886928` brought version 2, and `bd93a2d` has it. Upgrades from that build
+with all agents stopped, which is how this one goes, kept their finished runs and their deletions.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
 use tidewarp_api::CLUSTER_HEADER;
+use tidewarp_checkpoint::{PieceStore, Tombstone};
+use tidewarp_node::RealDisk;
 
 use crate::job::{Job, command, settings, submission};
 use crate::rig::{Cluster, eventually};
@@ -244,4 +246,39 @@ fn an_earlier_builds_disks_keep_their_deletions_at_home_and_bring_none_elsewhere
     eventually("its files to go", || (!has_file(&second, 2, &RUN["/runs/".len()..])).then_some(()));
     eventually("the tombstone to spread", || has_file(&second, 1, "tombstones").then_some(()));
     assert!(status_of(&second, RUN).is_client_error());
+}
+
+#[test]
+fn a_stray_among_the_first_hosts_in_an_upgrade_deletes_nothing() {
+    let mut first = Cluster::start(3);
+    let mut second = first.beside(2).booted();
+    [&first, &second].iter().for_each(|cluster| finish(cluster, RUN));
+    delete(&second, RUN);
+    (0..2).for_each(|machine| second.kill(machine));
+    (0..3).for_each(|machine| first.kill(machine));
+    move_disk((&second, 1), (&first, 2));
+    (0..3).for_each(|machine| as_an_earlier_build_left_it(&first, machine));
+
+    [2, 0].into_iter().for_each(|machine| first.boot(machine));
+    first.wait_until_healthy(0);
+    first.boot(1);
+    (0..3).for_each(|machine| await_verdict(&mut first, machine));
+    assert!(has_file(&first, 2, "once-in"), "it brought its deletions");
+    assert_eq!(status_of(&first, RUN), StatusCode::OK);
+}
+
+/// The earlier build goes on working until most hosts have the later one, and so may delete a run after the first have left it.
+#[test]
+fn a_host_that_is_upgraded_late_brings_what_was_deleted_meanwhile() {
+    let mut cluster = Cluster::start(3);
+    finish(&cluster, RUN);
+    (0..3).for_each(|machine| cluster.kill(machine));
+    let deleted = [Tombstone { run: RUN["/runs/".len()..].parse().unwrap(), copies: 1 }];
+    PieceStore(&RealDisk::inside(cluster.data(2))).keep_tombstones(&deleted.into_iter().collect()).unwrap();
+    (0..3).for_each(|machine| as_an_earlier_build_left_it(&cluster, machine));
+
+    (0..2).for_each(|machine| cluster.boot(machine));
+    (0..2).for_each(|machine| await_verdict(&mut cluster, machine));
+    cluster.boot(2);
+    eventually("its files to go", || (!has_file(&cluster, 0, &RUN["/runs/".len()..])).then_some(()));
 }

@@ -101,7 +101,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
             "{unreadable}; the files of run {run} are left untouched, and {reader} can salvage its results"
         );
     }
-    let mut summary = PieceStore(&*disk).summary(&identity.address)?;
+    let mut summary = moved_disk::summary(&*disk, &identity.address, origin.is_some())?;
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()
@@ -177,7 +177,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         // A disk that is back may have the last copy of a run of this cluster, which was deleted as a stray over there.
         if !origin.is_inherited && !origin.is_back && !summary.shares.is_empty() {
             PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(origin.cluster)))?;
-            summary = PieceStore(&*disk).summary(&config.address)?;
+            summary = moved_disk::summary(&*disk, &config.address, true)?;
         }
         transfer.spawn(server.inherit_deletions(origin));
     }

@@ -175,7 +175,10 @@ impl Disks {
             }
         }
         // The hosts may have changed since, and the disks that know of a deletion may have left its cluster.
-        let clusters = deletions.iter().map(|it| it.cluster.unwrap_or(ClusterId::UNNAMED));
+        let clusters = deletions
+            .iter()
+            .zip(&disks)
+            .map(|(it, (_, contents))| it.cluster.unwrap_or(ClusterId::unlabelled(contents.epoch.lineage)));
         for cluster in clusters.collect::<HashSet<_>>() {
             let set_aside = disks.iter().filter_map(|(disk, _)| tombstones_set_aside(&**disk, cluster).ok());
             deletions.extend(set_aside.map(|tombstones| Deletions { cluster: Some(cluster), tombstones }));

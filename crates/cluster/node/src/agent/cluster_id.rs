@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, Lineage};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The part of the list that must not change while any agent runs.
@@ -14,8 +14,15 @@ pub(crate) const FIRST_HOSTS: usize = 5;
 pub struct ClusterId(u64);
 
 impl ClusterId {
-    /// Stands for whichever cluster a disk served under a build that did not label it.
-    pub const UNNAMED: Self = Self(0);
+    /// A cluster under a build that did not label its disks is named after the record that a disk last worked for.
+    pub fn unlabelled(lineage: Lineage) -> Self {
+        Self(lineage.0.into())
+    }
+
+    /// The record that it is named after, if any.
+    pub(crate) fn lineage(self) -> Option<Lineage> {
+        self.0.try_into().ok().map(Lineage).filter(|&lineage| lineage != Lineage::UNKNOWN)
+    }
 
     pub(crate) fn of(hosts: &[Address], name_in_operators_etcd: Option<&str>) -> Self {
         let first = hosts[..hosts.len().min(FIRST_HOSTS)].join(",");

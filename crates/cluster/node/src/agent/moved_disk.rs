@@ -7,7 +7,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
+use tidewarp_checkpoint::{Address, DiskSummary, PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
 
 use super::ClusterId;
 
@@ -39,6 +39,14 @@ fn is_mark(name: &str) -> bool {
     [LABEL, CAME_FROM, HEIR_OF, ONCE_IN].iter().any(|mark| name.starts_with(mark))
 }
 
+/// The cluster that a disk served under an earlier build, until the disk has taken a mark.
+fn unmarked_origin(disk: &dyn Storage, names: &[String]) -> io::Result<Option<ClusterId>> {
+    if names.is_empty() || names.iter().any(|name| is_mark(name)) {
+        return Ok(None);
+    }
+    Ok(Some(ClusterId::unlabelled(PieceStore(disk).contents()?.epoch.lineage)))
+}
+
 /// The cluster whose tombstones a disk has, unless it is a local run's or an earlier build's.
 pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
     Ok(marked(&disk.list()?, LABEL).last())
@@ -46,6 +54,9 @@ pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
 
 pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Option<Origin>> {
     let names = disk.list()?;
+    if let Some(cluster) = unmarked_origin(disk, &names)? {
+        return Ok(Some(Origin { cluster, is_inherited: false, is_back: false }));
+    }
     let is_back = marked(&names, ONCE_IN).any(|cluster| cluster == present);
     let find = |mark, is_inherited| {
         let cluster = marked(&names, mark).find(|&cluster| cluster != present)?;
@@ -56,22 +67,19 @@ pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Optio
 
 /// Makes the disk this cluster's, and says where it came from. It may be cut short at any point.
 pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Option<Origin>> {
-    let mut names = disk.list()?;
-    let is_of_an_earlier_build = !names.is_empty() && !names.iter().any(|name| is_mark(name));
-    if is_of_an_earlier_build && disk.put(&format!("{LABEL}{}", ClusterId::UNNAMED), &[]).is_ok() {
-        names = disk.list()?;
+    let names = disk.list()?;
+    if let Some(former) = unmarked_origin(disk, &names)?
+        && let Err(error) =
+            set_aside(disk, former).and_then(|()| disk.put(&format!("{CAME_FROM}{former}"), &[]))
+    {
+        tracing::warn!(%error, "cannot note on the disk which cluster it came from");
+        return origin(disk, cluster);
     }
     if let Some(former) = marked(&names, LABEL).find(|&label| label != cluster) {
         for mark in [CAME_FROM, HEIR_OF] {
             marked(&names, mark).try_for_each(|earlier| remark(disk, earlier, mark, ONCE_IN))?;
         }
-        let tombstones = PieceStore(disk).tombstones()?;
-        if tombstones.count() > 0 {
-            if PieceStore(disk).has_loose_tombstones()? {
-                PieceStore(disk).keep_tombstones(&tombstones)?;
-            }
-            disk.move_file(TOMBSTONES_FILE, &set_aside_for(former))?;
-        }
+        set_aside(disk, former)?;
         remark(disk, former, LABEL, CAME_FROM)?;
     }
     if !marked(&names, LABEL).any(|label| label == cluster)
@@ -83,6 +91,26 @@ pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Op
         disk.move_file(&set_aside_for(cluster), TOMBSTONES_FILE)?;
     }
     origin(disk, cluster)
+}
+
+fn set_aside(disk: &dyn Storage, former: ClusterId) -> io::Result<()> {
+    let tombstones = PieceStore(disk).tombstones()?;
+    if tombstones.count() == 0 {
+        return Ok(());
+    }
+    if PieceStore(disk).has_loose_tombstones()? {
+        PieceStore(disk).keep_tombstones(&tombstones)?;
+    }
+    disk.move_file(TOMBSTONES_FILE, &set_aside_for(former))
+}
+
+/// What the agent starts from. The tombstones of a disk that took no label may be another cluster's, and are left out.
+pub(crate) fn summary(disk: &dyn Storage, address: &Address, has_origin: bool) -> io::Result<DiskSummary> {
+    let mut summary = PieceStore(disk).summary(address)?;
+    if has_origin && cluster_of(disk)?.is_none() {
+        summary.tombstones = Tombstones::default();
+    }
+    Ok(summary)
 }
 
 /// The disk takes up its former cluster's deletions for all that came with it, and so must know them all.
@@ -104,16 +132,20 @@ fn remark(disk: &dyn Storage, cluster: ClusterId, from: &str, to: &str) -> io::R
 
 /// What a cluster had deleted when this disk left it.
 pub fn tombstones_set_aside(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Tombstones> {
-    match PieceStore(disk).tombstones_in(&set_aside_for(cluster)) {
-        Err(error) if error.leaves_doubt() => Err(io::Error::other(error)),
-        read => Ok(read.unwrap_or_default()),
+    let aside = match PieceStore(disk).tombstones_in(&set_aside_for(cluster)) {
+        Err(error) if error.leaves_doubt() => return Err(io::Error::other(error)),
+        read => read.unwrap_or_default(),
+    };
+    if unmarked_origin(disk, &disk.list()?)? == Some(cluster) {
+        return Ok(aside.iter().chain(PieceStore(disk).tombstones()?.iter()).collect());
     }
+    Ok(aside)
 }
 
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tidewarp_checkpoint::{RunId, Tombstone};
+    use tidewarp_checkpoint::{EpochId, Lineage, RunId, Tombstone};
 
     use super::*;
     use crate::RealDisk;
@@ -139,6 +171,20 @@ mod tests {
         fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
             self.0.move_file(from, to)
         }
+    }
+
+    #[test]
+    fn an_earlier_builds_disk_that_cannot_set_its_tombstones_aside_starts_without_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, lineage) = (Full(RealDisk::inside(folder.path())), Lineage(7));
+        PieceStore(&disk).keep_epoch(EpochId { number: 1, lineage }).unwrap();
+        let deleted = [Tombstone { run: RunId(1), copies: 2 }].into_iter().collect();
+        PieceStore(&disk).keep_tombstones_as_names(&deleted).unwrap();
+
+        let former = take_over(&disk, ClusterId::of(&["a".into()], None)).unwrap().unwrap().cluster;
+        assert_eq!(former.lineage(), Some(lineage));
+        assert_eq!(summary(&disk, &"a".into(), true).unwrap().tombstones.count(), 0);
+        assert_eq!(tombstones_set_aside(&disk, former).unwrap().count(), 1);
     }
 
     #[test]

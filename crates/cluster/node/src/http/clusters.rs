@@ -60,8 +60,10 @@ impl Api {
         let former = origin.cluster;
         let theirs = if origin.is_inherited {
             Some(Tombstones::default())
+        } else if let Some(theirs) = self.deletions_of_fellows(origin).await {
+            Some(theirs)
         } else {
-            self.deletions_of_fellows(origin).await
+            self.has_the_record_of(former).await.then(Tombstones::default)
         };
         // If the disk fails to note the outcome, the others are asked again at the next start.
         let Some(theirs) = theirs else {
@@ -79,22 +81,35 @@ impl Api {
         }
     }
 
+    /// Whether an unlabelled disk last worked for the record that is still in use, which shows that it has not moved.
+    async fn has_the_record_of(&self, former: ClusterId) -> bool {
+        let Some(lineage) = former.lineage() else { return false };
+        loop {
+            match self.record().await {
+                Ok(record) => return record.lineage() == lineage,
+                Err(_) => sleep(ASKING_INTERVAL).await,
+            }
+        }
+    }
+
     /// What the disks know that came with this one, if most of the first hosts' did. If one of those is only coming back,
     /// all must have, since the others may hold runs of their own that were deleted as strays over there.
     ///
     /// Deletions are inherited once. The former cluster may have lived on, and a later disk may know what it deleted since.
+    /// But in an upgrade by machines it is this cluster that lives on, under the earlier build, so a late host is believed.
     async fn deletions_of_fellows(&self, own: Origin) -> Option<Tombstones> {
         let identity = &self.context.identity;
         let first = &identity.hosts[..identity.hosts.len().min(FIRST_HOSTS)];
         let mut unheard = Vec::from_iter(first.iter().filter(|&host| *host != identity.address));
         let (mut fellows, mut is_any_back) = (first.len() - unheard.len(), own.is_back);
+        let may_be_late = own.cluster.lineage().is_some() && identity.hosts.contains(&identity.address);
         let mut deleted = Vec::new();
         loop {
             let asked = std::mem::take(&mut unheard);
             let answers = join_all(asked.iter().map(|host| self.ask_if_from(host, own.cluster))).await;
             for (host, answer) in asked.into_iter().zip(answers) {
                 match answer {
-                    Some(Some((theirs, _))) if theirs.is_inherited => return None,
+                    Some(Some((theirs, _))) if theirs.is_inherited && !may_be_late => return None,
                     Some(Some((theirs, tombstones))) => {
                         fellows += 1;
                         is_any_back |= theirs.is_back;

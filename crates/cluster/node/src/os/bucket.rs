@@ -112,6 +112,15 @@ impl Storage for Bucket {
         self.wait(self.store.delete(&self.path(name)))
     }
 
+    /// In a folder on this machine it needs no room.
+    fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        if self.is_on_this_machine {
+            return self.wait(self.store.rename(&self.path(from), &self.path(to)));
+        }
+        self.put(to, &self.get(from)?)?;
+        self.delete(from)
+    }
+
     fn note_check(&self, name: &str, is_intact: bool) {
         // Anyone may ask for an object that does not exist, and must not be able to fill the memory.
         if is_intact || self.last_check(name).is_some() {
