@@ -322,5 +322,12 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | The cluster tests' rig sets `TIDEWARP_DEBUG_WORKERS` | It holds runs by stopping workers, which its timeout of a minute used to allow | **Coverage was lost, and is mended.** `a_silent_worker_is_replaced` had a short timeout, and so the vigil. It now tests the timeout alone, and no test of the suite had the vigil find a real process. `a_stopped_worker_is_replaced_however_long_the_timeout` does |
 | `workers_may_retreat_while_recomputing` | Its drawn plans had all but ceased to retreat | As strict. The first 120 plans, the faults, the checks and the five that must reach both marks are the same. Only the further plans have another model, and each must keep every promise too |
 | The kernel's `interleaving.rs` | No. It follows the new interface | Stricter. The models, seeds and assertions are the same. Five sweeps and retreats in eight are whole, as all were, the rest break off, and memory is collected at random |
-| The two tests of memory in `pacing.rs` start their workers for debugging too | Yes. They [lost what kept a starved worker](bugs/long-timeout-hides-stopped-workers.md) from being replaced | No demand or limit has changed, but this has had no second reader |
+| The two tests of memory in `pacing.rs` start their workers for debugging too | Yes. They [lost what kept a starved worker](bugs/long-timeout-hides-stopped-workers.md) from being replaced | As strict. No demand or limit has changed. The variable only keeps the vigil from replacing a worker, and a replaced worker would have made their readings of memory void |
 | `lacks_a_piece` in the simulator counts no checkpoint that only another build can load | Yes. It called a stop false although the run could not have gone on | As strict. It bears only on runs that another build has saved, which were not drawn before. A kept case that had failed for it was read through |
+| Two tests of intruders run on two hosts of three | Yes. [A starved coordinator closed the port](bugs/handover-closes-the-port-under-test.md) | Stricter, since they allow no new epoch. All five listeners are still attacked, and etcd now needs the attacked member. The GVT is read from that machine's published manifest, and must still rise |
+| The rig's `starved_coordinators` | Yes. It missed a resignation unless that was the next line of the log | It excuses more, but rightly: one resignation for each starvation, on that machine, and only until it is well or the coordinator has changed. Any other sickness still fails |
+| The simulator's checker, as it learnt [the faults that were never drawn](bugs/faults-that-were-never-drawn.md) | The plans are new | Stricter. Demands that held for one run now hold for all, a stop must wait out the patience, and simple repairs have 20 s. The allowances for a long patience, other copies and state that another build saved need plans that were not drawn before. One bears on earlier plans too: a host that is restarting on another build counts for it a little longer, which matters only if a second host has that build |
+| `check_rows_stay` | It is new | Stricter, and its second form only adds a demand. It watches the main run alone, and only while that is not stopped |
+| The black-box judge's `rows_made_again` | Yes. It demanded rows of which the rig had destroyed every copy | It asks less only of a salvage whose furthest manifest is the harmed one, after a fresh start, and its test has both sides of each condition. In that span it asks only for the parts made again, even if the harm spared others |
+| The storm records `stopped` only if the stream said so; the clients are given the URL of a machine that joined | Yes. A heartbeat was taken for a stop, and the clients could not reach the last machine | As strict. No demand changed |
+| `a_run_whose_input_is_gone_stops_at_once` takes the reason from a refusal too | Yes. [The stop can come before the run is listed](bugs/lost-input-is-tried-again-and-again.md) | The same reason is demanded, but this has had no second reader |

@@ -9,3 +9,5 @@
 **The test.** `a_clock_that_starts_in_1970_shuts_nobody_out` in `crates/cluster/credentials/tests/credentials.rs`.
 
 **The cost.** None.
+
+**Tried against it.** Three real agents were run with one clock in 1970, and then with all three, and the coordinator was killed. Each had work, and the results were right.

@@ -11,3 +11,5 @@ kept free: the room is less by the events of the fullest tile. The process is al
 `a_crowded_tile_is_run_and_saved_without_many_copies` in `testing/simulator/tests/limits` reached 1.87 of the budget, and now 1.14. A shorter run of the first case reached 1.02 to 1.14, and the second 1.05.
 
 It costs a few comparisons for each visit, and a model with one very full tile speculates less.
+
+**Tried against it.** In the rig of those tests, a crowded tile was moved, sent half of its events to a slower worker, and wrote cells and rows. The peaks were 0.84, 0.92 and 0.87 of the budget.

@@ -9,3 +9,5 @@ Only those neighbours now have that share. They are the workers that the receive
 `hundreds_of_senders_do_not_flood_a_slow_worker` in `testing/simulator/tests/limits` now reaches 0.77. With 130 real workers the peak fell from 1.27 to 1.12.
 
 It changes nothing up to 65 workers. Beyond that, a worker that sends much to another and hears nothing back waits or retreats sooner. That has not been timed on a large cluster.
+
+**Tried against it.** In the rig of those tests, 65, 66, 129 and 256 workers each sent five times as much. The peaks were 0.83, 0.75, 0.84 and 1.00 of the budget.

@@ -9,3 +9,5 @@
 **The test.** `machines_that_join_share_the_workers_that_were_asked_for` in `crates/engine/protocol/src/coordinator/recovery/workers.rs`.
 
 **The cost.** Adding machines no longer adds to the budget of a run that names its workers, and a join deals its tiles afresh.
+
+**Tried against it.** It was read, and four real agents joined two again. The eight workers became 2, 2, 1, 1, 1 and 1.

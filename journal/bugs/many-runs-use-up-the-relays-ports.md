@@ -9,3 +9,5 @@
 **The test.** `each_of_a_hundred_relays_finds_a_port` in `crates/cluster/node/src/agent/workers/mod.rs`.
 
 **The cost.** None.
+
+**Tried against it.** It was only read. Nothing was found.

@@ -9,3 +9,5 @@ A worker that is about to give or take a tile now retreats to GVT first, if its 
 `a_tile_moves_without_the_speculation_that_would_not_fit` in `testing/simulator/tests/limits` reached 1.37 of the budget, and now 0.74. The first case reached 1.10.
 
 It costs the undone work, where memory is that full.
+
+**Tried against it.** In the rig of those tests, tiles were moved while heavy in rows, heavy in sent events, and as 16 among four workers. The peaks were 0.80, 0.90 and 0.78 of the budget.

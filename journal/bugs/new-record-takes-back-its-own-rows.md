@@ -10,3 +10,5 @@ offered fewer rows. It stopped, a holder came back, and the stopped run gained r
 **The tests.** The kept case `own-checkpoint-is-out-of-reach-while-catching-up`. The checker demands it of every seed.
 
 **The cost.** Until then, a reader gets 503 for what only the absent machines have.
+
+**Tried against it.** It was read, and had the same plans as [the fix before it](new-record-withdraws-rows.md). Nothing was found.

@@ -12,3 +12,6 @@ nothing could then be read at all. Nor can a new record know what an earlier one
 in `crates/engine/protocol/src/record/tests.rs`.
 
 **The cost.** If the later checkpoint lacks a part or tail, the rows in it cannot be read until the run has passed it, though the earlier one has some of them.
+
+**Tried against it.** Four plans for the simulator, with eight seeds each, followed a lost record with power cuts on the holders in turn, an old disk, a cancel and a
+resumption, a lost piece, and a second loss of the record. The checker found no rows taken back.

@@ -11,3 +11,5 @@ the only other choice is to stall until that manifest is back.
 **The test.** The kept case `settings-of-a-resumption-are-out-of-reach`.
 
 **The cost.** None.
+
+**Tried against it.** A run that was stopped, or being recomputed, [still lost the number](stopped-run-loses-its-copies.md). That is mended.

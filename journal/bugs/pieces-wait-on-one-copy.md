@@ -10,3 +10,6 @@ other pieces on one disk, and a fourth destroyed them, though there had been tim
 **The test.** `while_some_pieces_are_out_of_reach_the_others_are_copied_again` in `testing/simulator/tests/sim/copies.rs`.
 
 **The cost.** If machines come back one by one after a power cut, the first make copies that turn out not to be needed, and keep them. A stop for missing pieces can come up to 6 s later.
+
+**Tried against it.** The test's plan was played with one more fault while the copies were being made: a killed agent, a lost record, a cancel, and a full, a slow and a hung
+disk. Each had eight seeds with the run at work and eight with it finished, and no piece was lost. By reading, nothing is copied while there are fewer machines than `--copies`.

@@ -10,3 +10,6 @@ epoch's three members it was one of few, so it was left out, which ended the epo
 **The tests.** `one_machine_is_starved_and_another_kills_a_runs_workers` in `testing/simulator/tests/sim/blame.rs`.
 
 **The cost.** None.
+
+**Tried against it.** Seven plans for the simulator had three to five machines, two starved or two shunned, a filtered relay or failing trials as the other fault, the
+faults in the other order, and both on one machine. With eight seeds each, no run stalled or stopped.

@@ -10,3 +10,6 @@ reason, and asking again gave 410 (H9). A reader would take those for all the ro
 **The test.** `a_stream_does_not_say_cancelled_while_saved_rows_are_out_of_reach` in `crates/cli/tests/cluster/api.rs`.
 
 **The cost.** A cancelled run whose part is lost for good gets 503 there for ever, with the names of the holders.
+
+**Tried against it.** The first case was run twice more on five agents, and gave `unsure` and then 503. By reading, a run that has stopped for want of pieces or machines
+reports that stop at any gap, even one whose holders are only away.

@@ -62,6 +62,18 @@ fn a_stream_does_not_say_cancelled_while_saved_rows_are_out_of_reach() {
 }
 
 #[test]
+fn a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command() {
+    let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
+    command(&cluster, Method::PUT, path, submission(&[ENDLESS], &settings()));
+    let seen = eventually("the cancels", || cluster.api.get(0, &format!("{path}/cancels")));
+    // A further digit makes its revision ten times too high.
+    let future = format!("{}9", String::from_utf8(seen).unwrap());
+    let resumption = json!({ "settings": on_every_machine() }).to_string();
+    command(&cluster, Method::POST, &format!("{path}/resume?after={future}"), resumption.into());
+    command(&cluster, Method::POST, &format!("{path}/cancel"), b"{}".into());
+}
+
+#[test]
 fn every_agent_answers_every_question_and_only_with_the_token() {
     let cluster = Cluster::start(3);
     let (mut job, hold) = Job::held(&cluster, &settings());

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use reqwest::StatusCode;
 use serde_json::Value;
 
 use crate::rig::{Cluster, eventually};
@@ -74,8 +75,14 @@ fn the_coordinator_is_lost_while_replanning() {
 fn a_run_whose_input_is_gone_stops_at_once() {
     let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
     let loading = "model = 'traffic'\nseed = 1\nstart = '07:00'\nend = '08:00'\ncity.intersections = 400\ndemand.trips = 100\nloading.plans = '0000000000000002'";
-    submit(&cluster, path, loading);
-    let stopped = eventually("a stop", || cluster.api.json(0, path).filter(|it| it["state"] == "stopped"));
-    let reason = stopped["reason"].as_str().unwrap();
+    let reason = match submit(&cluster, path, loading) {
+        // A worker may find that out before the submission is saved, which is then refused.
+        (StatusCode::GONE, refusal) => serde_json::from_str::<Value>(&refusal).unwrap()["error"].take(),
+        _ => {
+            eventually("a stop", || cluster.api.json(0, path).filter(|it| it["state"] == "stopped"))["reason"]
+                .take()
+        }
+    };
+    let reason = reason.as_str().unwrap();
     assert!(reason.starts_with("its input, run 0000000000000002, is gone"), "{reason}");
 }

@@ -88,6 +88,14 @@ impl Cancels {
     }
 }
 
+impl CancelsSeen {
+    /// Nobody can have seen a revision that the record has yet to reach.
+    pub fn no_later_than(mut self, lineage: Lineage, revision: u64) -> Self {
+        self.made.entry(lineage).and_modify(|seen| *seen = revision.min(*seen));
+        self
+    }
+}
+
 fn covers(own: &BTreeMap<Lineage, u64>, other: &BTreeMap<Lineage, u64>) -> bool {
     other.iter().all(|(lineage, revision)| own.get(lineage) >= Some(revision))
 }

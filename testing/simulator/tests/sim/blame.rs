@@ -60,3 +60,16 @@ fn a_run_that_has_no_memory_beside_another_waits_for_it() {
 fn one_machine_is_starved_and_another_kills_a_runs_workers() {
     goes_on(4, &[(Fault::StarvedMachine, 0, 1000, 120_000), (Fault::DoomedWorkers, 2, 0, 120_000)]);
 }
+
+/// Those that have waited must not be started side by side, and then stopped.
+#[test]
+fn several_runs_that_each_need_all_the_memory_take_turns() {
+    for seed in 1..=5 {
+        let blows =
+            [&[(Fault::ScarceMemory, 0, 1000, 200_000)][..], &[(Fault::OtherRun, 0, 1000, 0); 3]].concat();
+        let story = finish_after(seed, 3, &blows, |plan| {
+            (plan.settings.patience, plan.settings.runs_at_once) = (Duration::from_secs(3), Some(4));
+        });
+        assert!(story.marks.contains_key(&Mark::Queued) && !needed_an_operator(&story), "{story:?}");
+    }
+}

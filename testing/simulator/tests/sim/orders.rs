@@ -1,5 +1,7 @@
 //! Cancels and resumptions take effect in the order in which they were given. The checker knows what must not happen.
 
+use std::time::Duration;
+
 use tidewarp_simulator::{Fault, Mark};
 
 use crate::wire::finish_after;
@@ -29,4 +31,27 @@ fn a_late_copy_of_a_resumption_undoes_no_later_settings() {
     let faults = [&[Fault::ResumeWithOtherCopies; 4][..], &[Fault::LateCommand; 4]].concat();
     let blows = Vec::from_iter(faults.into_iter().map(|fault| (fault, 0, 1500, 1)));
     (0..4).for_each(|seed| drop(finish_after(seed, 4, &blows, |_| ())));
+}
+
+/// Machines 0 to 2 have all the pieces, and so have 3 to 5. The first three miss the resumption, and are then alone.
+#[test]
+fn a_cancelled_run_keeps_the_copies_that_it_was_last_resumed_with() {
+    let away = |machine, delay| (Fault::PowerCut, machine, delay, 30_000);
+    let blows = [
+        (Fault::Cancel, 0, 3000, 1),
+        away(0, 3000),
+        away(1, 0),
+        away(2, 0),
+        (Fault::ResumeWithOtherCopies, 0, 10_000, 1),
+        (Fault::Cancel, 0, 3000, 1),
+        away(3, 10_000),
+        away(4, 0),
+        away(5, 0),
+    ];
+    for seed in 1..=6 {
+        finish_after(seed, 6, &blows, |plan| {
+            (plan.settings.checkpoint_interval, plan.settings.workers) =
+                (Some(Duration::from_secs(20)), Some(6));
+        });
+    }
 }

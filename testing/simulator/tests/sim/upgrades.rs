@@ -39,3 +39,19 @@ fn a_finished_run_is_not_stopped_while_its_holders_run_another_build() {
         assert!(!needed_an_operator(&story), "{story:?}");
     }
 }
+
+#[test]
+fn holders_that_are_upgraded_last_have_the_runs_patience_to_come_back() {
+    for seed in 1..=3 {
+        let blows = [
+            (Fault::OtherBuild, 0, 90_000, 100_000),
+            (Fault::OtherBuild, 3, 0, 100_000),
+            (Fault::KilledAgent, 0, 80_000, 30_000),
+            (Fault::KilledAgent, 3, 0, 30_000),
+        ];
+        let story = finish_after(seed, 6, &blows, |plan| {
+            (plan.settings.patience, plan.settings.workers) = (Duration::from_secs(60), Some(6));
+        });
+        assert!(!needed_an_operator(&story), "{story:?}");
+    }
+}

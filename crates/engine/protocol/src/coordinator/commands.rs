@@ -44,6 +44,7 @@ impl Coordinator {
             }
             Command::Resume { run, settings, recompute, dead, after } => {
                 self.declare_dead(&dead);
+                let after = after.no_later_than(self.record.lineage(), self.record.revision);
                 let intent = Intent::Resume { settings, recompute, after: after.clone() };
                 (run, self.resume(now, run, &after, intent))
             }

@@ -287,3 +287,78 @@ impl Epoch {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_model::TileGeometry;
+
+    use super::super::queue::Queue;
+    use super::super::recovery::Start;
+    use super::super::roster::Roster;
+    use super::super::telemetry::Telemetry;
+    use super::*;
+    use crate::fixtures::{config, manifest};
+    use crate::outbox::Outbox;
+    use crate::tree::Tree;
+    use crate::{Record, Work};
+
+    /// The second at which an epoch gives up on a round that is never answered, if there is headway until this one.
+    fn end_of_stall(last_headway: u64) -> u64 {
+        let (mut manifest, machine) = (manifest(1, 0), Address::from("a"));
+        manifest.settings.worker_timeout = Duration::from_secs(2);
+        let work = Work {
+            scenario: manifest.scenario.id,
+            settings: manifest.settings.clone(),
+            gvt: 0,
+            workers_per_machine: vec![1],
+            owners: vec![0],
+            sources: Vec::new(),
+            is_wary: false,
+        };
+        let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
+        let plan = EpochPlan {
+            manifest,
+            standing: Standing::Current,
+            ahead: None,
+            tree: Tree::new([machine.clone()].into(), [vec![0]].into()),
+            incarnations: vec![1],
+            working: 1,
+            least_members: 1,
+            holders: BTreeMap::new(),
+            scenario_piece: None,
+            start: Some(Start { work, geometry, follows_failure: false }),
+        };
+        let context = &mut JobContext {
+            now: Duration::ZERO,
+            is_review_due: false,
+            may_claim: true,
+            has_had_turn: false,
+            budget_bytes: 0,
+            record: &Record::default(),
+            recorded: &Record::default(),
+            roster: &Roster::new(Duration::ZERO, &config(), None),
+            queue: &Queue::default(),
+            telemetry: &mut Telemetry::default(),
+            outbox: &mut Outbox::new(machine.clone()),
+            shunned: BTreeMap::new(),
+            is_suspects_turn: false,
+            events: Vec::new(),
+        };
+        let mut epoch = Epoch::begin(plan, context);
+        epoch.receive(context.now, &machine, ToCoordinator::Ready { ports: vec![1] });
+        assert!(epoch.advance(context).is_ok() && epoch.next_poll().is_none());
+        let is_given_up = |&second: &u64| {
+            context.now = Duration::from_secs(second);
+            if second <= last_headway {
+                epoch.receive(context.now, &machine, ToCoordinator::Headway);
+            }
+            epoch.watch_for_stall(context).is_err()
+        };
+        (1..1000).find(is_given_up).expect("it waits for ever")
+    }
+
+    #[test]
+    fn a_round_is_waited_for_while_a_worker_goes_on_from_one_lp_to_another() {
+        assert_eq!([0, 100].map(end_of_stall), [9, 109]);
+    }
+}

@@ -353,6 +353,7 @@ impl Coordinator {
     fn serve_queue(&mut self, now: Duration) {
         let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
         self.queue.at_end = at_end.map(Entry::run).collect();
+        self.queue.release(&self.record);
         let idle =
             self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
@@ -478,7 +479,6 @@ impl Coordinator {
             JobEvent::Advanced => {
                 self.roster.failures = 0;
                 self.roster.forget_suspects();
-                self.queue.note_checkpoint(run);
                 self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::Failed => self.roster.failures += 1,

@@ -418,10 +418,11 @@ impl Roster {
         self.other_builds.contains_key(machine)
     }
 
-    pub fn is_up_on_other_build(&self, machine: &Address) -> bool {
+    /// Or was, no longer ago than `patience`.
+    pub fn is_up_on_other_build(&self, machine: &Address, patience: Duration) -> bool {
         self.other_builds
             .get(machine)
-            .is_some_and(|&(_, heard_at)| self.last_tick < heard_at + timing::GREETINGS)
+            .is_some_and(|&(_, heard_at)| self.last_tick < heard_at + timing::GREETINGS.max(patience))
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {

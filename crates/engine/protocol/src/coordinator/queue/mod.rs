@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{Address, Demand, Manifest, RunId};
+use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, RunId};
 
 use super::roster::Roster;
 use crate::validation::MOST_WORKERS_ON_A_MACHINE;
@@ -54,7 +54,7 @@ pub struct Queue {
     /// Runs whose last checkpoint has been found on too few disks. They need a repair and no workers, so nobody waits
     /// behind them.
     pub at_end: BTreeSet<RunId>,
-    /// Runs that came back for want of memory and have saved nothing since, each with those that it still waits for.
+    /// Runs that came back for want of memory, each with those that it still waits for.
     crowded_out: BTreeMap<RunId, BTreeSet<RunId>>,
 }
 
@@ -132,20 +132,19 @@ impl Queue {
     pub fn end(&mut self, run: RunId) {
         self.started.remove(&run);
         self.crowded_out.remove(&run);
-        self.crowded_out.values_mut().for_each(|others| _ = others.remove(&run));
     }
 
-    pub fn note_checkpoint(&mut self, run: RunId) {
-        self.crowded_out.remove(&run);
-    }
-
-    /// Whether it has already waited for memory in vain.
-    pub fn was_held_back(&self, run: RunId) -> bool {
-        self.crowded_out.contains_key(&run)
+    /// Holds no run back for others that have finished, stopped or been deleted.
+    pub fn release(&mut self, record: &Record) {
+        let goes_on = |&run: &RunId| record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+        self.crowded_out.retain(|run, others| {
+            others.retain(goes_on);
+            goes_on(run) && !others.is_empty()
+        });
     }
 
     fn is_held_back(&self, run: RunId) -> bool {
-        self.crowded_out.get(&run).is_some_and(|others| !others.is_empty())
+        self.crowded_out.contains_key(&run)
     }
 
     /// The other runs that have workers on this machine.
@@ -154,7 +153,8 @@ impl Queue {
         on_it.map(|(&other, _)| other).collect()
     }
 
-    /// Offers the run nothing until these have ended, or have come back to the queue themselves. Nobody waits behind it.
+    /// Offers the run nothing until these have ended. Nobody waits behind it. They are at work and wait for no run, so
+    /// there can be no circle.
     pub fn hold_back(&mut self, run: RunId, others: BTreeSet<RunId>) {
         self.crowded_out.insert(run, others);
     }

@@ -104,8 +104,9 @@ impl Findings {
     /// If the manifest that this record published last is out of reach, the record still knows how many copies it asked for.
     pub fn settings(&self, entry: Option<&Entry>) -> Option<Settings> {
         let latest = self.latest()?;
-        let later =
-            entry.filter(|it| it.manifest.epoch.lineage == self.epoch.lineage && it.manifest > latest.id);
+        let is_later = |id: CheckpointId| id.epoch.lineage == self.epoch.lineage && id > latest.id;
+        // While a run recomputes, its entry goes on offering an earlier manifest.
+        let later = entry.filter(|it| is_later(it.manifest) || is_later(it.settled));
         let copies = later.map_or(latest.settings.copies, |entry| entry.demand.copies);
         Some(Settings { copies, ..latest.settings.clone() })
     }
@@ -164,5 +165,22 @@ impl Findings {
 
     pub fn members(&self) -> impl Iterator<Item = &Machine> {
         self.machines.iter().filter(|machine| machine.role != Role::Lends)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{HISTORY, entry, epoch, manifest};
+
+    #[test]
+    fn a_recomputation_keeps_the_copies_that_it_asked_for() {
+        let (kept, mut resumed) = (manifest(1, 50), manifest(2, 0));
+        resumed.settings.copies = 3;
+        let entry = Entry { manifest: kept.id, gvt: kept.gvt, ..entry(&resumed, Standing::Recomputing) };
+        let needs = Needs { least_members: 3, copies: 3, their_pieces: false };
+        let findings =
+            Findings { manifests: vec![kept.into()], ..Findings::new(epoch(3), HISTORY, needs, Vec::new()) };
+        assert_eq!(findings.settings(Some(&entry)).unwrap().copies, 3);
     }
 }

@@ -17,6 +17,8 @@ use enrolment::Enrolment;
 pub use enrolment::Needs;
 pub use findings::Findings;
 pub use model::Model;
+#[cfg(test)]
+pub use plan::Start;
 pub use plan::{EpochPlan, Launch, plan_epoch};
 use rescue::Rescue;
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, StopReason};

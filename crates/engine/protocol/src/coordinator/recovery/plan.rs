@@ -107,11 +107,12 @@ pub fn plan_epoch(
             manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(working as u32);
         }
         (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
-    } else if let Some(settings) = findings
-        .settings(context.record.entry(manifest.run()))
-        .filter(|_| manifest.outcome == Outcome::Running)
-    {
-        manifest.settings = settings;
+    } else if let Some(settings) = findings.settings(context.record.entry(manifest.run())) {
+        match manifest.outcome {
+            Outcome::Running => manifest.settings = settings,
+            Outcome::Stopped { .. } => manifest.settings.copies = settings.copies,
+            Outcome::Finished => {}
+        }
     }
     let (present, copies) = (members.len() as u32, manifest.settings.copies);
     if present < copies {

@@ -1,0 +1,11 @@
+# A resumption that was dated in the future shut out every later command
+
+**How it showed.** A resumption with settings had one digit too many in its `?after=`. It was carried out, and a cancel that followed was refused as overtaken.
+
+**The cause.** Such a resumption [overtakes all that is dated earlier](late-resumption-undoes-settings.md), and its date was taken on trust.
+
+**The fix.** The date counts as no later than the record's own revision.
+
+**The test.** `a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command` in `crates/cli/tests/cluster/api.rs`.
+
+**The cost.** None.
