@@ -6,7 +6,7 @@ use crate::blame::goes_on;
 
 fn keeps_the_promises(case: &str) {
     let case = Case::parse(case).unwrap();
-    (0..16).for_each(|attempt| drop(case.attempt(attempt, false)));
+    (0..16).for_each(|attempt| _ = case.attempt(attempt, false));
 }
 
 #[test]
