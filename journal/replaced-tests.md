@@ -331,3 +331,5 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | The black-box judge's `rows_made_again` | Yes. It demanded rows of which the rig had destroyed every copy | It asks less only of a salvage whose furthest manifest is the harmed one, after a fresh start, and its test has both sides of each condition. In that span it asks only for the parts made again, even if the harm spared others |
 | The storm records `stopped` only if the stream said so; the clients are given the URL of a machine that joined | Yes. A heartbeat was taken for a stop, and the clients could not reach the last machine | As strict. No demand changed |
 | `a_run_whose_input_is_gone_stops_at_once` takes the reason from a refusal too | Yes. [The stop can come before the run is listed](bugs/lost-input-is-tried-again-and-again.md) | The same reason is demanded, but this has had no second reader |
+| `test_figures_and_bottlenecks_are_those_of_the_tables` adds the waits at origins to what it expects | Yes. It demanded the list that [leaves them out](bugs/worst-bottleneck-missed.md) | The same links, order and margin, from one more table. This has had no second reader |
+| `test_a_run_gives_its_tables_in_order` names two more tables, and `recorded_waits_at_an_origin_are_charged_to_their_link` turns them off for its study | No. An import now asks for them | The same demands, and the second has two more cases. This has had no second reader |

@@ -12,3 +12,7 @@ that a project adds charges them in full.
 
 **Cost.** Comparisons in the synthetic city that narrow or add a link have other digests, so `verify` finds a difference in the `project`
 folder of an earlier one. An incident that narrows a link still lets trips park, as the main job needs.
+
+**Tried against it.** The five busiest links of a small city were given 1, 0.99, 0.5, 0.02 and 2 times their capacity, in comparisons with
+a study that `bd93a2d` had made. The first had no effect at all, the second cost 0.0 vehicle-hours, the third 1.0, and the last saved 0.2. The
+deepest cut had no clear effect in four iterations, and its `project` folder passed `verify`.

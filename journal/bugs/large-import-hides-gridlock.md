@@ -10,3 +10,6 @@ trials](../import-speed.md#the-trial-run) a sample never forced fewer vehicles t
 **Test.** `a_large_import_warns_of_gridlock_too`, in `crates/models/traffic/import/tests/import/checks.rs`.
 
 **Cost.** A large region that is close to gridlock takes one sequential run longer to import.
+
+**Tried against it.** Chicago Sketch was imported before and after the fix. With its own demand it got no warning, and the same `end`. With
+three times as much it is now warned of, and takes 14 s where it took 3.

@@ -22,3 +22,6 @@ left a run [with no timeline](killed-run-lacks-its-timeline.md). Runs, studies a
 reported on and resumed, and such a study kept four files that were planted in it. The first form of the fix had two faults, both
 mended and tested: it deleted the parts of a run that was put in `runs/`, and a run that the cluster refused failed to clear up
 beside a user's file named `local`.
+
+A second trial found that files in `runs/NAME` and `machines/N/saved` [still went by their names](study-removes-files-by-name.md). Seven
+studies that `bd93a2d` began were killed or interrupted, and each was resumed to the right digest.

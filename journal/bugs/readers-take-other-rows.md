@@ -15,5 +15,9 @@ checksums is held to its digest, for which Python asks the program. `report` of 
 `verify_checks_the_count_of_rows_and_refuses_a_later_part`, and the last three of `test_folders.py`.
 
 **The cost.** Python reads each file through once, even for `dataset`. In a finished folder with no checksums, `follow` and Python
-first wait while every table is decoded and encoded. Parts are listed just before a summary, so those of a run that was killed,
-and of an earlier build's stopped run, are checked only by `verify` and `resume`.
+first wait while every table is decoded and encoded. The parts of an earlier build's unfinished run are checked only by `verify`
+and `resume`.
+
+**Tried against it.** Parts were listed only just before a summary, so `follow` and `report` still took other rows from a run that was
+killed. Each part is now listed before it is named, which costs one small write that is not synced. The test is
+`so_do_the_readers_of_a_run_that_was_killed`.

@@ -15,8 +15,17 @@ hour, the study converges at 184 vehicle-hours for 108, where it used to end at 
 full link as an incident kept Anaheim, Eastern Massachusetts and Lima from converging. Allowing delay on the way round flooded narrow
 detours.
 
+It can also happen on the way to equilibrium. With an incident that halves a link beside a detour which is just as narrow and 4 s longer, the
+gap dips under its goal at 283 vehicle-hours, and 80 iterations reach 147. Before these rules that study ended at 126, and said that it
+had not converged. It is `testing/known-bugs/traffic/study-converges-while-its-queue-shrinks`. No change to the rules was tried for it.
+
 **Test.** `so_they_do_if_it_was_built_narrow_or_a_project_narrows_it`, in `crates/cli/tests/end_to_end/closures.rs`. What is left is
 `testing/known-bugs/traffic/study-converges-behind-a-short-bottleneck`, which is expected to fail.
 
-**Cost.** Replanning has one more total, `held_ms`, so an unfinished study that an earlier build stopped in a replanning may need `resume
---recompute`. After such an iteration, every trip's fastest route is searched for in full.
+**Cost.** Replanning has one more total, `held_ms`, which counts as 0 where an earlier build left none. After such an iteration,
+every trip's fastest route is searched for in full.
+
+**Tried against it.** The new total makes nothing unreadable. Seven studies of the example that `bd93a2d` left unfinished, five of them in a
+replanning, were resumed to the digest that both builds give. Where that build had saved a checkpoint within a loading, `resume` stopped and
+asked for `--recompute`, as it does for any run of another build, and that gave the right digest. A study with an incident [could not be
+resumed](earlier-study-with-incidents-never-resumes.md), for another reason.

@@ -14,3 +14,7 @@ steadier.
 **Test.** `drivers_learn_to_go_round_a_narrowed_link_for_a_slight_gain_each`, in `crates/cli/tests/end_to_end/closures.rs`.
 
 **Cost.** Such studies have other digests, and take tens of iterations. Some end near the right total, and say that they did not converge.
+
+**Tried against it.** Studies of 24 random forks, half of them with an incident, were run before this fix and after it and [the
+next](study-converges-behind-a-short-bottleneck.md). Seventeen ended just as before, and none ceased to converge. One fell from 324
+vehicle-hours to 239, and five moved by 6% or less. One became worse, and is kept with that next bug.

@@ -6,4 +6,5 @@ Those now come from a hook of their own, `caveats`, which every summary and repo
 The test is `an_unfinished_run_has_the_warnings_of_its_scenario`.
 
 **Tried against it.** The reproducer was run again. By reading, `salvage` and a study's results folders take the same hook. A
-killed run has no summary, so its warnings are in its report and not in Python's `.warnings`.
+killed run has no summary, so its warnings were in its report and not in Python's `.warnings`. `run.json` now has them too, under
+a key that earlier builds pass over (`test_a_killed_run_has_the_warnings_of_its_scenario`). A run that an earlier build began has none there.

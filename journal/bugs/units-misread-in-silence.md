@@ -15,3 +15,8 @@ contradict it, cannot be found out.
 `guesses_reach_the_results` and `what_is_given_and_not_used_reaches_the_results`, in `crates/models/traffic/import/tests/import`.
 
 **Cost.** Some sound files get one more guess.
+
+**Tried against it.** Nine small maps in UTM and Web Mercator, with lengths in four units, and thirteen values of `directed` were imported
+before and after the fix. Two things had become worse. A `directed` of `None`, `N/A` or `<NA>` was refused, and is blank again. Feet were
+overruled on a map in feet that names a UTM zone, so a zone is now taken to be in metres only if its numbers could be. The tests are
+`directed_may_be_left_blank_in_the_usual_ways` and `feet_are_believed_on_a_map_in_utm_whose_numbers_are_too_large_for_metres`.

@@ -15,5 +15,12 @@ the tables allow only an estimate of that.
 
 **Tried against it.** The hours were still missing from the link. They are now charged to it exactly wherever they are recorded: in
 every study's report, and in that of a run with `output.delays` (`recorded_waits_at_an_origin_are_charged_to_their_link`). A plain run
-and a comparison still leave them out, and say so. What is left to try is to write `origin_waits` in every run of an imported network,
-which would change those runs' tables and digests.
+and a comparison still left them out.
+
+So `import` now writes `output.delays = true` into its scenario, and that test covers both. It costs such runs two or three more tables,
+and so another digest. On Lima, Anaheim and Chicago the tables grew by 8% at most, and no run was measurably slower. Whoever adds keys
+of `[output]` to that file must put them in the section that is there. A network that was imported earlier needs the key set by hand.
+
+**What is left.** The synthetic city's runs still leave the waits out unless they are asked for, and say so. The main job's digests cover
+all its tables, and those hold neither a trip's first link nor its wait. That is
+`testing/known-bugs/traffic/city-report-leaves-out-origin-waits`, which is expected to fail.

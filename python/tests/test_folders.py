@@ -74,3 +74,10 @@ def test_a_foreign_tail_is_not_joined_to_a_killed_runs_rows(town):
     shutil.copy("out/link_stats/part-000000.parquet", "out/link_stats/tail.parquet")
     with pytest.raises(tidewarp.TidewarpError, match="tail.parquet"):
         run.table("link_stats")
+
+
+def test_a_killed_run_has_the_warnings_of_its_scenario(town):
+    with pytest.warns(tidewarp.ResultWarning):
+        run = tidewarp.run(town, out="out", sequential=True, set={"network.sample": 0.5})
+    Path("out/summary.json").unlink()
+    assert any("50% sample" in warning for warning in run.warnings)

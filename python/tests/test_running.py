@@ -26,7 +26,7 @@ def test_a_run_gives_its_tables_in_order(town):
     assert isinstance(trips, pa.Table) and trips.num_rows == run.summary["rows"]["trips"] > 0
     assert run.frame("trips").time.is_monotonic_increasing
     assert set(run.frame("link_stats", ["time"]).time % 900_000) == {0, 300_000, 600_000}
-    assert run.tables == ["link_stats", "timeline", "trips"] and run.report.exists()
+    assert run.tables == ["link_delays", "link_stats", "origin_waits", "timeline", "trips"] and run.report.exists()
     assert tidewarp.open("-morning").table("trips") == trips
     with pytest.raises(KeyError, match="link_stats"):
         run.table("trip")

@@ -175,9 +175,17 @@ class Page(NamedTuple):
 
 
 class Run(Results):
-    """One simulation. Traffic has the tables `trips` and `link_stats`."""
+    """One simulation. Traffic has the tables `trips` and `link_stats`, among others."""
 
     RECORD = "summary.json"
+
+    @property
+    def warnings(self) -> list[str]:
+        """With no summary, those that follow from the scenario alone."""
+        request = self.path / "run.json"
+        if (self.path / self.RECORD).exists() or not request.exists():
+            return super().warnings
+        return list(json.loads(request.read_bytes()).get("warnings", []))
 
     @property
     def expansion(self) -> float:

@@ -55,7 +55,7 @@ def first_changed(results: Path, files: list[Path]) -> Path | None:
     found = {file: checksum(file) for file in files}
     written = checksums(results)
     for file, sums in found.items():
-        # Parts are listed only before a summary, but a tail before it is named.
+        # A tail is never there without its line.
         if sums and (file in written or (file.name == TAIL and has_marks)) and sums not in written.get(file, ()):
             return file
     return None

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from collections import Counter
 
 import duckdb
 import pytest
@@ -30,6 +31,16 @@ def delays(out):
     )
 
 
+def with_waits(out):
+    """The same, and the time that trips waited for each link at their origins."""
+    waits = duckdb.sql(f"""
+        WITH exits AS (SELECT *, rank() OVER (PARTITION BY from_node_id ORDER BY link) - 1 AS exit FROM '{out}/links.csv')
+        SELECT concat_ws('|', link_id, from_node_id, to_node_id), sum(wait_ms) / 3.6e6
+        FROM '{out}/origin_waits/*.parquet' AS waits JOIN '{out}/intersections.csv' USING (lp)
+        JOIN exits ON from_node_id = node_id AND exits.exit = waits.exit GROUP BY ALL""")
+    return (Counter(delays(out)) + Counter(dict(waits.fetchall()))).most_common()
+
+
 def name(cell):
     return "|".join([cell[-2], *cell[-1].split(" → ")])
 
@@ -56,7 +67,7 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
         assert number(figure(page, label).inner_text()) == value
     expect(figure(page, "Mean delay")).to_have_text(f"{round(delay, 1):g} min")
 
-    shown, expected = rows(page, "Worst bottlenecks"), list(delays(one_bridge).items())[:12]
+    shown, expected = rows(page, "Worst bottlenecks"), with_waits(one_bridge)[:12]
     assert [name(row[0]) for row in shown] == [link for link, _ in expected]
     assert [number(row[1][0]) for row in shown] == pytest.approx([hours for _, hours in expected], abs=0.5)
     assert BRIDGE in card(page, "Worst bottlenecks").inner_text()

@@ -48,6 +48,13 @@ struct Parts {
 }
 
 impl PartStore for Parts {
+    fn has(&mut self, run: &str, table: &str) -> Result<bool, String> {
+        if self.files.keys().any(|key| key.split_once('/').is_some_and(|(of, _)| of == run)) {
+            return Ok(self.files.contains_key(&attachment_key(run, table, 0)));
+        }
+        self.ask(run, |connection| Ok(connection.tables(run)?.contains_key(table)))
+    }
+
     fn count(&mut self, run: &str, table: &str) -> Result<usize, String> {
         match (0..).take_while(|&part| self.files.contains_key(&attachment_key(run, table, part))).count() {
             0 => self.ask(run, |connection| Ok(connection.parts(run, table)?.len())),
@@ -103,7 +110,7 @@ impl Connection {
         Ok(Run { agents: self.agents.clone(), id: id.parse().context("that is not the id of a run")? })
     }
 
-    fn parts(&mut self, run: &str, table: &str) -> anyhow::Result<&[Part]> {
+    fn tables(&mut self, run: &str) -> anyhow::Result<&HashMap<String, Vec<Part>>> {
         if !self.parts.contains_key(run) {
             let manifest = self.runtime.block_on(self.run(run)?.manifest())?;
             match &manifest.outcome {
@@ -114,7 +121,14 @@ impl Connection {
             let names = manifest.spec.tables.into_iter().map(|table| table.name);
             self.parts.insert(run.into(), names.zip(manifest.parts).collect());
         }
-        self.parts[run].get(table).map(Vec::as_slice).context("it has no such table")
+        Ok(&self.parts[run])
+    }
+
+    fn parts(&mut self, run: &str, table: &str) -> anyhow::Result<&[Part]> {
+        Ok(self
+            .tables(run)?
+            .get(table)
+            .ok_or_else(|| Error::NotFound(format!("it has no table `{table}`")))?)
     }
 
     fn fetch(&mut self, run: &str, table: &str, part: usize) -> anyhow::Result<Bytes> {

@@ -16,10 +16,19 @@ use crate::{Chain, Models};
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
 pub const FILES: &str = "scenario-files.bin";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct Request {
     pub engine: Engine,
     pub scenario: Scenario,
+}
+
+#[derive(Serialize)]
+struct Saved<'a> {
+    engine: &'a Engine,
+    scenario: Scenario,
+    /// For other programs to read while there is no summary.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,17 +119,17 @@ impl Request {
         Ok(Needs { names, files: files.collect(), derived })
     }
 
-    pub fn save(&self, folder: &Writer) -> anyhow::Result<()> {
-        self.save_as(folder, Folder::REQUEST)
+    pub fn save(&self, folder: &Writer, models: &Models) -> anyhow::Result<()> {
+        self.save_as(folder, Folder::REQUEST, models.hooks(&self.scenario).caveats(&self.scenario))
     }
 
-    pub fn save_as(&self, folder: &Writer, name: &str) -> anyhow::Result<()> {
+    pub fn save_as(&self, folder: &Writer, name: &str, warnings: Vec<String>) -> anyhow::Result<()> {
         let mut scenario = self.scenario.clone();
         let files = std::mem::take(&mut scenario.files);
         if !files.is_empty() {
             folder.write(FILES, &postcard::to_stdvec(&files)?)?;
         }
-        Ok(folder.write_json(name, &Self { engine: self.engine.clone(), scenario })?)
+        Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, warnings })?)
     }
 }
 

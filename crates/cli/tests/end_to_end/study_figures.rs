@@ -97,9 +97,12 @@ fn recorded_waits_at_an_origin_are_charged_to_their_link() {
     let rig = fork(3000, 3600);
     rig.import("");
     rig.ok("run roads/scenario.toml --set output.delays=true --sequential --out run");
-    rig.assign("", "study");
+    rig.ok("run roads/scenario.toml --sequential --out plain");
+    rig.assign("--set output.delays=false", "study");
     rig.assign("--set output.delays=true", "both");
-    for out in ["run", "study", "both"] {
+    rig.write("project.toml", "[[change]]\nlinks = ['out']\nspeed_factor = 2");
+    rig.ok("compare both --project project.toml --seeds 2 --iterations 2 --sequential --out comparison");
+    for out in ["run", "plain", "study", "both", "comparison"] {
         let worst = &rig.page(out)["traffic"]["mornings"][0]["bottlenecks"][0];
         let hours = worst["delay_ms"].as_f64().unwrap() / 3.6e6;
         assert!(worst["name"]["id"] == "in" && (hours - 1800.0).abs() < 5.0, "{worst}");

@@ -87,6 +87,28 @@ fn a_run_that_is_put_in_place_of_a_studys_copy_is_set_aside_whole() {
     assert!(rig.ok("verify study/set-aside/runs/002-loading").contains("All 79,814 rows"));
 }
 
+#[test]
+fn a_study_frees_its_working_folders_of_its_own_files_alone() {
+    for engine in ["--sequential", "--workers 2"] {
+        let rig = Rig::new();
+        rig.ok("example town");
+        rig.ok(&format!("{STUDY} {engine} --out study"));
+        let copies = ["link_delays/part-000000.parquet", "mine/part-000000.parquet", "timeline.parquet"];
+        copies.iter().for_each(|name| plant(&rig, &format!("study/runs/002-loading/{name}")));
+        let saved = ["study/machines/0/saved/notes.txt", "study/machines/0/saved/old/1.epoch"];
+        saved.iter().for_each(|name| plant(&rig, name));
+        rig.write("study/.made/machines", "");
+        rig.ok("resume study --recompute");
+        copies.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/runs/002-loading/{name}")));
+        saved.iter().for_each(|name| assert_kept(&rig, name));
+        let entries = |name| fs::read_dir(rig.path(name)).unwrap().count();
+        assert_eq!(
+            ["study/machines", "study/machines/0/saved", "study/set-aside/runs"].map(entries),
+            [1, 2, 1]
+        );
+    }
+}
+
 /// Another seed stands for another build.
 #[test]
 fn parts_that_are_as_they_were_written_are_believed_without_their_summary() {

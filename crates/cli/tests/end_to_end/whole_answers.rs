@@ -121,6 +121,7 @@ fn an_unfinished_run_has_the_warnings_of_its_scenario() {
     ["out/machines", "out/local"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
     fs::remove_file(rig.path("out/summary.json")).unwrap();
     let has_warning = |name| fs::read_to_string(rig.path(name)).unwrap().contains("50% sample");
+    assert!(has_warning("out/run.json"));
     rig.ok("report out");
     assert!(has_warning("out/report.html"));
     rig.start("resume out").exits_with(3).says("50% sample");
@@ -207,7 +208,10 @@ fn a_sequential_run_refuses_what_it_cannot_give() {
     let rig = Rig::new();
     rig.ok(&format!("run {PHOLD} --sequential --workers 1 --out out"));
     fs::remove_file(rig.path("out/summary.json")).unwrap();
-    for option in ["--trace", "--workers 2", "--machines 3", "--copies 3", "--memory 1GiB"] {
+    let options = "--trace, --workers 2, --machines 3, --copies 3, --memory 1GiB, --runs-at-once 2, --balancer committed, \
+                   --placement auto, --checkpoint-interval 1s, --worker-timeout 9s, --patience 9s, --pacing off, \
+                   --step 4, --lead 4, --churn 0.1, --churn-interval 1s, --cell 4";
+    for option in options.split(", ") {
         let name = option.split(' ').next().unwrap();
         rig.refuses(&format!("run {PHOLD} --sequential {option} --out other"), name);
         rig.refuses(&format!("resume out {option}"), name);
@@ -250,6 +254,19 @@ fn the_readers_of_a_stopped_folder_refuse_a_file_with_other_rows() {
         rig.start("follow out").exits_with(3).says(name);
         rig.start("report out").exits_with(1).says("mends it");
     }
+}
+
+#[test]
+fn so_do_the_readers_of_a_run_that_was_killed() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} --set phold.work_ns=200000 --sequential --out out"));
+    rig.wait_for_parts(&mut run, "out", 2);
+    run.process().signal(Signal::KILL);
+    run.wait();
+    let parts = rig.parts("out", "events");
+    fs::copy(&parts[0], &parts[1]).unwrap();
+    rig.start("follow out").exits_with(3).says("part-000001.parquet is not as it was written");
+    rig.start("report out").exits_with(1).says("mends it");
 }
 
 #[test]

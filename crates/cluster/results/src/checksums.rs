@@ -57,7 +57,7 @@ impl Folder {
     }
 
     /// Refuses contents that were read under this name, if the list shows that they are not the program's. Returns whether
-    /// it shows that they are: earlier builds listed nothing, and parts are listed only before a summary.
+    /// it shows that they are: earlier builds listed nothing.
     pub fn check_as_written(&self, name: &Path, bytes: &[u8]) -> Result<bool, Error> {
         let list = self.checksums()?;
         if list.contains(&Checksum::of(bytes).line(name)) {
@@ -72,17 +72,24 @@ impl Folder {
         Ok(false)
     }
 
-    /// Adds those lines that the list lacks.
+    /// Adds those lines that the list lacks, and syncs it.
     pub(crate) fn vouch(&self, lines: &[String]) -> Result<(), Error> {
-        let known = self.checksums()?;
-        let new = String::from_iter(lines.iter().filter(|line| !known.contains(*line)).map(String::as_str));
-        if new.is_empty() {
+        if lines.is_empty() {
             return Ok(());
         }
+        let known = self.checksums()?;
+        let new = String::from_iter(lines.iter().filter(|line| !known.contains(*line)).map(String::as_str));
+        if !new.is_empty() {
+            self.add_lines(&new)?;
+        }
+        File::open(self.place(CHECKSUMS)).and_then(|list| list.sync_data()).map_err(self.failed(CHECKSUMS))
+    }
+
+    /// They outlast a kill, but perhaps not a power cut.
+    pub(crate) fn add_lines(&self, lines: &str) -> Result<(), Error> {
         self.check_no_links(CHECKSUMS)?;
         let list = File::options().create(true).append(true).open(self.place(CHECKSUMS));
-        list.and_then(|mut list| list.write_all(new.as_bytes()).and_then(|()| list.sync_data()))
-            .map_err(self.failed(CHECKSUMS))
+        list.and_then(|mut list| list.write_all(lines.as_bytes())).map_err(self.failed(CHECKSUMS))
     }
 
     fn checksums(&self) -> Result<String, Error> {

@@ -90,6 +90,7 @@ impl Writer {
                 // This part begins with the tail's rows, which must never be there twice.
                 self.make_way_for(table, &fs::read(draft.path()).map_err(self.failed(&name))?)?;
             }
+            self.add_lines(&part.checksum.line(&name))?;
             self.publish(draft, &name)?;
             stamp = self.stamp(&name)?.filter(|now| now.lasting == part.stamp.lasting);
         }

@@ -12,7 +12,7 @@ use tempfile::{NamedTempFile, TempPath};
 use tidewarp_format::RESULTS;
 
 use crate::checksums::CHECKSUMS;
-use crate::folder::{Versioned, part_number, unless_absent};
+use crate::folder::{Versioned, unless_absent};
 use crate::marks::top_of;
 use crate::tables::Tables;
 use crate::{Error, Folder};
@@ -84,7 +84,7 @@ impl Writer {
 
     /// The same for a folder of tables. Whatever else has been put in it is set aside.
     pub fn remove_tables(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), Self::remove_parts)
+        self.remove_by(name.as_ref(), |_, name| self.remove_proved(name, name))
     }
 
     /// Removes a folder, if it is its own and is empty.
@@ -129,15 +129,19 @@ impl Writer {
         self.sync_names(parent_of(name))
     }
 
-    fn remove_parts(&self, name: &Path) -> Result<(), Error> {
-        let file = name.file_name().unwrap_or_default().to_string_lossy();
+    /// The folder `top` has a list of its own if it had a writer of its own. That goes last.
+    fn remove_proved(&self, name: &Path, top: &Path) -> Result<(), Error> {
+        let (inner, list) = (name.strip_prefix(top).unwrap_or(name), top.join(CHECKSUMS));
         // With a request, it is a run that someone has put in the place of the tables.
         if self.is_folder(name)? && !self.has(name.join(Folder::REQUEST))? {
-            self.list(name)?.iter().try_for_each(|inner| self.remove_parts(inner))?;
+            let mut names = self.list(name)?;
+            names.sort_by_key(|name| *name == list);
+            names.iter().try_for_each(|name| self.remove_proved(name, top))?;
             self.remove_if_empty(name)
-        } else if part_number(name).is_some()
-            || [Folder::TAIL, Folder::TIMELINE, Folder::TRACE, CHECKSUMS].contains(&&*file)
-            || file.starts_with(Folder::DRAFT_PREFIX)
+        } else if name == list
+            || inner.to_string_lossy().starts_with(Folder::DRAFT_PREFIX)
+            || self.is_proved(name)?
+            || name != top && self.within(top).is_proved(inner)?
         {
             self.unlink(name)
         } else {

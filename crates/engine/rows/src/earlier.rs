@@ -13,6 +13,10 @@ const DECODED_BYTES: usize = 64 << 20;
 
 /// Where the parts are kept.
 pub trait PartStore: Send {
+    fn has(&mut self, run: &str, table: &str) -> Result<bool, String> {
+        self.count(run, table).map(|_| true)
+    }
+
     fn count(&mut self, run: &str, table: &str) -> Result<usize, String>;
     fn fetch(&mut self, run: &str, table: &str, part: usize) -> Result<Bytes, String>;
 }
@@ -38,6 +42,10 @@ impl<S: PartStore> PartReader<S> {
 }
 
 impl<S: PartStore> RowSource for PartReader<S> {
+    fn has(&self, run: &str, table: &Table) -> Result<bool, String> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).store.has(run, &table.name)
+    }
+
     fn read(
         &self,
         run: &str,

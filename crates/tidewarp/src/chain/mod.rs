@@ -115,7 +115,7 @@ impl<'a> Chain<'a> {
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        request.save_as(&folder, Folder::CHAIN)?;
+        request.save_as(&folder, Folder::CHAIN, Vec::new())?;
         let (interrupt, stopwatch) = (Interrupt::watch()?, Stopwatch::after_seconds(record.wall_s));
         Ok(Self {
             cluster: OnceCell::new(),

@@ -51,7 +51,7 @@ impl Chain<'_> {
             return unless_stopped(complete(&folder, &spec, summary.clone())?).map(|_| run.clone());
         }
         self.begin_work()?;
-        request.save(&folder)?;
+        request.save(&folder, self.models)?;
         folder.withdraw_summary()?;
         let summary = if finished.is_none() && request.engine.job().is_some() {
             let scenario =

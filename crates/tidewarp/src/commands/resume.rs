@@ -78,7 +78,7 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     let reviewer = Reviewer { models, scenario: &run.scenario };
     if let Some(summary) = whole {
         if !options.access.cluster.is_empty() {
-            request.save(&folder)?;
+            request.save(&folder, models)?;
         }
         if !folder.has(Folder::SUMMARY)? && !folder.has(Folder::TIMELINE)? {
             // The command was killed just before it wrote them.
@@ -98,7 +98,7 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         State::Finished => earlier.stopped("the folder no longer holds the run's rows"),
         State::Stopped => earlier,
     });
-    request.save(&folder)?;
+    request.save(&folder, models)?;
     folder.withdraw_summary()?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
     options.report.wait_for(&run, models, || {

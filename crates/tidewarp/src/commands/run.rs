@@ -103,7 +103,7 @@ impl Launcher {
         let needs = request.engine.add_needs(request.needs(models, &self.report)?);
         let folder = Arc::new(Writer::create_for(out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?);
         drop(needs);
-        request.save(&folder)?;
+        request.save(&folder, models)?;
         let run =
             Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
         let reviewer = Reviewer { models, scenario: &run.scenario };

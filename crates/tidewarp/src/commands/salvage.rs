@@ -50,7 +50,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     needs.names.extend([AFTER_GAPS, Folder::TIMELINE].map(String::from));
     let folder = Writer::create_for(&options.out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?;
     match request {
-        Some(request) => request.save(&folder)?,
+        Some(request) => request.save(&folder, models)?,
         None => {
             note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
         }

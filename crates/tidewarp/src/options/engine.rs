@@ -103,7 +103,7 @@ impl EngineOptions {
         Ok(settings)
     }
 
-    /// Refuses what a sequential run cannot give. The other options only tune workers and checkpoints, and it has none.
+    /// Refuses what a sequential run cannot give.
     pub fn check_sequential(&self) -> anyhow::Result<()> {
         let wishes = [
             (self.workers.is_some_and(|workers| workers != 1), "--workers: a sequential run has one process"),
@@ -111,6 +111,18 @@ impl EngineOptions {
             (self.copies.is_some(), "--copies: a sequential run keeps no checkpoints"),
             (self.memory.is_some(), "--memory: a sequential run keeps to no budget"),
             (self.trace, "--trace: a sequential run has no workers to trace"),
+            (self.runs_at_once.is_some(), "--runs-at-once: a sequential run is in no queue"),
+            (self.balancer.is_some(), "--balancer: a sequential run has no workers to balance"),
+            (self.placement.is_some(), "--placement: a sequential run has no tiles to place"),
+            (self.cell.is_some(), "--cell: a sequential run has no tiles to place"),
+            (self.churn.is_some(), "--churn: a sequential run has no tiles to move"),
+            (self.churn_interval.is_some(), "--churn-interval: a sequential run has no tiles to move"),
+            (self.checkpoint_interval.is_some(), "--checkpoint-interval: a sequential run keeps none"),
+            (self.worker_timeout.is_some(), "--worker-timeout: a sequential run has no workers to replace"),
+            (self.patience.is_some(), "--patience: a sequential run has no machines to wait for"),
+            (self.pacing.is_some(), "--pacing: a sequential run has no workers to pace"),
+            (self.step.is_some(), "--step: a sequential run has no workers to pace"),
+            (self.lead.is_some(), "--lead: a sequential run has no workers to pace"),
         ];
         let refusal = wishes.into_iter().find_map(|(is_asked, why)| is_asked.then_some(why));
         refusal.map_or(Ok(()), |why| Err(Exit::BadInput.because(why)))

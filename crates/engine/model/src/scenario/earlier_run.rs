@@ -27,15 +27,25 @@ impl EarlierRun {
     /// # Panics
     /// If they cannot be had. That is a failure of this process and not of the model, so another may try again.
     pub fn read(&self, table: &Table, keys: RowKeys, mut visit: impl FnMut(&[u64])) {
-        let source = self.runs.0.as_ref().ok_or_else(|| "this process has no earlier runs".to_owned());
-        if let Err(reason) = source.and_then(|source| source.read(&self.name, table, keys, &mut visit)) {
-            panic!("cannot read table `{}` of run {}: {reason}", table.name, self.name);
-        }
+        self.ask(table, |source| source.read(&self.name, table, keys, &mut visit));
+    }
+
+    /// For a table that an earlier build of the model did not write. It panics as [`Self::read`] does.
+    pub fn has(&self, table: &Table) -> bool {
+        self.ask(table, |source| source.has(&self.name, table))
+    }
+
+    fn ask<T>(&self, table: &Table, question: impl FnOnce(&dyn RowSource) -> Result<T, String>) -> T {
+        let source = self.runs.0.as_deref().ok_or_else(|| "this process has no earlier runs".to_owned());
+        let fail = |reason| panic!("cannot read table `{}` of run {}: {reason}", table.name, self.name);
+        source.and_then(question).unwrap_or_else(fail)
     }
 }
 
 /// For engines: where the rows of earlier runs come from.
 pub trait RowSource: Send + Sync {
+    fn has(&self, run: &str, table: &Table) -> Result<bool, String>;
+
     fn read(
         &self,
         run: &str,

@@ -13,7 +13,7 @@ use tidewarp_model::{
     Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total,
     TotalFormat,
 };
-use tidewarp_traffic::Settings;
+use tidewarp_traffic::{Settings, incident_waits_table};
 
 use crate::blockages::{Blockages, Driver, needless_hold_ms};
 use crate::loading::is_study_run;
@@ -156,9 +156,10 @@ impl<N: BaseNetwork> Replanning<N> {
             let graph = Graph::new(&self.roads);
             let (landmarks, times) = (Landmarks::new(&graph), TravelTimes::read(&self.loading, &graph));
             let router = Router { graph, times };
-            // With no step, the loading is that of other roads or other departures.
-            let blockages = (self.step > 0 && self.has_incidents)
-                .then(|| Blockages::read(&self.loading, &self.plans, &router, &landmarks));
+            // With no step, the loading is that of other roads or other departures. Earlier builds wrote no such waits.
+            let blockages =
+                (self.step > 0 && self.has_incidents && self.loading.has(&incident_waits_table()))
+                    .then(|| Blockages::read(&self.loading, &self.plans, &router, &landmarks));
             (router, landmarks, blockages.unwrap_or_default())
         })
     }

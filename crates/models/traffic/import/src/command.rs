@@ -131,6 +131,10 @@ end = "{end}"
 [files]
 {FILE_KEY} = "{COMPILED_FILE}"
 
+# The report needs these to charge a link with the time that trips wait for it at their origins.
+[output]
+delays = true
+
 [network]
 flow_factor = {flow:?}
 storage_factor = {storage:?}

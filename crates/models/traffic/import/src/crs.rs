@@ -57,10 +57,13 @@ fn holds_any(crs: &str, parts: &[&str]) -> bool {
 }
 
 /// Near a place, for the common systems of UTM zones, and for Web Mercator, whose metres the latitude stretches.
-pub fn metres_in_a_unit(crs: &str, [_, north]: Point) -> Option<f64> {
+pub fn metres_in_a_unit(crs: &str, [east, north]: Point) -> Option<f64> {
     const EARTH_RADIUS_M: f64 = 6_378_137.0;
     match epsg_code(crs)? {
-        25_828..=25_838 | 26_901..=26_923 | 32_601..=32_660 | 32_701..=32_760 => Some(1.0),
+        // A zone has no such large numbers unless they are feet.
+        25_828..=25_838 | 26_901..=26_923 | 32_601..=32_660 | 32_701..=32_760 => {
+            (east < 1e6 && north < 1e7).then_some(1.0)
+        }
         3857 | 900_913 => Some(1.0 / libm::cosh(north / EARTH_RADIUS_M)),
         _ => None,
     }

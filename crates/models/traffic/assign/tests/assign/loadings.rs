@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewarp_assign::{Equilibrium, Graph, LinkChange, Loading, Plans, Rule};
-use tidewarp_model::{EarlierRun, Model};
+use tidewarp_assign::{Equilibrium, FinishedRun, Graph, LinkChange, Loading, Plans, Rule, Runner};
+use tidewarp_model::{EarlierRun, Model, Scenario};
 use tidewarp_traffic::{City, Link, Network, SyntheticTraffic};
 
 use crate::rig::{Memory, town};
@@ -85,6 +85,20 @@ fn both_rules_bring_the_gap_and_the_time_on_the_road_down() {
             "{rule:?}: {last:?}"
         );
     }
+}
+
+#[test]
+fn a_study_carries_on_from_the_loading_of_a_build_that_wrote_no_waits_at_incidents() {
+    struct Earlier(Memory);
+    impl Runner for Earlier {
+        fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
+            self.0.forget("incident_waits");
+            self.0.run(name, scenario, &[])
+        }
+    }
+    let mut runner = Earlier(Memory::default());
+    let mut study = Equilibrium::start(&mut runner, &town(&[]), Rule::Saving).unwrap();
+    assert!(study.iterate(&mut runner, study.damping(1)).unwrap().switched > 0);
 }
 
 /// They park beside it, and need none of its usual capacity.

@@ -31,6 +31,10 @@ pub fn town(overrides: &[&str]) -> Scenario {
 pub struct Memory(HashMap<(String, String), Bytes>);
 
 impl PartStore for Memory {
+    fn has(&mut self, run: &str, table: &str) -> Result<bool, String> {
+        Ok(self.0.contains_key(&(run.into(), table.into())))
+    }
+
     fn count(&mut self, _: &str, _: &str) -> Result<usize, String> {
         Ok(1)
     }
@@ -41,6 +45,10 @@ impl PartStore for Memory {
 }
 
 impl Memory {
+    pub fn forget(&mut self, table: &str) {
+        self.0.retain(|(_, name), _| name != table);
+    }
+
     pub fn runs(&self) -> EarlierRuns {
         EarlierRuns(Some(Arc::new(PartReader::new(self.clone()))))
     }

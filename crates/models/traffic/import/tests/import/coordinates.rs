@@ -95,6 +95,12 @@ fn web_mercator_is_measured_at_its_latitude() {
 }
 
 #[test]
+fn feet_are_believed_on_a_map_in_utm_whose_numbers_are_too_large_for_metres() {
+    let import = row("foot,foot,mph,26917", [1_600_000.0, 14_800_000.0], 400.0, 400.0);
+    assert!(!import.has_note("lengths are"), "{}", import.summary);
+}
+
+#[test]
 fn a_stated_unit_that_a_real_map_contradicts_is_not_believed_in_silence() {
     let utm = [322_000.0, 4_698_000.0];
     assert!(row("foot,foot,mph,32618", utm, 400.0, 400.0).has_note("guess: lengths are read as metres"));

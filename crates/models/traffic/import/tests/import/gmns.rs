@@ -181,6 +181,15 @@ fn a_hub_with_hundreds_of_exits_sends_each_trip_down_its_own() {
 }
 
 #[test]
+fn directed_may_be_left_blank_in_the_usual_ways() {
+    let expected = town_with_demand("A,B,1\n").import(&[]).summary.links;
+    for blank in ["NaN", "None", "N/A", "<NA>"] {
+        let files = town_with_demand("A,B,1\n").edit("link.csv", "A,B,true", &format!("A,B,{blank}"));
+        assert_eq!(files.import(&[]).summary.links, expected, "{blank}");
+    }
+}
+
+#[test]
 fn a_link_runs_both_ways_however_its_file_says_no() {
     for no in ["FALSE", "f", "no", "0.0"] {
         let files = town_with_demand("B,A,1\n").edit("link.csv", "A,B,true", &format!("A,B,{no}"));

@@ -243,8 +243,9 @@ impl Columns {
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
             direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {
                 ("0" | "false" | "f" | "no" | "n", _) => Direction::BothWays,
-                ("" | "nan", Some("0")) => Direction::BothWaysUnlessListed,
-                ("" | "nan" | "1" | "-1" | "true" | "t" | "yes" | "y", _) => Direction::OneWay,
+                ("" | "nan" | "none" | "n/a" | "<na>", Some("0")) => Direction::BothWaysUnlessListed,
+                ("" | "nan" | "none" | "n/a" | "<na>", _) => Direction::OneWay,
+                ("1" | "-1" | "true" | "t" | "yes" | "y", _) => Direction::OneWay,
                 (other, _) => return Err(row.error(format!("directed is `{other}`"), "write true or false")),
             },
             for_cars: row.text(self.uses).is_none_or(allows_cars),
