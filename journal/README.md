@@ -4,6 +4,9 @@ One entry for each key decision: the problem and how we knew, the options with t
 guesses. The figures are those of the day on which the entry was written. [ARCHITECTURE.md](../ARCHITECTURE.md) shows how
 the decisions fit together, and [performance.md](../docs/evidence/performance.md) has the present figures.
 
+[`bugs`](bugs) has one file for each bug that was fixed after `bd93a2d`, or is still open: how it showed, its cause, the fix, its test and what the fix cost.
+The open ones are listed under the README's [known issues](../README.md#known-issues).
+
 ## The engine
 
 | entry | the question |

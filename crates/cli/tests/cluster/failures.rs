@@ -205,7 +205,7 @@ fn one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers() {
     first.order(
         &cluster,
         "resume",
-        serde_json::json!({ "settings": Settings { workers: Some(5), ..settings() } }),
+        serde_json::json!({ "settings": Settings { workers: Some(5), ..on_every_machine() } }),
     );
     assert_eq!(first.finish_recovered(&cluster, &hold).statistics.workers, 5);
     assert_eq!(cluster.api.json(1, "/runs").unwrap().as_array().unwrap().len(), 2);

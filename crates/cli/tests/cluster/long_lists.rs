@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 
-use crate::job::{Job, settings};
+use crate::job::{Job, on_every_machine};
 use crate::rig::{Cluster, eventually};
 
 #[test]
@@ -12,7 +12,7 @@ fn a_run_finishes_however_many_hosts_are_listed() {
     cluster.absent_hosts =
         (0..1600).map(|host| format!("127.254.{}.{}:1", host / 200, host % 200 + 1)).collect();
     let cluster = cluster.booted();
-    assert_eq!(Job::submit(&cluster, &[], &settings()).finish(&cluster).statistics.machines, 3);
+    assert_eq!(Job::submit(&cluster, &[], &on_every_machine()).finish(&cluster).statistics.machines, 3);
 
     let list = || cluster.api.request(Method::GET, 0, "/runs").send().ok()?.error_for_status().ok();
     let unheard = eventually("the list of runs", list).headers()[tidewarp_api::INCOMPLETE_HEADER].clone();

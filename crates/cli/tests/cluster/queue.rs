@@ -84,9 +84,10 @@ fn runs_on_fewer_machines_each_take_different_ones() {
 #[test]
 fn a_lone_run_has_every_machine_and_those_that_waited_share_them_out() {
     let cluster = Cluster::start(4);
-    let (mut lone, hold) = Job::held(&cluster, &settings());
+    // With a copy on each, no machine is left out if the tests beside this one starve it.
+    let (mut lone, hold) = Job::held(&cluster, &Settings { copies: 4, ..settings() });
     let endless = ["seed=6", "seed=7"].map(|seed| Job::submit(&cluster, &[seed, ENDLESS], &settings()));
-    let mut last = Job::submit(&cluster, &["seed=8"], &one_at_a_time());
+    let mut last = Job::submit(&cluster, &["seed=8"], &Settings { copies: 4, ..one_at_a_time() });
     assert_eq!(machines_of(&cluster, &lone).len(), 4);
     assert!(endless.iter().all(|job| state(&cluster, job) == "queued"));
     hold.release();
