@@ -110,10 +110,16 @@ impl Coordinator {
     ) -> Result<Accepted, Refusal> {
         let history = self.known(run)?.history;
         if self.was_cancelled_since(run, after) {
-            Err(Refusal::Overtaken(run))
+            Err(self.overtaken(run))
         } else {
             self.start(now, history, intent)
         }
+    }
+
+    /// The write shows that this record is still the cluster's, and that the command is not dated under a newer one.
+    fn overtaken(&mut self, run: RunId) -> Refusal {
+        self.record.change();
+        Refusal::Overtaken(run)
     }
 
     fn was_cancelled_since(&self, run: RunId, seen: &CancelsSeen) -> bool {
@@ -157,7 +163,7 @@ impl Coordinator {
         let is_repeat = self.was_cancelled_since(run, after);
         let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
         if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
-            return Err(Refusal::Overtaken(run));
+            return Err(self.overtaken(run));
         }
         let reason = StopReason::Cancelled(note.clone());
         let (is_listed, job) =
