@@ -22,7 +22,8 @@ Two ways to fail by chance remained, and [are mended](handover-closes-the-port-u
 
 At a load of 150 on 32 cores, two more tests failed in one run, each because a starved machine had been left out: they count the workers or machines at a run's end.
 Those runs now keep a copy on every machine too, and so do two in `a_lone_run_has_every_machine_and_those_that_waited_share_them_out`. No demand has changed.
-`a_new_machine_joins_and_gets_work` cannot be mended in this way, and has not been seen to fail.
+`a_new_machine_joins_and_gets_work` then failed likewise. It still demands work on the new machine, and may end on one machine fewer for each that has logged starvation.
+And `losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed` once waited so long for its first victim to die that the second made a new copy. It now kills both together.
 
 **Tried against it.** By reading only. A second reader [found them as strict](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs) unless a log shows
 starvation. An attack that itself starved a machine would be excused.

@@ -153,9 +153,7 @@ fn losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed() {
     let mut cluster = Cluster::start(5);
     let (mut job, hold) = Job::held(&cluster, &Settings { patience: Duration::from_secs(2), ..settings() });
     let lost = &hold.manifest.parts[0][0].piece;
-    for holder in &lost.holders {
-        cluster.kill(cluster.api.machine_at(holder));
-    }
+    cluster.kill_together(Vec::from_iter(lost.holders.iter().map(|holder| cluster.api.machine_at(holder))));
     let Outcome::Stopped { reason } = job.wait_for_end(&cluster).outcome else { panic!("it went on") };
     let reason = reason.to_string();
     assert!(lost.holders.iter().all(|holder| reason.contains(&**holder)), "{reason}");

@@ -264,9 +264,15 @@ impl Cluster {
 
     /// Kills only the agent. Its workers and its etcd member have to follow by themselves.
     pub fn kill(&mut self, machine: usize) {
-        let mut agent = self.agents[machine].take().unwrap();
-        agent.kill().unwrap();
-        agent.wait().unwrap();
+        self.kill_together([machine]);
+    }
+
+    /// A starved agent takes a second to die, in which the next could make new copies.
+    pub fn kill_together(&mut self, machines: impl IntoIterator<Item = usize>) {
+        let mut agents: Vec<_> =
+            machines.into_iter().map(|machine| self.agents[machine].take().unwrap()).collect();
+        agents.iter_mut().for_each(|agent| agent.kill().unwrap());
+        agents.iter_mut().for_each(|agent| _ = agent.wait().unwrap());
     }
 
     /// Signals the agent and its workers.

@@ -109,7 +109,10 @@ impl Coordinator {
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
         let history = self.known(run)?.history;
-        if self.was_cancelled_since(run, after) {
+        // A record that was written for other builds has left the cancels to the disks.
+        let is_on_a_disk =
+            self.roster.manifests(run).any(|it| it.cancels.are_newer_than(after, self.record.lineage()));
+        if is_on_a_disk || self.was_cancelled_since(run, after) {
             Err(self.overtaken(run))
         } else {
             self.start(now, history, intent)
