@@ -119,7 +119,12 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
     assert_eq!(submit("/runs/1", "model = 'phold'\nseed = 'one'"), StatusCode::BAD_REQUEST);
     let listing = api.json(follower, &format!("{run}/tables/events/parts")).unwrap();
     let rows = listing["parts"].as_array().unwrap().iter().fold(0, |rows, part| {
-        assert_eq!((&part["first_row"], part["urls"].as_array().unwrap().len()), (&json!(rows), 2));
+        assert_eq!(part["first_row"], json!(rows));
+        // What a machine held while it was left out has been copied once more.
+        assert!(
+            (2..=2 + cluster.starved_machines()).contains(&part["urls"].as_array().unwrap().len()),
+            "{part}"
+        );
         rows + part["rows"].as_u64().unwrap()
     });
     assert_eq!(3 * rows, job.oracle_rows.len() as u64);

@@ -125,10 +125,7 @@ fn a_new_machine_joins_and_gets_work() {
     // The same processes may be serving the new epoch.
     hold.release();
     let machines = job.finish_recovered(&cluster, &hold).statistics.machines as usize;
-    // One that the tests beside this have starved is rightly left out.
-    let starved =
-        (0..4).filter(|&machine| cluster.log(machine).contains("sick: its workers get almost no time"));
-    assert!(machines + starved.count() >= 4, "it ended on {machines} machines");
+    assert!(machines + cluster.starved_machines() >= 4, "it ended on {machines} machines");
 }
 
 #[test]

@@ -199,6 +199,13 @@ impl Cluster {
         handovers
     }
 
+    /// How many machines the tests beside this one have starved. Such a machine is rightly left out of a run that can spare it.
+    pub fn starved_machines(&self) -> usize {
+        (0..self.agents.len())
+            .filter(|&machine| self.log(machine).contains("sick: its workers get almost no time"))
+            .count()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

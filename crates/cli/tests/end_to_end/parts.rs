@@ -48,7 +48,13 @@ fn a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part() {
     let followed = rig.start("follow out").exits_with(3).stdout;
     assert!(followed.lines().eq(expected.tables[0].lines().take(1 + stopped.rows["events"] as usize)));
     rig.ok("salvage out/machines/1 --out salvaged");
-    assert!(files(&rig, "salvaged/events") == files(&rig, "out/events"));
+    // The stop may have overtaken a checkpoint that was on the disks, and not yet published.
+    let salvaged = rig.summary("salvaged");
+    if salvaged.salvaged_gvt > stopped.published_gvt {
+        assert!(salvaged.rows["events"] >= stopped.rows["events"]);
+    } else {
+        assert!(files(&rig, "salvaged/events") == files(&rig, "out/events"));
+    }
     rig.ok("verify salvaged");
 
     rig.ok("resume out --checkpoint-interval 1h");

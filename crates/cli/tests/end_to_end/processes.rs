@@ -32,7 +32,7 @@ fn no_process_outlives_a_signal_not_even_a_paused_one() {
         run.process().signal(signal);
         let are_gone = || !processes.iter().any(|process| process.is_alive());
         match run.wait().code {
-            Some(code) => assert!(code == 3 && are_gone(), "after {signal:?}"),
+            Some(code) => assert_eq!((code, are_gone()), (3, true), "after {signal:?}"),
             None => {
                 poll(|| are_gone().then_some(())).unwrap_or_else(|| panic!("processes outlived {signal:?}"))
             }

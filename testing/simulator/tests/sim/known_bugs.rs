@@ -43,5 +43,5 @@ fn the_other_open_cases_keep_the_promises() {
         Path::new(env!("CARGO_MANIFEST_DIR")).join("open-cases").read_dir().into_iter().flatten().flatten();
     let seeds = files.filter(|file| file.file_name().to_string_lossy().starts_with("seed-"));
     let cases = seeds.filter_map(|file| Case::parse(&std::fs::read_to_string(file.path()).ok()?).ok());
-    cases.for_each(|case| drop(case.attempt(0, false)));
+    cases.for_each(|case| _ = case.attempt(0, false));
 }
