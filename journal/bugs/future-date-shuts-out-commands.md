@@ -9,3 +9,6 @@
 **The test.** `a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command` in `crates/cli/tests/cluster/api.rs`.
 
 **The cost.** None.
+
+**Tried against it.** By reading only. A cancel in the future is entered at the record's own revision, and a future date under another record
+shuts out no fresh command. A late copy of a command with such a date counts as new, so it can still undo a later one.

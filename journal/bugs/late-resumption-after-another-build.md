@@ -9,3 +9,8 @@
 **The test.** The kept case `late-resumption-after-another-build`.
 
 **The cost.** None.
+
+**Tried against it.** The kept case was replayed in 60 attempts, of which 26 took its path, and in 240 variants with one more resumption, of which 98 had
+another build in office. None broke a promise. By reading, a fresh resumption cannot be refused for ever: it is compared only with cancels under the present
+record, whose revision it has seen, and each refusal raises that revision. But a late *cancel* is still dated only against the record, so it could stop a
+resumed run until a manifest has put the cancels back there. No variant showed that.

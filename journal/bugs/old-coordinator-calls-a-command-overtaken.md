@@ -10,3 +10,6 @@ overtaken by a cancel that had come before it.
 **The test.** The kept case `old-coordinator-calls-a-command-overtaken`.
 
 **The cost.** One write to the record for each such refusal.
+
+**Tried against it.** The kept case was replayed in 60 attempts, of which 58 took its path, and none broke a promise. By reading, the refusal of
+an unknown run still waits for no write, so in the same moment an old coordinator could deny a run that was submitted under the new record.

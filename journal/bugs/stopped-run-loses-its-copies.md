@@ -12,3 +12,5 @@ an old one during a recomputation.
 `a_recomputation_keeps_the_copies_that_it_asked_for` in `crates/engine/protocol/src/coordinator/recovery/findings.rs`.
 
 **The cost.** None.
+
+**Tried against it.** By reading only, for a cancel after a resumption with more or fewer copies, and for a recomputation. No hole was found.

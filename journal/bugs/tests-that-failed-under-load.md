@@ -9,3 +9,6 @@ out and had joined again, so some parts had three. It now allows one more for ea
 
 **`no_process_outlives_a_signal_not_even_a_paused_one`** failed once after SIGHUP, and that is unexplained. Either the exit code was not 3, or a process was still there, or
 its id had passed to another. It passed 80 times more under load. Its demand is unchanged, and its message now says which half failed.
+
+**Tried against it.** By reading only. A second reader [found both old demands wrong](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs), and the new ones
+as strict unless the disks were ahead or a log shows starvation.

@@ -10,3 +10,6 @@ though its patience was 60 s.
 **The test.** `holders_that_are_upgraded_last_have_the_runs_patience_to_come_back` in `testing/simulator/tests/sim/upgrades.rs`.
 
 **The cost.** None.
+
+**Tried against it.** By reading only. A holder that never returns still stops the run, one patience after its last greeting, and one that
+returns on this build is no longer excused. No hole was found.
