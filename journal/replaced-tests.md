@@ -334,6 +334,6 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | `test_figures_and_bottlenecks_are_those_of_the_tables` adds the waits at origins to what it expects | Yes. It demanded the list that [leaves them out](bugs/worst-bottleneck-missed.md) | The same links, order and margin, from one more table. This has had no second reader |
 | `test_a_run_gives_its_tables_in_order` names two more tables, and `recorded_waits_at_an_origin_are_charged_to_their_link` turns them off for its study | No. An import now asks for them | The same demands, and the second has two more cases. This has had no second reader |
 | `losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed` kills its victims together | Yes. [A repair between the two deaths](bugs/tests-blame-a-starved-machine.md) rightly saved the piece | As strict. The victims and the demands are the same |
-| `a_new_machine_joins_and_gets_work` allows one machine fewer for each that logged starvation | Yes. Such a machine is rightly left out | Otherwise as strict, except that a count above the four that exist would pass. The new machine must still get a worker |
+| `a_new_machine_joins_and_gets_work` allows one machine fewer for each that logged starvation | Yes. Such a machine is rightly left out | Otherwise as strict, once it had been given back its upper bound. The new machine must still get a worker |
 | `every_agent_answers_every_question_and_only_with_the_token` allows one more URL for each such machine | Yes. [Its parts are rightly copied again](bugs/tests-that-failed-under-load.md) | As strict unless a log shows starvation, and never fewer than two |
 | `a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part` lets `salvage` be ahead | Yes. `salvage` [promises at least the saved rows](bugs/tests-that-failed-under-load.md) | As strict at the same or an earlier GVT. At a later one no row may be missing, and `verify` checks every row, but no files are compared |

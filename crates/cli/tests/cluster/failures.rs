@@ -125,7 +125,7 @@ fn a_new_machine_joins_and_gets_work() {
     // The same processes may be serving the new epoch.
     hold.release();
     let machines = job.finish_recovered(&cluster, &hold).statistics.machines as usize;
-    assert!(machines + cluster.starved_machines() >= 4, "it ended on {machines} machines");
+    assert!((4 - cluster.starved_machines()..=4).contains(&machines), "it ended on {machines} machines");
 }
 
 #[test]

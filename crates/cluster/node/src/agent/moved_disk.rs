@@ -187,6 +187,22 @@ mod tests {
         assert_eq!(tombstones_set_aside(&disk, former).unwrap().count(), 1);
     }
 
+    /// An open bug: the disk is then taken for this cluster's own, and its tombstones are believed.
+    #[test]
+    #[should_panic(expected = "it has forgotten")]
+    fn a_stray_that_was_full_at_its_first_start_remembers_where_it_came_from() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, here) = (Full(RealDisk::inside(folder.path())), ClusterId::of(&["a".into()], None));
+        PieceStore(&disk).keep_epoch(EpochId { number: 1, lineage: Lineage(7) }).unwrap();
+        let deleted = [Tombstone { run: RunId(1), copies: 2 }].into_iter().collect();
+        PieceStore(&disk).keep_tombstones_as_names(&deleted).unwrap();
+        take_over(&disk, here).unwrap();
+
+        PieceStore(&disk.0).keep_epoch(EpochId { number: 2, lineage: Lineage(8) }).unwrap();
+        let former = take_over(&disk.0, here).unwrap().unwrap().cluster;
+        assert_eq!(former.lineage(), Some(Lineage(7)), "it has forgotten");
+    }
+
     #[test]
     fn a_full_disk_can_move_and_remembers_where_from_after_a_crash() {
         let folder = tempfile::tempdir().unwrap();
