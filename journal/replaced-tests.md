@@ -330,10 +330,14 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | `check_rows_stay` | It is new | Stricter, and its second form only adds a demand. It watches the main run alone, and only while that is not stopped |
 | The black-box judge's `rows_made_again` | Yes. It demanded rows of which the rig had destroyed every copy | It asks less only of a salvage whose furthest manifest is the harmed one, after a fresh start, and its test has both sides of each condition. In that span it asks only for the parts made again, even if the harm spared others |
 | The storm records `stopped` only if the stream said so; the clients are given the URL of a machine that joined | Yes. A heartbeat was taken for a stop, and the clients could not reach the last machine | As strict. No demand changed |
-| `a_run_whose_input_is_gone_stops_at_once` takes the reason from a refusal too | Yes. [The stop can come before the run is listed](bugs/lost-input-is-tried-again-and-again.md) | The same reason is demanded, but this has had no second reader |
-| `test_figures_and_bottlenecks_are_those_of_the_tables` adds the waits at origins to what it expects | Yes. It demanded the list that [leaves them out](bugs/worst-bottleneck-missed.md) | The same links, order and margin, from one more table. This has had no second reader |
-| `test_a_run_gives_its_tables_in_order` names two more tables, and `recorded_waits_at_an_origin_are_charged_to_their_link` turns them off for its study | No. An import now asks for them | The same demands, and the second has two more cases. This has had no second reader |
+| `a_run_whose_input_is_gone_stops_at_once` takes the reason from a refusal too | Yes. [The stop can come before the run is listed](bugs/lost-input-is-tried-again-and-again.md) | As strict. The same reason is demanded on both paths, and any other answer still has to lead to a stop. Only a 410 spares the look at the run's state |
+| `test_figures_and_bottlenecks_are_those_of_the_tables` adds the waits at origins to what it expects | Yes. It demanded the list that [leaves them out](bugs/worst-bottleneck-missed.md) | As strict. The same twelve links, order and margin, and the waits are worked out from the tables, apart from the report's code |
+| `test_a_run_gives_its_tables_in_order` names two more tables, and `recorded_waits_at_an_origin_are_charged_to_their_link` turns them off for its study | No. An import now asks for them | As strict, and stricter. The first still demands the exact list. The second's study has the setting that used to be its default, and a plain run and a comparison must now pass too |
 | `losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed` kills its victims together | Yes. [A repair between the two deaths](bugs/tests-blame-a-starved-machine.md) rightly saved the piece | As strict. The victims and the demands are the same |
 | `a_new_machine_joins_and_gets_work` allows one machine fewer for each that logged starvation | Yes. Such a machine is rightly left out | Otherwise as strict, once it had been given back its upper bound. The new machine must still get a worker |
 | `every_agent_answers_every_question_and_only_with_the_token` allows one more URL for each such machine | Yes. [Its parts are rightly copied again](bugs/tests-that-failed-under-load.md) | As strict unless a log shows starvation, and never fewer than two |
 | `a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part` lets `salvage` be ahead | Yes. `salvage` [promises at least the saved rows](bugs/tests-that-failed-under-load.md) | As strict at the same or an earlier GVT. At a later one no row may be missing, and `verify` checks every row, but no files are compared |
+| Three cluster tests that count machines or workers ask for a copy on every machine | Yes. A starved machine was rightly left out | As strict. The counts are the same, and `--copies` decides neither an allotment nor the workers, so a run that was given too few machines still fails them. They no longer see a healthy machine being left out of a run with two copies |
+| `must_wait` excuses a restated checkpoint that the present record made | Yes. It [demanded the bug](bugs/cancel-overtakes-a-restated-checkpoint.md) | It asks less, but rightly: only of a stopped run, and only of an opening manifest at a GVT that this record reached and left unpublished. An earlier record's manifest at that GVT must still be taken up, and `check_stop_is_final` is unchanged |
+| `a_named_gvt_never_falls_and_rises_only_with_all_its_copies`, and the test after it | Yes. It expected a run that catches up to take back rows that the present record had saved | Stricter. That row now expects 50 and not 30. The fall to 30 is still demanded where it is right: at a stop, and when an earlier record's manifest is out of reach |
+| The path of the kept case `cancel-overtakes-a-restated-checkpoint` | It was changed just after the case was added | As strict. With the fix undone, two of the eight attempts that are always made still fail |

@@ -9,3 +9,7 @@
 **The test.** The kept case `recompute-while-the-published-manifest-is-away`.
 
 **The cost.** A few old tails stay until the run has caught up.
+
+**Tried against it.** Reading found no hole. The kept case broke no promise in 500 attempts, and with the fix undone it failed in six of the first eight.
+On real agents, a run's last manifest and its state were deleted and an early manifest was put back. The old tail stayed until the recomputation had passed it, and the
+digests were right. But that script passes without the fix too, so it does not reach the bug.

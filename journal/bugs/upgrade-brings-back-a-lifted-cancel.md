@@ -10,3 +10,7 @@ for a moment, and a disk that had missed the resumption cancelled the run again.
 **The test.** `a_lifted_cancel_stays_lifted_though_the_record_has_left_that_to_the_disks` in `crates/engine/protocol/src/coordinator/census/tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** With the fix undone, nine of 500 attempts at that case brought the cancel back, and with it none did. The first of the nine is attempt 52, so only the
+unit test guards the fix. On real agents a disk missed a resumption that followed a loss of etcd, one or two hosts of three ran `bd93a2d` for a while, and the disk returned.
+The run went on all three times. That script was not run without the fix. Reading found no hole but the one above.
