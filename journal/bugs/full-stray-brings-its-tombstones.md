@@ -1,9 +1,18 @@
-# A stray disk that was full at its first start brings its tombstones (open)
+# A stray disk that was full at its first start brought its tombstones
 
-**How it showed.** It was found by reading [the fix for unlabelled disks](upgrade-drops-or-spreads-deletions.md), and has not been run with real agents.
+**How it showed.** It was found by reading [the fix for unlabelled disks](upgrade-drops-or-spreads-deletions.md), and then shown with real agents. An
+earlier build's disk from another cluster joined while it was full, got room, took part in a run, and restarted. Its deletions were then believed.
 
-**The cause.** Such a disk is named after its last epoch. If it could take no mark at its first start, and then joins an epoch, that is one of this cluster's.
+**The cause.** Such a disk is named after its last epoch. It was taken over only as its agent started, so if that failed and it later joined an
+epoch, it was named after this cluster's record.
 
-**No fix has been tried.** The agent could try to take the disk over again before its first epoch, and refuse the epoch until that has worked.
+**The fix.** A disk takes no file until it has been taken over, and every write tries that again. Files can still be read and deleted, which is how a
+full disk gets the room. An unlabelled disk is first given its former cluster's label, which is an empty file. That mends two more of the kind. A
+labelled disk that was read-only kept its agent from starting under other hosts. And a stray that could not note that it had come alone went on saying where
+it came from, so that strays could add up to a majority.
 
-**The test.** `a_stray_that_was_full_at_its_first_start_remembers_where_it_came_from` in `crates/cluster/node/src/agent/moved_disk.rs` is expected to fail.
+**The tests.** `a_stray_that_was_full_at_its_first_start_deletes_nothing_at_its_next`, in `crates/cli/tests/cluster/two_clusters.rs`, which fails on the
+old code. In `crates/cluster/node/src/agent/moved_disk.rs`, `a_stray_that_was_full_at_its_first_start_remembers_where_it_came_from` now passes, and
+`a_stray_takes_no_epoch_until_it_has_been_taken_over_wherever_that_was_cut_short` makes the disk read-only at each step.
+
+**The cost.** A disk that has moved, or has just been upgraded, and is too full to set its tombstones aside, takes no empty files either until it has room.

@@ -24,4 +24,4 @@ the earlier build ran from copies of the same disks count as one, if neither has
 
 **Tried against it.** By reading only. A crash between setting the tombstones aside and marking the disk does no harm. One hole was found: a stray
 that is full or read-only at its first start takes no mark. If it then becomes writable and joins an epoch, it is named after this cluster's record at
-its next start, and the tombstones that it still has are believed.
+its next start, and the tombstones that it still has are believed. That [has been mended](full-stray-brings-its-tombstones.md).

@@ -1,15 +1,17 @@
 //! Clusters that have the same credentials, and machines and disks that go from one to the other.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
+use rustix::process::{Resource, getrlimit, prlimit};
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{PieceStore, Tombstone};
+use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, Tombstone};
 use tidewarp_node::RealDisk;
 
 use crate::job::{Job, command, settings, submission};
-use crate::rig::{Cluster, eventually};
+use crate::rig::{Cluster, PROGRAM, eventually};
 
 const RUN: &str = "/runs/00000000000000aa";
 
@@ -281,4 +283,36 @@ fn a_host_that_is_upgraded_late_brings_what_was_deleted_meanwhile() {
     (0..2).for_each(|machine| await_verdict(&mut cluster, machine));
     cluster.boot(2);
     eventually("its files to go", || (!has_file(&cluster, 0, &RUN["/runs/".len()..])).then_some(()));
+}
+
+/// A limit on the size of files stands for a full disk, since it needs no privilege.
+fn boot_with_a_full_disk(cluster: &mut Cluster, machine: usize) {
+    let script = cluster.path("full-disk");
+    let text = format!("#!/bin/sh\ntrap '' XFSZ\nulimit -S -f 0\nexec {PROGRAM} \"$@\"\n");
+    // A file that this process had written could still be open in another test's child, and so refuse to run.
+    let write = Command::new("sh")
+        .args(["-c", "printf %s \"$0\" > \"$1\" && chmod +x \"$1\"", &text])
+        .arg(&script)
+        .status();
+    assert!(write.unwrap().success());
+    cluster.boot_program(machine, &script);
+    cluster.wait_until_healthy(machine);
+}
+
+#[test]
+fn a_stray_that_was_full_at_its_first_start_deletes_nothing_at_its_next() {
+    let mut cluster = Cluster::with_operators_etcd(2);
+    finish(&cluster, RUN);
+    let stray = RealDisk::inside(cluster.data(2));
+    PieceStore(&stray).keep_epoch(EpochId { number: 1, lineage: Lineage(7) }).unwrap();
+    let deleted = [Tombstone { run: RUN["/runs/".len()..].parse().unwrap(), copies: 1 }];
+    PieceStore(&stray).keep_tombstones_as_names(&deleted.into_iter().collect()).unwrap();
+
+    boot_with_a_full_disk(&mut cluster, 2);
+    prlimit(Some(cluster.agent_pid(2)), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();
+    eventually("a run on all three", || {
+        (Job::submit(&cluster, &[], &settings()).finish(&cluster).statistics.machines == 3).then_some(())
+    });
+    cluster.kill(2);
+    assert_guest_deletes_nothing(&mut cluster, 2);
 }

@@ -23,6 +23,7 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
+use crate::agent::moved_disk::ClaimedDisk;
 use crate::agent::{
     AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site,
     Workers, moved_disk,
@@ -70,11 +71,15 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         None => Arc::new(RealDisk::inside(&options.data)),
     };
     PieceStore(&*disk).remove_leftovers().context("cannot read what this agent has saved")?;
+    let cluster = identity.cluster;
     // A local run's disks never leave it, and its ports differ at each launch.
-    let origin = match options.local {
-        Some(_) => None,
-        None => moved_disk::take_over(&*disk, identity.cluster)
-            .context("cannot take over another cluster's disk")?,
+    let (disk, origin, mut summary): (SharedStorage, _, _) = match options.local {
+        Some(_) => (disk.clone(), None, PieceStore(&*disk).summary(&identity.address)?),
+        None => {
+            let disk = Arc::new(ClaimedDisk::new(disk, cluster));
+            let summary = moved_disk::summary(&*disk, &identity.address, cluster)?;
+            (disk.clone(), moved_disk::origin(&*disk, cluster)?, summary)
+        }
     };
     let config = AgentConfig {
         address: identity.address.clone(),
@@ -101,7 +106,6 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
             "{unreadable}; the files of run {run} are left untouched, and {reader} can salvage its results"
         );
     }
-    let mut summary = moved_disk::summary(&*disk, &identity.address, origin.is_some())?;
 
     let main = Builder::new_current_thread().enable_all().build()?;
     let transfer = Builder::new_multi_thread()
@@ -177,7 +181,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         // A disk that is back may have the last copy of a run of this cluster, which was deleted as a stray over there.
         if !origin.is_inherited && !origin.is_back && !summary.shares.is_empty() {
             PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(origin.cluster)))?;
-            summary = moved_disk::summary(&*disk, &config.address, true)?;
+            summary = moved_disk::summary(&*disk, &config.address, cluster)?;
         }
         transfer.spawn(server.inherit_deletions(origin));
     }

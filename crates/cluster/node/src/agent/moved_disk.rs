@@ -5,11 +5,14 @@
 //! most of the first hosts turn out to have come with it.
 
 use std::io;
+use std::sync::Mutex;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Address, DiskSummary, PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
 
 use super::ClusterId;
+use crate::os::SharedStorage;
 
 // These begin the names of empty files. They are renamed, and not written anew, since the disk may be full.
 const LABEL: &str = "cluster-";
@@ -47,6 +50,11 @@ fn unmarked_origin(disk: &dyn Storage, names: &[String]) -> io::Result<Option<Cl
     Ok(Some(ClusterId::unlabelled(PieceStore(disk).contents()?.epoch.lineage)))
 }
 
+/// The cluster whose tombstones a disk has. Between two clusters it has none.
+fn owner(disk: &dyn Storage, names: &[String]) -> io::Result<Option<ClusterId>> {
+    Ok(unmarked_origin(disk, names)?.or(marked(names, LABEL).last()))
+}
+
 /// The cluster whose tombstones a disk has, unless it is a local run's or an earlier build's.
 pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
     Ok(marked(&disk.list()?, LABEL).last())
@@ -54,10 +62,12 @@ pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
 
 pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Option<Origin>> {
     let names = disk.list()?;
-    if let Some(cluster) = unmarked_origin(disk, &names)? {
-        return Ok(Some(Origin { cluster, is_inherited: false, is_back: false }));
+    let has_served = |mark| marked(&names, mark).any(|cluster| cluster == present);
+    if let Some(cluster) = owner(disk, &names)?.filter(|&owner| owner != present) {
+        let is_back = [CAME_FROM, HEIR_OF, ONCE_IN].into_iter().any(has_served);
+        return Ok(Some(Origin { cluster, is_inherited: false, is_back }));
     }
-    let is_back = marked(&names, ONCE_IN).any(|cluster| cluster == present);
+    let is_back = has_served(ONCE_IN);
     let find = |mark, is_inherited| {
         let cluster = marked(&names, mark).find(|&cluster| cluster != present)?;
         Some(Origin { cluster, is_inherited, is_back })
@@ -65,16 +75,12 @@ pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Optio
     Ok(find(HEIR_OF, true).or(find(CAME_FROM, false)))
 }
 
-/// Makes the disk this cluster's, and says where it came from. It may be cut short at any point.
-pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Option<Origin>> {
-    let names = disk.list()?;
-    if let Some(former) = unmarked_origin(disk, &names)?
-        && let Err(error) =
-            set_aside(disk, former).and_then(|()| disk.put(&format!("{CAME_FROM}{former}"), &[]))
-    {
-        tracing::warn!(%error, "cannot note on the disk which cluster it came from");
-        return origin(disk, cluster);
+/// Makes the disk this cluster's. It may be cut short at any point.
+fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<()> {
+    if let Some(former) = unmarked_origin(disk, &disk.list()?)? {
+        disk.put(&format!("{LABEL}{former}"), &[])?;
     }
+    let names = disk.list()?;
     if let Some(former) = marked(&names, LABEL).find(|&label| label != cluster) {
         for mark in [CAME_FROM, HEIR_OF] {
             marked(&names, mark).try_for_each(|earlier| remark(disk, earlier, mark, ONCE_IN))?;
@@ -82,15 +88,77 @@ pub(crate) fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Op
         set_aside(disk, former)?;
         remark(disk, former, LABEL, CAME_FROM)?;
     }
-    if !marked(&names, LABEL).any(|label| label == cluster)
-        && let Err(error) = disk.put(&format!("{LABEL}{cluster}"), &[])
-    {
-        // An agent must start on a disk that takes no writes, since it may hold the last copy of something.
-        tracing::warn!(%error, "cannot note on the disk which cluster it serves");
-    } else if names.contains(&set_aside_for(cluster)) {
+    if !marked(&names, LABEL).any(|label| label == cluster) {
+        disk.put(&format!("{LABEL}{cluster}"), &[])?;
+    }
+    if names.contains(&set_aside_for(cluster)) {
         disk.move_file(&set_aside_for(cluster), TOMBSTONES_FILE)?;
     }
-    origin(disk, cluster)
+    Ok(())
+}
+
+/// A disk that takes no file until it has been taken over, so that nothing of this cluster is ever put down to another, or
+/// the other way round. An agent must start on it even so, since it may hold the last copy of something.
+pub(crate) struct ClaimedDisk {
+    disk: SharedStorage,
+    /// The cluster that has yet to take it over.
+    claimant: Mutex<Option<ClusterId>>,
+}
+
+impl ClaimedDisk {
+    pub(crate) fn new(disk: SharedStorage, cluster: ClusterId) -> Self {
+        let claimed = Self { disk, claimant: Mutex::new(Some(cluster)) };
+        if let Err(error) = claimed.taken_over() {
+            tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
+        }
+        claimed
+    }
+
+    fn taken_over(&self) -> io::Result<&dyn Storage> {
+        let mut claimant = self.claimant.lock().expect("nothing panics while holding the lock");
+        claimant.map_or(Ok(()), |cluster| take_over(&*self.disk, cluster))?;
+        *claimant = None;
+        Ok(&*self.disk)
+    }
+}
+
+impl Storage for ClaimedDisk {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.taken_over()?.put(name, bytes)
+    }
+
+    fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.taken_over()?.move_file(from, to)
+    }
+
+    fn try_space(&self, bytes: usize) -> io::Result<()> {
+        self.taken_over()?.try_space(bytes)
+    }
+
+    /// This is how a full disk gets the room to be taken over.
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.disk.delete(name)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.disk.get(name)
+    }
+
+    fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+        self.disk.get_start(name, bytes)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn note_check(&self, name: &str, is_intact: bool) {
+        self.disk.note_check(name, is_intact)
+    }
+
+    fn last_check(&self, name: &str) -> Option<bool> {
+        self.disk.last_check(name)
+    }
 }
 
 fn set_aside(disk: &dyn Storage, former: ClusterId) -> io::Result<()> {
@@ -104,12 +172,11 @@ fn set_aside(disk: &dyn Storage, former: ClusterId) -> io::Result<()> {
     disk.move_file(TOMBSTONES_FILE, &set_aside_for(former))
 }
 
-/// What the agent starts from. The tombstones of a disk that took no label may be another cluster's, and are left out.
-pub(crate) fn summary(disk: &dyn Storage, address: &Address, has_origin: bool) -> io::Result<DiskSummary> {
+/// What the agent starts from, with no tombstones but its own cluster's, whether or not the disk has been taken over.
+pub(crate) fn summary(disk: &dyn Storage, address: &Address, cluster: ClusterId) -> io::Result<DiskSummary> {
     let mut summary = PieceStore(disk).summary(address)?;
-    if has_origin && cluster_of(disk)?.is_none() {
-        summary.tombstones = Tombstones::default();
-    }
+    summary.tombstones = tombstones_set_aside(disk, cluster)?;
+    summary.shares.retain(|share| !summary.tombstones.contains(share.manifest.history.run));
     Ok(summary)
 }
 
@@ -130,90 +197,150 @@ fn remark(disk: &dyn Storage, cluster: ClusterId, from: &str, to: &str) -> io::R
     disk.move_file(&format!("{from}{cluster}"), &format!("{to}{cluster}"))
 }
 
-/// What a cluster had deleted when this disk left it.
+/// What a cluster had deleted when this disk left it, or has deleted if it has not.
 pub fn tombstones_set_aside(disk: &dyn Storage, cluster: ClusterId) -> io::Result<Tombstones> {
-    let aside = match PieceStore(disk).tombstones_in(&set_aside_for(cluster)) {
-        Err(error) if error.leaves_doubt() => return Err(io::Error::other(error)),
-        read => read.unwrap_or_default(),
-    };
-    if unmarked_origin(disk, &disk.list()?)? == Some(cluster) {
-        return Ok(aside.iter().chain(PieceStore(disk).tombstones()?.iter()).collect());
+    // They are looked for in this order because they may be being set aside.
+    let is_owner = owner(disk, &disk.list()?)? == Some(cluster);
+    let in_use = if is_owner { PieceStore(disk).tombstones()? } else { Tombstones::default() };
+    match PieceStore(disk).tombstones_in(&set_aside_for(cluster)) {
+        Err(error) if error.leaves_doubt() => Err(io::Error::other(error)),
+        aside => Ok(aside.unwrap_or_default().iter().chain(in_use.iter()).collect()),
     }
-    Ok(aside)
 }
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
     use tidewarp_checkpoint::{EpochId, Lineage, RunId, Tombstone};
 
     use super::*;
     use crate::RealDisk;
 
-    struct Full(RealDisk);
+    /// It takes only so many more changes, and if it is full, only empty files.
+    #[derive(Clone)]
+    struct Frail {
+        real: RealDisk,
+        is_full: bool,
+        changes_left: Arc<AtomicUsize>,
+    }
 
-    impl Storage for Full {
+    impl Frail {
+        fn full(real: RealDisk) -> Self {
+            Self { real, is_full: true, changes_left: Arc::new(usize::MAX.into()) }
+        }
+
+        fn change(&self) -> io::Result<&RealDisk> {
+            let left = self.changes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+            left.map(|_| &self.real).map_err(|_| io::ErrorKind::ReadOnlyFilesystem.into())
+        }
+    }
+
+    impl Storage for Frail {
         fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-            if bytes.is_empty() { self.0.put(name, bytes) } else { Err(io::ErrorKind::StorageFull.into()) }
+            if self.is_full && !bytes.is_empty() {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.change()?.put(name, bytes)
         }
         fn get(&self, name: &str) -> io::Result<Bytes> {
-            self.0.get(name)
+            self.real.get(name)
         }
         fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
-            self.0.get_start(name, bytes)
+            self.real.get_start(name, bytes)
         }
         fn list(&self) -> io::Result<Vec<String>> {
-            self.0.list()
+            self.real.list()
         }
         fn delete(&self, name: &str) -> io::Result<()> {
-            self.0.delete(name)
+            self.change()?.delete(name)
         }
         fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
-            self.0.move_file(from, to)
+            self.change()?.move_file(from, to)
+        }
+    }
+
+    fn start_on(
+        disk: &(impl Storage + Clone + Send + Sync + 'static),
+        cluster: ClusterId,
+    ) -> io::Result<Option<Origin>> {
+        origin(&ClaimedDisk::new(Arc::new(disk.clone()), cluster), cluster)
+    }
+
+    #[test]
+    fn a_stray_takes_no_epoch_until_it_has_been_taken_over_wherever_that_was_cut_short() {
+        let [here, there] = ["a", "b"].map(|host| ClusterId::of(&[host.into()], None));
+        let epoch = |number| EpochId { number, lineage: Lineage(number) };
+        for (former, changes) in [there, ClusterId::unlabelled(Lineage(7))]
+            .into_iter()
+            .flat_map(|it| (0..8).map(move |changes| (it, changes)))
+        {
+            let folder = tempfile::tempdir().unwrap();
+            let real = RealDisk::inside(folder.path());
+            if former == there {
+                start_on(&real, there).unwrap();
+            }
+            PieceStore(&real).keep_epoch(epoch(7)).unwrap();
+            let deleted = [Tombstone { run: RunId(1), copies: 2 }].into_iter().collect();
+            PieceStore(&real).keep_tombstones_as_names(&deleted).unwrap();
+
+            let frail = Frail { real, is_full: false, changes_left: Arc::new(changes.into()) };
+            let disk = ClaimedDisk::new(Arc::new(frail.clone()), here);
+            let check = || {
+                assert_eq!(origin(&disk, here).unwrap().unwrap().cluster, former);
+                assert_eq!(summary(&disk, &"a".into(), here).unwrap().tombstones.count(), 0);
+                assert_eq!(tombstones_set_aside(&disk, former).unwrap().count(), 1);
+            };
+            check();
+            frail.changes_left.store(usize::MAX, Relaxed);
+            PieceStore(&disk).keep_epoch(epoch(8)).unwrap();
+            assert_eq!(cluster_of(&disk).unwrap(), Some(here));
+            check();
         }
     }
 
     #[test]
     fn an_earlier_builds_disk_that_cannot_set_its_tombstones_aside_starts_without_them() {
         let folder = tempfile::tempdir().unwrap();
-        let (disk, lineage) = (Full(RealDisk::inside(folder.path())), Lineage(7));
+        let (disk, lineage) = (Frail::full(RealDisk::inside(folder.path())), Lineage(7));
         PieceStore(&disk).keep_epoch(EpochId { number: 1, lineage }).unwrap();
         let deleted = [Tombstone { run: RunId(1), copies: 2 }].into_iter().collect();
         PieceStore(&disk).keep_tombstones_as_names(&deleted).unwrap();
 
-        let former = take_over(&disk, ClusterId::of(&["a".into()], None)).unwrap().unwrap().cluster;
+        let here = ClusterId::of(&["a".into()], None);
+        let former = start_on(&disk, here).unwrap().unwrap().cluster;
         assert_eq!(former.lineage(), Some(lineage));
-        assert_eq!(summary(&disk, &"a".into(), true).unwrap().tombstones.count(), 0);
+        assert_eq!(summary(&disk, &"a".into(), here).unwrap().tombstones.count(), 0);
         assert_eq!(tombstones_set_aside(&disk, former).unwrap().count(), 1);
     }
 
-    /// An open bug: the disk is then taken for this cluster's own, and its tombstones are believed.
     #[test]
-    #[should_panic(expected = "it has forgotten")]
     fn a_stray_that_was_full_at_its_first_start_remembers_where_it_came_from() {
         let folder = tempfile::tempdir().unwrap();
-        let (disk, here) = (Full(RealDisk::inside(folder.path())), ClusterId::of(&["a".into()], None));
+        let (disk, here) = (Frail::full(RealDisk::inside(folder.path())), ClusterId::of(&["a".into()], None));
         PieceStore(&disk).keep_epoch(EpochId { number: 1, lineage: Lineage(7) }).unwrap();
         let deleted = [Tombstone { run: RunId(1), copies: 2 }].into_iter().collect();
         PieceStore(&disk).keep_tombstones_as_names(&deleted).unwrap();
-        take_over(&disk, here).unwrap();
+        start_on(&disk, here).unwrap();
 
-        PieceStore(&disk.0).keep_epoch(EpochId { number: 2, lineage: Lineage(8) }).unwrap();
-        let former = take_over(&disk.0, here).unwrap().unwrap().cluster;
+        PieceStore(&disk.real).keep_epoch(EpochId { number: 2, lineage: Lineage(8) }).unwrap();
+        let former = start_on(&disk.real, here).unwrap().unwrap().cluster;
         assert_eq!(former.lineage(), Some(Lineage(7)), "it has forgotten");
     }
 
     #[test]
     fn a_full_disk_can_move_and_remembers_where_from_after_a_crash() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Full(RealDisk::inside(folder.path()));
+        let disk = Frail::full(RealDisk::inside(folder.path()));
         let [home, away] = ["a", "b"].map(|host| ClusterId::of(&[host.into()], None));
-        take_over(&disk, home).unwrap();
-        PieceStore(&disk.0)
+        start_on(&disk, home).unwrap();
+        PieceStore(&disk.real)
             .keep_tombstones(&[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect())
             .unwrap();
         for (cluster, former, tombstones) in [(away, home, 0), (away, home, 0), (home, away, 1)] {
-            assert_eq!(take_over(&disk, cluster).unwrap().unwrap().cluster, former);
+            assert_eq!(start_on(&disk, cluster).unwrap().unwrap().cluster, former);
             assert_eq!(PieceStore(&disk).tombstones().unwrap().count(), tombstones);
         }
     }

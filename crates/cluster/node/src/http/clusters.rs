@@ -1,6 +1,7 @@
 //! Keeps apart clusters that have the same credentials, and so the same token.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Json;
@@ -26,6 +27,8 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// How long an agent whose disk has moved waits for the cluster to form, before it offers the disk's runs.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 const ASKING_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a disk that takes no writes is tried again.
+const NOTING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A request that names another cluster was meant for an agent that had this address before.
 pub(super) async fn demand_own(State(api): Shared, request: Request, next: Next) -> Response {
@@ -50,6 +53,9 @@ pub(super) async fn tombstones_set_aside(
 }
 
 pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, Failure> {
+    if api.has_stray_disk.load(Relaxed) {
+        return Ok(Json(None));
+    }
     let cluster = api.context.identity.cluster;
     api.on_disk(move |disk| moved_disk::origin(disk, cluster)).await.map(Json).map_err(Failure::unsure)
 }
@@ -65,9 +71,12 @@ impl Api {
         } else {
             self.has_the_record_of(former).await.then(Tombstones::default)
         };
-        // If the disk fails to note the outcome, the others are asked again at the next start.
         let Some(theirs) = theirs else {
-            return drop(self.on_disk(move |disk| moved_disk::forget_origin(disk, former)).await);
+            self.has_stray_disk.store(true, Relaxed);
+            while self.on_disk(move |disk| moved_disk::forget_origin(disk, former)).await.is_err() {
+                sleep(NOTING_INTERVAL).await;
+            }
+            return;
         };
         let deleted: Tombstones = loop {
             match self.on_disk(move |disk| moved_disk::tombstones_set_aside(disk, former)).await {
@@ -76,6 +85,7 @@ impl Api {
             }
         };
         self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
+        // If the disk fails to note this, the others are asked again at the next start.
         if !origin.is_inherited {
             self.on_disk(move |disk| moved_disk::become_heir(disk, former, &deleted)).await.ok();
         }

@@ -18,6 +18,7 @@ mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::os::SharedStorage;
 use axum::Router;
@@ -62,6 +63,8 @@ struct Api {
     published: published::Memory,
     encoded_parts: stream::Cache,
     open_streams: Gauge,
+    /// Whether the disk has been found to have come alone from another cluster, even if it cannot note that.
+    has_stray_disk: AtomicBool,
 }
 
 type Shared = State<Arc<Api>>;
@@ -75,6 +78,7 @@ impl Api {
             encoded_parts: stream::cache(budget.cache_bytes),
             budget,
             open_streams: Gauge::default(),
+            has_stray_disk: AtomicBool::new(false),
             context,
         })
     }
