@@ -12,4 +12,4 @@
 
 **Tried against it.** The kept case broke no promise in 500 attempts, and with the fix undone it failed in two of the first eight. On real agents, a run that was catching up
 lost a worker and was cancelled up to 0.2 s later, 70 times, and never gained a row. Reading leaves one gap, which was not brought about: if only the restating
-manifest is in reach, and not the one that made the checkpoint, it is still taken up. Its rows would be right.
+manifest is in reach, and not the one that made the checkpoint, it is still taken up. That [has since been mended](restated-checkpoint-hides-its-maker.md).

@@ -16,5 +16,4 @@ and the kept case `living-coordinators-counted-as-lost`.
 
 **Tried against it.** Of 7,000 fresh seeds one failed, for [another cause](resumption-undoes-a-later-cancel.md).
 
-**A later seed, not mended.** Seed 88100215 fails the check on stops. Its run had finished, and both disks with its last manifest were then destroyed, so
-the stop for a missing manifest reads as true. The checker seems to expect the run to go on from the opening manifest on a third disk, since a new record names no GVT for it.
+**A later seed.** In seed 88100215 [a run that was found finished stopped needlessly](found-finish-stops-needlessly.md).

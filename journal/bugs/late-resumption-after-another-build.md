@@ -4,7 +4,7 @@
 
 **The cause.** A record that is written for other builds leaves out the cancels, and a resumption was [dated](late-command-undoes-a-later-one.md) only against the record.
 
-**The fix.** It is also dated against the manifests that the machines have told of. In the moment before a new coordinator has heard any of those, it could still pass.
+**The fix.** It is also dated against the manifests that the machines have told of. A new coordinator [first waits to hear them](late-cancel-in-mid-upgrade.md).
 
 **The test.** The kept case `late-resumption-after-another-build`.
 
@@ -13,4 +13,4 @@
 **Tried against it.** The kept case was replayed in 60 attempts, of which 26 took its path, and in 240 variants with one more resumption, of which 98 had
 another build in office. None broke a promise. By reading, a fresh resumption cannot be refused for ever: it is compared only with cancels under the present
 record, whose revision it has seen, and each refusal raises that revision. But a late *cancel* is still dated only against the record, so it could stop a
-resumed run until a manifest has put the cancels back there. No variant showed that.
+resumed run until a manifest has put the cancels back there. No variant showed that, but [real agents did](late-cancel-in-mid-upgrade.md).

@@ -1,10 +1,13 @@
-# The manifest of a run that waits can stay on one disk (open)
+# The manifest of a run that waited could stay on one disk
 
-**How it showed.** In seed 84016766 a run waited for absent machines that might have had its build. One disk had its manifest, and a new machine got no copy for the whole patience.
+**How it showed.** In seed 84016766 a run waited for absent machines that might have had its build. One disk had its manifest, and a new machine got no copy for the whole patience (G9).
 
-**The cause.** Only an epoch writes a manifest, and this run could open none.
+**The cause.** Only an epoch wrote a manifest, and this run could open none.
 
-**What was tried.** [The copying of pieces](pieces-wait-on-one-copy.md) now serves this wait too. Copying the manifest in the same way was not tried, since a new record
-takes a last manifest on `--copies` disks as proof that the run finished.
+**The fix.** While [its pieces are copied again](pieces-wait-on-one-copy.md), every member is also given the manifests that the record names, unchanged. A last manifest is
+left out if the run names no GVT, since its copies would prove a finish that is not proved. The first form made agents log a missing piece twice (seed 100000570), so a member now
+takes its inventory again after such a copy.
 
-**The test.** `the_manifest_of_a_run_that_waits_is_copied_again` in `testing/simulator/tests/sim/known_bugs.rs` is expected to fail.
+**The test.** The kept case `manifest-waits-on-one-copy`.
+
+**The cost.** One new message.

@@ -5,7 +5,7 @@
 **The cause.** While a run caught up, its entry followed whichever checkpoint the latest epoch began from, even an earlier one.
 
 **The fix.** The entry keeps its checkpoint until the run has passed it again, as in a recomputation, so long as that checkpoint's manifest is in reach.
-A reader waits for a piece that is missing. Rows are still withdrawn if the manifest is out of reach, or if the run is stopped short of them, since
+A reader waits for a piece that is missing. Rows that the record had [merely found](stop-withdraws-saved-rows.md) are still withdrawn if the manifest is out of reach, or if the run is stopped short of them, since
 nothing could then be read at all. Nor can a new record know what an earlier one offered.
 
 **The tests.** `check_rows_stay` in the simulator's checker, and `a_run_that_catches_up_offers_the_rows_that_it_has_offered_while_their_manifest_is_in_reach`

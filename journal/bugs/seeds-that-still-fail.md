@@ -6,14 +6,8 @@ and two are [open](waiting-run-holds-the-queue.md) [bugs](manifest-waits-on-one-
 
 | seeds | the checker's complaint | what is known |
 |---|---|---|
-| 85047550 | A list omits a run | Both listed hosts came back with old disks as etcd was lost, and only a guest had the run |
-| 85053038 | A further checkpoint was passed over | Another build held office |
 | 86003828 | A run has lost its settings | It was resumed with more copies, and then took up a finished checkpoint. A finished run keeps the copies that it had |
-| 85094457 | A submission was dated afresh | Another build held office |
-| 85019586, 85020280, 85038148, 85060440, 85082343, 86008834, 88100215 | A needless stop for a lost manifest | Three name holders on another build. The last may be [the checker's error](failing-seeds.md) |
-| 85000808, 85040796 | A needless stop for lost pieces | Not looked into |
 | 85020501, 85024812 | A needless stop for repeated failures | Not looked into |
-| 85069663, 86029226 | A needless stop while another build is about | Not looked into |
 | 84027810, 85046188, 85079994, 85088512, 86011339 | The cluster is stuck | In the first, every listed host was destroyed, and a half-saved run could not be taken |
 | 85042542 | A needless stall | Not looked into |
 | 84002305, 85012729 | A fault is logged twice | In the first, a refused submission was tried again at once |

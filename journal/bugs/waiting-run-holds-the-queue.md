@@ -1,9 +1,12 @@
-# A run that waits for its pieces keeps others queued (open)
+# A run that waited for its pieces kept others queued
 
 **How it showed.** In seed 84000473 a run with every machine lost some pieces, and waited out a patience of two minutes. The next run stayed queued, on idle machines.
 
-**The cause.** An allotment is kept until its run ends or stops.
+**The cause.** An allotment was kept until its run ended or stopped.
 
-**No fix has been tried.** The run could give its allotment back while it waits, but must then queue for a new one when its pieces return.
+**The fix.** A run that has lacked something for ten seconds goes back to the queue, if another waits there that may not lack the same. Nobody waits behind it. It goes on looking
+for what it lacks, with the same patience, and is first in the queue once it has found it.
 
-**The test.** `a_run_that_waits_for_pieces_keeps_no_other_in_the_queue` in `testing/simulator/tests/sim/known_bugs.rs` is expected to fail.
+**The test.** The kept case `waiting-run-holds-the-queue`.
+
+**The cost.** If its pieces come back after those ten seconds, the run may have to wait for the one that took its place.

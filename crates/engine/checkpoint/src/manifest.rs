@@ -6,8 +6,8 @@ use tidewarp_model::{ModelSpec, TileId, Time};
 use tidewarp_rows::RowDigest;
 
 use crate::{
-    Address, Cancels, CheckpointId, EpochId, HistoryId, Outcome, PieceId, RunId, Settings, Statistics,
-    StopReason,
+    Address, Cancels, CheckpointId, EpochId, HistoryId, Lineage, Outcome, PieceId, RunId, Settings,
+    Statistics, StopReason,
 };
 
 /// It is saved with its fields' names. A new field needs `#[serde(default)]`, so that earlier manifests can be read.
@@ -15,6 +15,9 @@ use crate::{
 pub struct Manifest {
     pub id: CheckpointId,
     pub submitted_in: EpochId,
+    /// See [`Manifest::cut_under`]. It is kept for the opening manifests that restate a checkpoint.
+    #[serde(default)]
+    pub restated_from: Option<Lineage>,
     /// A hash of the program, since only the same program can read the state.
     pub build: u64,
     pub scenario: PieceRef,
@@ -62,6 +65,11 @@ impl Manifest {
     /// Whether it holds all the run's output, closing rows included.
     pub fn is_final(&self) -> bool {
         self.gvt > self.spec.end
+    }
+
+    /// The record under which its checkpoint was made, unless that is the model's start or an earlier build has restated it.
+    pub fn cut_under(&self) -> Option<Lineage> {
+        if self.id.sequence > 0 { Some(self.id.epoch.lineage) } else { self.restated_from }
     }
 
     pub fn published_gvt(&self) -> Option<Time> {

@@ -17,7 +17,7 @@ use crate::coordinator::Coordinator;
 use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
-use crate::{AgentConfig, AgentOutput, LeaderHeartbeat, Record, Turn, UnusableRecord, timing};
+use crate::{AgentConfig, AgentOutput, LeaderHeartbeat, Message, Record, Turn, UnusableRecord, timing};
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -36,6 +36,8 @@ pub struct Election {
     pub reach: Reach,
     request: Option<Request>,
     next_request: Duration,
+    /// Set while it has no coordinator, and has asked the register for one in vain.
+    next_hail: Option<Duration>,
     /// Whether more hosts run some other build than this one.
     is_outnumbered: bool,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
@@ -102,6 +104,7 @@ impl Election {
             reach: Reach::default(),
             request: None,
             next_request: Duration::ZERO,
+            next_hail: None,
             is_outnumbered: false,
             patience: None,
             is_feeble: false,
@@ -162,13 +165,25 @@ impl Election {
 
     pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
         if let Some(coordinator) = self.coordinator_mut() {
-            coordinator.tick(now);
-        } else if (self.is_suspicious(now) || self.would_do_better(now))
-            && self.request.is_none()
-            && now >= self.next_request
+            return coordinator.tick(now);
+        }
+        let is_suspicious = self.is_suspicious(now);
+        if (is_suspicious || self.would_do_better(now)) && self.request.is_none() && now >= self.next_request
         {
             self.next_request = now + timing::HEARTBEAT;
+            self.next_hail.get_or_insert(now + timing::HAIL);
             self.read(outbox);
+        }
+        self.next_hail.take_if(|_| !is_suspicious);
+        self.hail_if_due(now, outbox);
+    }
+
+    /// A new coordinator greets only the hosts, and a new record may not know to wait for a guest's runs.
+    fn hail_if_due(&mut self, now: Duration, outbox: &mut Outbox) {
+        let AgentConfig { hosts, address, .. } = &self.config;
+        if self.next_hail.is_some_and(|due| now >= due) && !hosts.contains(address) {
+            self.next_hail = Some(now + timing::HAIL);
+            hosts.iter().for_each(|host| outbox.send(host, Message::Hail));
         }
     }
 
@@ -285,6 +300,7 @@ impl Election {
     }
 
     fn take_value(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
+        self.next_hail = None;
         if matches!(self.role, Role::Leader(_)) {
             self.confirm(now, bytes.and_then(|bytes| Record::decode(&bytes).ok()), outbox);
         } else if self.is_suspicious(now) {

@@ -24,6 +24,8 @@ pub enum Message {
     AgentHeartbeat(AgentHeartbeat, HoldingsUpdate),
     /// Sent in answer to each of those, and to every host when a term begins.
     LeaderHeartbeat(LeaderHeartbeat),
+    /// From a guest that knows of no coordinator and cannot read the record, to every host. A coordinator answers it too.
+    Hail,
     /// Asks which hosts run the sender's build. It reaches no others.
     RollCall,
     Present,
@@ -209,6 +211,8 @@ pub enum ToAgent {
     /// The submission was refused before any manifest was sent, so its scenario can go.
     Discard,
     SendManifest(CheckpointId),
+    /// Keep one that an earlier epoch saved, just as it is.
+    KeepManifest(Arc<Manifest>),
     SendScenario(PieceId),
     /// Send a piece from the disk to another machine, to keep.
     Copy {

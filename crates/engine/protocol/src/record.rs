@@ -293,15 +293,14 @@ impl Entry {
         let is_complete = completeness == Completeness::Complete;
         // A GVT that is named never falls, and rises only to a checkpoint that has all its copies.
         let stands = |old: &&Self| old.gvt > manifest.gvt || (old.gvt < manifest.gvt && !is_complete);
-        // A run that catches up takes back no rows that it will pass again. Those of an unproved end were never offered.
-        let will_pass = |old: &&Self| {
-            let furthest = ahead.map_or(0, |ahead| ahead.gvt.min(ahead.spec.end));
-            // What this record has saved stays on offer even while its manifest is out of reach.
+        // A run that catches up takes back no rows that this record has saved, even while their manifest is out of reach, nor
+        // any that it will pass again. Those of an unproved end were never offered.
+        let stays = |old: &&Self| {
             let is_own = old.manifest.epoch.lineage == manifest.id.epoch.lineage;
-            let furthest = if is_own { manifest.spec.end } else { furthest };
-            manifest.outcome == Outcome::Running && old.gvt <= furthest
+            let will_pass = manifest.outcome == Outcome::Running && ahead.is_some_and(|it| old.gvt <= it.gvt);
+            old.gvt <= manifest.spec.end && (is_own || will_pass)
         };
-        let kept = old.filter(|old| standing != Standing::CatchingUp || will_pass(old)).filter(stands);
+        let kept = old.filter(|old| standing != Standing::CatchingUp || stays(old)).filter(stands);
         let has_caught_up = match standing {
             Standing::CatchingUp => manifest.is_final(),
             Standing::Current | Standing::Recomputing => kept.is_none(),

@@ -33,6 +33,8 @@ pub const RESIGNATION: Duration = ms(6000);
 pub const SUCCESSION: Duration = ms(9000);
 /// How long hosts have to show which build they run.
 pub const ROLL_CALL: Duration = ms(1000);
+/// A guest with no coordinator asks the hosts for one this often, while the register gives no answer.
+pub const HAIL: Duration = ms(500);
 /// An agent that has heard no coordinator for this long says that it knows none.
 pub const LEADERLESS: Duration = ms(3000);
 pub const REGISTER_RETRY: Duration = ms(100);
@@ -113,6 +115,8 @@ pub const SUSPECTS_TURN: Duration = ms(6000);
 pub const REST_WHILE_SHORT: Duration = ms(1000);
 /// Each of its tries spends at most this long on copying the pieces that are in reach.
 pub const RESCUE: Duration = ms(3000);
+/// A run that has lacked something for this long gives its place to those that are queued behind it.
+pub const STANDING_ASIDE: Duration = ms(10_000);
 /// An agent of another build greets the coordinator at least this often, as it keeps trying to reach it.
 pub const GREETINGS: Duration = ms(15_000);
 /// A submission that has not begun after this long must give way, if its room is needed.

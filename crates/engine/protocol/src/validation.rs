@@ -56,7 +56,8 @@ pub fn check(message: &Message) -> Verdict {
             }
             _ => Ok(()),
         },
-        Message::ToCoordinator { body: ToCoordinator::Manifest(manifest), .. } => check_manifest(manifest),
+        Message::ToAgent { body: ToAgent::KeepManifest(manifest), .. }
+        | Message::ToCoordinator { body: ToCoordinator::Manifest(manifest), .. } => check_manifest(manifest),
         Message::ToCoordinator { body: ToCoordinator::Cut(cut), .. } => {
             require(cut.took <= LONGEST_WORKER_TIMEOUT, "a cut took too long")?;
             let mut spans = cut.spans.iter().flatten();

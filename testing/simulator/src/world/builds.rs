@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::RunId;
+use tidewarp_checkpoint::{Manifest, RunId};
 use tidewarp_protocol::AgentInput;
 
 use super::World;
@@ -11,6 +11,10 @@ use super::stops::SETTLING;
 use crate::Mark;
 
 const USUAL_BUILD: u64 = 1;
+
+pub fn is_usual_to_load(manifest: &Manifest) -> bool {
+    manifest.build == USUAL_BUILD || manifest.state.is_empty()
+}
 
 impl Machine {
     pub fn installed_build(&self, now: Duration) -> u64 {
@@ -73,7 +77,20 @@ impl World<'_> {
     pub(super) fn is_saved_by_other_build(&self, run: RunId) -> bool {
         let Some(entry) = self.register.entry_of(run) else { return false };
         let mut published = self.checker.manifests_of(run).filter(|it| it.id == entry.manifest);
-        published.any(|it| it.build != USUAL_BUILD && !it.state.is_empty())
+        published.any(|it| !is_usual_to_load(it))
+    }
+
+    /// Whether most hosts run the coordinator's build, which is not the usual one, and too few machines do for the run's copies.
+    /// The others must stand aside then, however many they are.
+    pub(super) fn is_ruling_build_short(&self, coordinator: MachineId, run: RunId) -> bool {
+        let build = |machine: &Machine| machine.life().map(|life| life.build);
+        let count = |machines: &[Machine]| {
+            machines.iter().filter(|it| build(it) == build(&self.machines[coordinator])).count()
+        };
+        let hosts = &self.machines[..self.plan.cluster.machines];
+        self.machines[coordinator].runs_other_build()
+            && 2 * count(hosts) > hosts.len()
+            && count(&self.machines) < *self.copies_of(run).end()
     }
 
     fn should_have_taken_office(&self) -> bool {

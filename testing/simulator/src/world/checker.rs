@@ -263,17 +263,18 @@ impl World<'_> {
         assert!(was_found || !is_whole(last, is_held), "a stopped run has gained rows");
     }
 
-    /// One record offers fewer rows than it did only if the run has stopped short of them, or if it had only found them and
-    /// their manifest is out of reach.
+    /// One record offers fewer rows than it did only if it had only found them, and either the run has stopped short of them
+    /// or their manifest is out of reach.
     fn check_rows_stay(&self, old: &Entry, new: &Entry) {
         let was_offered = old.gvt <= self.plan.subject.truth.spec.end || old.published_gvt().is_some();
-        if was_offered && new.gvt < old.gvt && new.outcome == Outcome::Running {
+        if was_offered && new.gvt < old.gvt {
             let (name, epoch) = (manifest_name(RUN, old.manifest), new.manifest.epoch);
             let has_it =
                 |&it: &MachineId| self.machines[it].disk.has_held(&name, self.checker.epochs_up_to(epoch));
-            let was_saved =
-                old.manifest.epoch.lineage == epoch.lineage && self.checker.complete.contains(&old.manifest);
-            assert!(!was_saved && !self.checker.members[&epoch].iter().any(has_it), "rows were taken back");
+            let was_saved = old.manifest.epoch.lineage == epoch.lineage;
+            let will_pass =
+                new.outcome == Outcome::Running && self.checker.members[&epoch].iter().any(has_it);
+            assert!(!was_saved && !will_pass, "rows were taken back");
         }
     }
 
@@ -303,7 +304,8 @@ impl World<'_> {
         let copies = saved.settings.copies;
         assert!(self.copies_of(RUN).contains(&(copies as usize)), "the run has lost its settings");
         // Otherwise it could outrank a stop or a resumption under a later record, whose epochs may have lower numbers.
-        let is_only_submitted = saved.outcome == Outcome::Running && saved.cancels == Cancels::default();
+        let was_commanded = self.checker.manifests_of(RUN).any(|it| it.cancels != Cancels::default());
+        let is_only_submitted = saved.outcome == Outcome::Running && !was_commanded;
         let has_rival_try = self.checker.manifests_of(RUN).any(|it| it.submitted_in != saved.submitted_in);
         assert!(
             !is_only_submitted

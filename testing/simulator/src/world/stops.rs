@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Manifest, Outcome, RunId, StopReason, manifest_name};
 use tidewarp_protocol::{Entry, Record, Standing};
 
+use super::builds::is_usual_to_load;
 use super::checker::is_whole;
 use super::machine::{Machine, MachineId, machine_at};
 use super::{RUN, World};
@@ -47,7 +48,8 @@ impl World<'_> {
             StopReason::TooFewMachines { .. } => {
                 let saved_at = self.checker.advanced_at.get(&run).copied().unwrap_or_default();
                 let has_waited = self.now >= saved_at + self.plan.settings.patience;
-                (Stop::TooFewMachines, has_waited && (lacks_machines || may_be_wrong))
+                let is_short = lacks_machines || may_be_wrong || self.is_ruling_build_short(coordinator, run);
+                (Stop::TooFewMachines, has_waited && is_short)
             }
             StopReason::NoHost { .. } => {
                 let mut hosts = self.machines[..self.plan.cluster.machines].iter();
@@ -72,7 +74,9 @@ impl World<'_> {
             StopReason::OtherBuild if self.machines[coordinator].runs_other_build() => {
                 (Stop::OtherBuild, !self.is_usual_build_ahead())
             }
-            StopReason::OtherBuild => (Stop::OtherBuild, self.is_saved_by_other_build(run)),
+            StopReason::OtherBuild => {
+                (Stop::OtherBuild, self.is_saved_by_other_build(run) || self.needs_other_build(run))
+            }
             StopReason::BadScenario(_) | StopReason::RecomputationDiffers => {
                 panic!("the run stopped for no good reason: {reason}")
             }
@@ -81,11 +85,26 @@ impl World<'_> {
         self.checker.false_stops.retain(|other| *other != decision);
         if !is_true {
             self.narrate(format_args!("m{coordinator} has decided on a false stop of run {run}"));
+            self.narrate_disks(run);
             self.checker.false_stops.push(decision);
         }
         if run == RUN {
             self.operator.resumed_by = None;
             self.mark_times(Mark::Stopped(stop), is_true.into());
+        }
+    }
+
+    fn narrate_disks(&self, run: RunId) {
+        for machine in &self.machines {
+            let held =
+                self.checker.manifests_of(run).filter(|it| machine.disk.holds(&manifest_name(run, it.id)));
+            let describe = |it: &Manifest| {
+                let lacking = it.pieces().filter(|piece| !machine.disk.holds(&piece.id.to_string())).count();
+                format!("{} at {} by build {}, lacking {lacking} pieces", it.id, it.gvt, it.build)
+            };
+            let (health, held) =
+                (if self.is_sound(machine) { "sound" } else { "unsound" }, held.map(describe));
+            self.narrate(format_args!("{} is {health}, and has {:?}", machine.address, Vec::from_iter(held)));
         }
     }
 
@@ -116,6 +135,7 @@ impl World<'_> {
             && self.sound_machines().count() >= *self.copies_of(run).end()
             && !self.lacks_a_piece(run)
             && !self.is_saved_by_other_build(run)
+            && !self.needs_other_build(run)
             && !self.would_overfill(run, self.sound_machines().count())
     }
 
@@ -148,22 +168,35 @@ impl World<'_> {
         self.machines.iter().filter(|machine| self.is_sound(machine))
     }
 
-    /// Whether the sound machines have no whole checkpoint that the run may go on from.
+    /// The checkpoints that the run may go on from, as far as their times go.
+    fn late_enough(&self, run: RunId) -> impl Iterator<Item = &Manifest> {
+        let entry = self.register.entry_of(run).filter(|entry| entry.standing == Standing::Current);
+        self.checker.manifests_of(run).filter(move |it| it.gvt >= entry.map_or(0, |entry| entry.gvt))
+    }
+
+    fn is_on_a_sound_disk(&self, name: String) -> bool {
+        self.sound_machines().any(|machine| machine.disk.holds(&name))
+    }
+
+    /// Whether the sound machines have no whole checkpoint that the run may go on from. If they have only another build's, a
+    /// broken one is all that it could go on from, if that is further on, or as far and of the usual build.
     fn lacks_a_piece(&self, run: RunId) -> bool {
-        let entry = self.register.record.as_ref().and_then(|record| record.entry(run));
-        let least_gvt =
-            entry.filter(|entry| entry.standing == Standing::Current).map_or(0, |entry| entry.gvt);
-        let is_held = |name: String| self.sound_machines().any(|machine| machine.disk.holds(&name));
-        // If only another build can load its own, a broken one that is further on is all that it could go on from.
-        let is_further = |it: &Manifest| {
-            entry.is_some_and(|entry| it.gvt > entry.gvt) && is_held(manifest_name(run, it.id))
+        let (whole, broken): (Vec<_>, Vec<_>) =
+            self.late_enough(run).partition(|it| is_whole(it, |name| self.is_on_a_sound_disk(name)));
+        let rank = |it: &Manifest| (it.gvt, is_usual_to_load(it));
+        let is_outranked = |whole: &Manifest| {
+            broken
+                .iter()
+                .any(|it| rank(it) > rank(whole) && self.is_on_a_sound_disk(manifest_name(run, it.id)))
         };
-        let needs_further =
-            self.is_saved_by_other_build(run) && self.checker.manifests_of(run).any(is_further);
-        let least_gvt = entry.filter(|_| needs_further).map_or(least_gvt, |entry| entry.gvt + 1);
-        !self
-            .checker
-            .manifests_of(run)
-            .any(|manifest| manifest.gvt >= least_gvt && is_whole(manifest, is_held))
+        whole.iter().all(|it| !is_usual_to_load(it) && is_outranked(it))
+    }
+
+    /// Whether the disks have a whole checkpoint that the run may go on from, but the sound ones none that the usual build can load.
+    fn needs_other_build(&self, run: RunId) -> bool {
+        let is_held = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
+        let (usual, others): (Vec<_>, Vec<_>) = self.late_enough(run).partition(|it| is_usual_to_load(it));
+        others.iter().any(|it| is_whole(it, is_held))
+            && !usual.iter().any(|it| is_whole(it, |name| self.is_on_a_sound_disk(name)))
     }
 }

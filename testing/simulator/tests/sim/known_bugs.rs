@@ -6,23 +6,6 @@ use tidewarp_simulator::{Case, Fault};
 
 use crate::blame::goes_on;
 
-fn keeps_the_promises(case: &str) {
-    let case = Case::parse(case).unwrap();
-    (0..16).for_each(|attempt| _ = case.attempt(attempt, false));
-}
-
-#[test]
-#[should_panic(expected = "the run waits for a fault to end")]
-fn a_run_that_waits_for_pieces_keeps_no_other_in_the_queue() {
-    keeps_the_promises(include_str!("../../open-cases/waiting-run-holds-the-queue.ron"));
-}
-
-#[test]
-#[should_panic(expected = "was left with too few copies")]
-fn the_manifest_of_a_run_that_waits_is_copied_again() {
-    keeps_the_promises(include_str!("../../open-cases/manifest-waits-on-one-copy.ron"));
-}
-
 #[test]
 #[should_panic(expected = "stopped for a reason that is not so")]
 fn two_good_machines_of_twelve_are_enough() {

@@ -153,6 +153,7 @@ impl Member {
                 .for_each(|holder| start(Task::Refer(Referral { run: self.history.run, holder }))),
             ToAgent::Discard => start(Task::Discard(self.history)),
             ToAgent::SendManifest(id) => start(Task::ReadManifest { run: self.history.run, id }),
+            ToAgent::KeepManifest(manifest) => start(Task::KeepManifest(manifest)),
             ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
             ToAgent::Copy { piece, to } => self.copier.order(piece, to),
             ToAgent::SendTiles { piece, tiles } => start(Task::ReadTiles { piece, tiles, to: from.clone() }),
@@ -246,6 +247,10 @@ impl Member {
                     outbox.tell(holder, self.epoch, ToAgent::Keep { piece, bytes: bytes.clone() });
                 }
                 self.tell_coordinator(news, outbox);
+            }
+            // A copy of an earlier one may name pieces here that are not.
+            TaskOutput::ManifestKept(manifest) if manifest.id.epoch != self.epoch => {
+                outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch))
             }
             TaskOutput::ManifestKept(manifest) => {
                 self.tell_coordinator(ToCoordinator::ManifestKept(manifest.id), outbox)

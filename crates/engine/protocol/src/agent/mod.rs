@@ -443,7 +443,10 @@ impl Agent {
             }
             Message::Enrol { .. } => {}
             Message::ToAgent { epoch, body } => self.pass_to_member(now, from, epoch, body),
-            Message::AgentHeartbeat(..) | Message::Probed { .. } | Message::ToCoordinator { .. } => {
+            Message::Hail
+            | Message::AgentHeartbeat(..)
+            | Message::Probed { .. }
+            | Message::ToCoordinator { .. } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.receive(now, from, message, outbox);
                 }
@@ -553,7 +556,7 @@ impl Agent {
                 flaws.bad.iter().chain(&flaws.in_doubt).for_each(|file| self.check_share(file.run()));
             }
             TaskOutput::Referred(referral) => self.holdings.add_referral(referral.clone()),
-            TaskOutput::ManifestKept(manifest) => {
+            TaskOutput::ManifestKept(manifest) if manifest.id.epoch == epoch => {
                 self.holdings.add_manifest(manifest);
                 self.check_share(manifest.run());
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    Address, CancelsSeen, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason,
+    Address, Cancels, CancelsSeen, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason,
 };
 
 use super::confirmation::Confirmation;
@@ -58,7 +58,13 @@ impl Coordinator {
                 let deadline = now + timing::CONFIRMATION;
                 self.confirmations.push(Confirmation { request, run, deadline })
             }
-            Err(refusal) => self.answers.push((self.record.revision, request, Err(refusal))),
+            Err(refusal) => {
+                // The write shows that this record is still the cluster's, so that no newer one has the run, or has dated the command.
+                if matches!(refusal, Refusal::UnknownRun(_) | Refusal::Overtaken(_)) {
+                    self.record.change();
+                }
+                self.answers.push((self.record.revision, request, Err(refusal)))
+            }
         }
     }
 
@@ -113,20 +119,37 @@ impl Coordinator {
         let is_on_a_disk =
             self.roster.manifests(run).any(|it| it.cancels.are_newer_than(after, self.record.lineage()));
         if is_on_a_disk || self.was_cancelled_since(run, after) {
-            Err(self.overtaken(run))
+            Err(Refusal::Overtaken(run))
+        } else if self.roster.is_new(now) {
+            Err(disks_unheard())
         } else {
             self.start(now, history, intent)
         }
     }
 
-    /// The write shows that this record is still the cluster's, and that the command is not dated under a newer one.
-    fn overtaken(&mut self, run: RunId) -> Refusal {
-        self.record.change();
-        Refusal::Overtaken(run)
-    }
-
     fn was_cancelled_since(&self, run: RunId, seen: &CancelsSeen) -> bool {
         self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(seen, self.record.lineage()))
+    }
+
+    /// A record that was written for other builds has left the cancels to the disks. If it shows the run going, a cancel that
+    /// they show has been lifted.
+    fn check_disks_for_later_resumption(
+        &self,
+        now: Duration,
+        run: RunId,
+        seen: &CancelsSeen,
+    ) -> Result<(), Refusal> {
+        if !self.record.unfinished().any(|entry| entry.run() == run && entry.cancels == Cancels::default()) {
+            return Ok(());
+        }
+        let mut lifted = self.roster.manifests(run).map(|it| &it.cancels).filter(|it| !it.is_in_force());
+        if lifted.any(|it| it.are_newer_than(seen, self.record.lineage())) {
+            Err(Refusal::Overtaken(run))
+        } else if self.roster.is_new(now) {
+            Err(disks_unheard())
+        } else {
+            Ok(())
+        }
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
@@ -166,8 +189,9 @@ impl Coordinator {
         let is_repeat = self.was_cancelled_since(run, after);
         let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
         if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
-            return Err(self.overtaken(run));
+            return Err(Refusal::Overtaken(run));
         }
+        self.check_disks_for_later_resumption(now, run, after)?;
         let reason = StopReason::Cancelled(note.clone());
         let (is_listed, job) =
             (self.record.entry(run).is_some(), self.jobs.get(&run).filter(|job| !job.is_repair()));
@@ -210,3 +234,10 @@ impl Coordinator {
         Ok(Accepted::AwaitsJob)
     }
 }
+
+fn disks_unheard() -> Refusal {
+    Refusal::NotYet("the coordinator is new, and has yet to hear from the disks".into())
+}
+
+#[cfg(test)]
+mod tests;

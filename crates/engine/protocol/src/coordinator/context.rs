@@ -76,6 +76,8 @@ pub enum JobEvent {
     Failed,
     /// An epoch has found machines, pieces or room to be lacking.
     Short,
+    /// The run goes back to the queue, where nobody waits behind it while its job looks for what it lacks.
+    StandAside,
     /// Another coordinator should try before the run is stopped.
     Resign,
     /// The submission is refused outright. Those that were in this epoch are to remove what it left.

@@ -207,6 +207,7 @@ impl Coordinator {
                 self.hear_agent(now, from, heartbeat, holdings);
                 self.send_heartbeat(now, from, answer.unwrap_or_else(|| self.latest_deletions(from)), outbox);
             }
+            Message::Hail => self.send_heartbeat(now, from, self.latest_deletions(from), outbox),
             Message::Probed { probe, unreachable } => {
                 self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
             }
@@ -471,6 +472,10 @@ impl Coordinator {
                 self.is_short = true;
                 attempts::yield_turn(&mut self.record, run);
             }
+            JobEvent::StandAside => {
+                self.queue.stand_aside(run);
+                self.requeue(run);
+            }
             JobEvent::Resign => self.is_resigning = true,
             JobEvent::Opened => {
                 self.is_short = false;
@@ -487,8 +492,7 @@ impl Coordinator {
                 self.end_job(run);
                 self.settle(run);
                 self.queue.hold_back(run, others);
-                let entry = self.record.entry(run).cloned();
-                entry.into_iter().for_each(|entry| self.record.enter(Entry { turn: Turn::Queued, ..entry }));
+                self.requeue(run);
             }
             JobEvent::Repaired => {
                 self.is_short = false;
@@ -521,6 +525,12 @@ impl Coordinator {
             }
             JobEvent::Discard(epoch) => self.tell_all(epoch, &ToAgent::Discard, outbox),
             JobEvent::Dismiss(epoch) => self.tell_all(epoch, &ToAgent::Broadcast(Broadcast::Dismiss), outbox),
+        }
+    }
+
+    fn requeue(&mut self, run: RunId) {
+        if let Some(entry) = self.record.entry(run).filter(|entry| entry.turn == Turn::Started) {
+            self.record.enter(Entry { turn: Turn::Queued, ..entry.clone() });
         }
     }
 

@@ -25,6 +25,7 @@ pub struct Roster {
     machines: BTreeMap<Address, Machine>,
     /// The first and the last of the machines that have lately come, each soon after another.
     arrivals: RangeInclusive<Duration>,
+    began: Duration,
     last_tick: Duration,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
@@ -90,6 +91,7 @@ impl Roster {
             predecessor,
             machines: BTreeMap::new(),
             arrivals: now..=now,
+            began: now,
             last_tick: now,
             contested_until: now,
             changes: 0,
@@ -267,6 +269,11 @@ impl Roster {
         self.has_waited(now, timing::BRIEF_GRACE)
     }
 
+    /// Whether its term has only just begun, and some host has yet to say what it holds.
+    pub fn is_new(&self, now: Duration) -> bool {
+        now < self.began + timing::BRIEF_GRACE && !self.hosts.iter().all(|host| self.has_holdings_of(host))
+    }
+
     /// Whether no machine has come for this long. Machines that keep coming are not waited for without end.
     fn has_waited(&self, now: Duration, grace: Duration) -> bool {
         now >= (*self.arrivals.end() + grace).min(*self.arrivals.start() + timing::LONGEST_GRACE)
@@ -418,11 +425,10 @@ impl Roster {
         self.other_builds.contains_key(machine)
     }
 
-    /// Or was, no longer ago than `patience`.
-    pub fn is_up_on_other_build(&self, machine: &Address, patience: Duration) -> bool {
-        self.other_builds
-            .get(machine)
-            .is_some_and(|&(_, heard_at)| self.last_tick < heard_at + timing::GREETINGS.max(patience))
+    /// Or were, no longer ago than `patience`.
+    pub fn up_on_other_builds(&self, patience: Duration) -> impl Iterator<Item = &Address> {
+        let is_recent = move |heard_at| self.last_tick < heard_at + timing::GREETINGS.max(patience);
+        self.other_builds.iter().filter(move |&(_, &(_, at))| is_recent(at)).map(|(machine, _)| machine)
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {

@@ -7,7 +7,7 @@ use tidewarp_checkpoint::{Address, EpochId, HistoryId};
 use super::context::{JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::members::Members;
-use super::recovery::{Needs, Recovery};
+use super::recovery::{Findings, Needs, Recovery};
 use super::roster::Roster;
 use crate::{ToCoordinator, timing};
 
@@ -29,6 +29,10 @@ impl Stage {
 
     pub fn members(&self) -> Option<&Members> {
         if let Self::Active(epoch) = self { Some(&epoch.members) } else { None }
+    }
+
+    pub fn findings(&self) -> Option<&Findings> {
+        if let Self::Recovering(recovery) = self { recovery.findings() } else { None }
     }
 
     pub fn next_poll(&self) -> Option<Duration> {

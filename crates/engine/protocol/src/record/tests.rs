@@ -17,11 +17,11 @@ fn a_named_gvt_never_falls_and_rises_only_with_all_its_copies() {
         (Recomputing, stopped(50), Incomplete, (50, Recomputing)),
         (Recomputing, manifest(3, 50), Complete, (50, Current)),
         (CatchingUp, manifest(3, 30), Complete, (50, CatchingUp)),
-        (CatchingUp, stopped(30), Complete, (30, CatchingUp)),
+        (CatchingUp, stopped(30), Complete, (50, CatchingUp)),
         (CatchingUp, manifest(3, 70), Complete, (70, CatchingUp)),
         (CatchingUp, manifest(3, FINAL), Complete, (FINAL, Current)),
-        (CatchingUp, manifest(3, FINAL), Incomplete, (FINAL, CatchingUp)),
-        (CatchingUp, stopped(FINAL), Incomplete, (FINAL, CatchingUp)),
+        (CatchingUp, manifest(3, FINAL), Incomplete, (50, CatchingUp)),
+        (CatchingUp, stopped(FINAL), Incomplete, (50, CatchingUp)),
     ];
     for (standing, saved, completeness, expected) in cases {
         let old = entry(&manifest(2, 50), standing);
@@ -41,6 +41,18 @@ fn a_run_that_catches_up_offers_the_rows_that_it_has_offered_while_their_manifes
         Entry::after_saving(Some(&old), CatchingUp, &manifest(3, 30), Complete, ahead).gvt
     };
     assert_eq!([(50, true), (50, false), (FINAL, true)].map(offered), [50, 30, 30]);
+}
+
+#[test]
+fn a_stop_takes_back_only_rows_that_the_record_had_merely_found() {
+    let offered = |(lineage, saved, completeness)| {
+        let mut old = manifest(2, 50);
+        old.id.epoch.lineage = Lineage(lineage);
+        let stopped = Manifest { outcome: cancelled(), ..manifest(3, saved) };
+        Entry::after_saving(Some(&entry(&old, CatchingUp)), CatchingUp, &stopped, completeness, None).gvt
+    };
+    let cases = [(1, 30, Complete), (2, 30, Complete), (1, FINAL, Incomplete), (2, FINAL, Incomplete)];
+    assert_eq!(cases.map(offered), [50, 30, 50, FINAL]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, RunId};
 
 use super::roster::Roster;
 use crate::validation::MOST_WORKERS_ON_A_MACHINE;
-use crate::{Record, Turn};
+use crate::{Entry, Record, Turn};
 
 /// The allotment of a run that has the cluster to itself, and so takes in any machine that joins.
 pub const ALL_MACHINES: u32 = u32::MAX;
@@ -24,6 +24,15 @@ const LPS_FOR_A_CORE: u32 = 100_000;
 /// The classes end at 4,096, 65,536 and 1,048,576 LPs.
 fn size_class(demand: Demand) -> u32 {
     demand.lps.max(1).ilog(16).clamp(2, 5)
+}
+
+/// The other runs that are queued in the class of one that is running or queued.
+pub fn rivals_of(run: RunId, record: &Record) -> impl Iterator<Item = &Entry> {
+    let class = record.unfinished().find(|entry| entry.run() == run).map(|entry| size_class(entry.demand));
+    record
+        .runs
+        .iter()
+        .filter(move |it| it.is_queued() && it.run() != run && Some(size_class(it.demand)) == class)
 }
 
 /// The machines that are fit to run workers, and their cores in all.
@@ -54,6 +63,8 @@ pub struct Queue {
     /// Runs whose last checkpoint has been found on too few disks. They need a repair and no workers, so nobody waits
     /// behind them.
     pub at_end: BTreeSet<RunId>,
+    /// Runs whose jobs wait for something that they lack. Nobody waits behind those either.
+    aside: BTreeSet<RunId>,
     /// Runs that came back for want of memory, each with those that it still waits for.
     crowded_out: BTreeMap<RunId, BTreeSet<RunId>>,
 }
@@ -76,8 +87,7 @@ impl Queue {
         let mut queued = record.runs.iter().filter(|entry| {
             entry.is_queued()
                 && size_class(entry.demand) == size_class(demand)
-                && (entry.run() == run
-                    || !(self.at_end.contains(&entry.run()) || self.is_held_back(entry.run())))
+                && (entry.run() == run || !self.may_be_passed(entry.run()))
         });
         if queued.next().is_some_and(|first| first.run() != run) || self.is_held_back(run) {
             return None;
@@ -127,10 +137,17 @@ impl Queue {
 
     pub fn start(&mut self, run: RunId, demand: Demand, allotment: Option<u32>, machines: Vec<Address>) {
         self.started.insert(run, Started { demand, allotment, machines });
+        self.aside.remove(&run);
+    }
+
+    pub fn stand_aside(&mut self, run: RunId) {
+        self.started.remove(&run);
+        self.aside.insert(run);
     }
 
     pub fn end(&mut self, run: RunId) {
         self.started.remove(&run);
+        self.aside.remove(&run);
         self.crowded_out.remove(&run);
     }
 
@@ -141,6 +158,10 @@ impl Queue {
             others.retain(goes_on);
             goes_on(run) && !others.is_empty()
         });
+    }
+
+    fn may_be_passed(&self, run: RunId) -> bool {
+        self.at_end.contains(&run) || self.aside.contains(&run) || self.is_held_back(run)
     }
 
     fn is_held_back(&self, run: RunId) -> bool {

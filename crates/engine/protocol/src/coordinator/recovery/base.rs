@@ -23,6 +23,9 @@ pub enum Goal {
     Recompute,
     /// To restore copies and record the outcome, with no workers.
     Repair,
+    /// The same for a run that is queued, or is about to be. It keeps the checkpoint that it would go on from, on this build
+    /// or on the one that saved what it offers.
+    Hold,
 }
 
 #[derive(Debug, PartialEq)]
@@ -81,8 +84,7 @@ pub fn open_to_repair(
     });
     let is_unpublished = |it: &Manifest, entry: &Entry| {
         // While a run catches up, an opening manifest may restate what an earlier record published.
-        let was_made =
-            |new: &Arc<Manifest>| new.id.epoch.lineage == present && new.id.sequence > 0 && new.gvt == it.gvt;
+        let was_made = |new: &Arc<Manifest>| new.cut_under() == Some(present) && new.gvt == it.gvt;
         let is_own = entry.standing != Standing::CatchingUp || manifests.iter().any(was_made);
         is_own && it.id.epoch.lineage == present && it.gvt > entry.gvt
     };
@@ -97,8 +99,12 @@ pub fn choose(
     build: u64,
 ) -> Result<Base, NoBase> {
     // Saved state is the model's raw memory, which only the same program can be trusted to read.
-    let is_readable =
-        |manifest: &Manifest| goal == Goal::Repair || manifest.state.is_empty() || manifest.build == build;
+    let offered = manifests.iter().find(|it| entry.is_some_and(|entry| entry.manifest == it.id));
+    let is_readable = |manifest: &Manifest| match goal {
+        Goal::Repair => true,
+        Goal::Hold if offered.is_some_and(|it| !it.state.is_empty() && it.build == manifest.build) => true,
+        _ => manifest.state.is_empty() || manifest.build == build,
+    };
     let choices = Choices::among(manifests, entry, is_readable, &is_held);
     let has_scenario = manifests.iter().any(|manifest| is_held(&manifest.scenario.id));
     let mut standing = match goal {

@@ -10,6 +10,7 @@ use tidewarp_model::Scenario;
 
 use super::base::{self, Base, Goal};
 use super::enrolment::Needs;
+use crate::coordinator::census;
 use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::coordinator::roster::Roster;
 use crate::tree::Tree;
@@ -93,6 +94,11 @@ impl Findings {
     /// The manifest that shows what the user asked for last, if any is in reach.
     pub fn latest(&self) -> Option<&Arc<Manifest>> {
         self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id))
+    }
+
+    /// The stop that a cancel which is in force calls for.
+    pub fn cancellation(&self) -> StopReason {
+        census::cancellation(Vec::from_iter(self.manifests.iter().map(|it| it.summary())).iter())
     }
 
     /// What was planned under this record counts first, since a disk from before it may show a higher epoch.

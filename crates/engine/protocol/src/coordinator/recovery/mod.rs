@@ -93,9 +93,13 @@ impl Recovery {
         }
     }
 
+    pub fn findings(&self) -> Option<&Findings> {
+        if let Step::Fetching { findings, .. } = &self.step { Some(findings) } else { None }
+    }
+
     /// How many of the machines that are alive are not among those that it has found.
     pub fn left_out(&self, roster: &Roster) -> usize {
-        let Step::Fetching { findings, .. } = &self.step else { return 0 };
+        let Some(findings) = self.findings() else { return 0 };
         // An inventory that told of a disk fault is out of date once the machine's heartbeats no longer do.
         let current = findings
             .machines

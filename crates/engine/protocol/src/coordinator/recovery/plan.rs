@@ -87,7 +87,9 @@ pub fn plan_epoch(
             }
             first_manifest(findings, launch, Some(manifest))
         }
-        (Some(manifest), _) => (Manifest::clone(manifest), None),
+        (Some(manifest), _) => {
+            (Manifest { restated_from: manifest.cut_under(), ..Manifest::clone(manifest) }, None)
+        }
         (None, Some(launch)) => first_manifest(findings, launch, base.ahead.as_deref()),
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
@@ -176,6 +178,7 @@ fn first_manifest(
     let manifest = Manifest {
         id: CheckpointId::default(),
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
+        restated_from: None,
         build: 0,
         scenario: scenario.into(),
         spec: spec.clone(),

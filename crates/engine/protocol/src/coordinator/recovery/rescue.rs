@@ -1,6 +1,6 @@
 //! Restores the copies of what is left of a checkpoint, while its run waits for pieces that are out of reach.
 //!
-//! No manifest is written, so the record is untouched. The next inventory finds the new copies.
+//! No new manifest is written, so the record is untouched. The next inventory finds the new copies.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use tidewarp_checkpoint::{Address, Manifest, PieceId};
 use super::findings::Findings;
 use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::coordinator::publication::Copies;
-use crate::timing;
+use crate::outbox::Outbox;
+use crate::{Entry, ToAgent, timing};
 
 pub struct Rescue {
     manifest: Arc<Manifest>,
@@ -24,7 +25,8 @@ pub struct Rescue {
 impl Rescue {
     /// `None` if there are too few members to keep the copies.
     pub fn begin(findings: &Findings, shortage: EpochEnd, context: &mut JobContext) -> Option<Self> {
-        let known = context.record.entry(findings.history.run).map(|entry| entry.manifest);
+        let entry = context.record.entry(findings.history.run);
+        let known = entry.map(|entry| entry.manifest);
         let manifest = findings.manifests.iter().max_by_key(|it| (Some(it.id) == known, it.gvt, it.id))?;
         let wanted = manifest.settings.copies;
         if findings.members().count() < wanted as usize {
@@ -33,6 +35,7 @@ impl Rescue {
         let tree = findings.tree(wanted, context.roster);
         let copies = Copies::new(&tree, manifest, &findings.holders, false, context.roster);
         copies.repair(findings.epoch, &tree, manifest, &findings.holders, context.outbox);
+        entry.into_iter().for_each(|entry| copy_manifests(entry, findings, context.outbox));
         Some(Self {
             manifest: manifest.clone(),
             copies,
@@ -52,5 +55,17 @@ impl Rescue {
             || context.roster.changes != self.changes_of_machines
             || self.manifest.pieces().all(|piece| self.copies.are_enough(piece.id));
         if is_over { Err(self.shortage.clone()) } else { Ok(()) }
+    }
+}
+
+/// Gives every member those that the record names. Copies of a last manifest prove a finish, so an unproved one gets none.
+fn copy_manifests(entry: &Entry, findings: &Findings, outbox: &mut Outbox) {
+    let named = findings.manifests.iter().filter(|it| [entry.manifest, entry.settled].contains(&it.id));
+    for manifest in named.filter(|it| !it.is_final() || entry.published_gvt().is_some()) {
+        for member in
+            findings.members().filter(|it| it.inventory.manifests.iter().all(|it| it.id != manifest.id))
+        {
+            outbox.tell(&member.address, findings.epoch, ToAgent::KeepManifest(manifest.clone()));
+        }
     }
 }

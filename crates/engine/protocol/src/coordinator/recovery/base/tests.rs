@@ -93,6 +93,26 @@ fn another_build_may_repair_or_recompute_but_not_load() {
 }
 
 #[test]
+fn another_build_keeps_the_checkpoint_that_a_queued_run_offers() {
+    for standing in [Current, CatchingUp] {
+        let choice = choose_among(Hold, &entry(&at(50), standing), &[50], &[], BUILD + 1);
+        assert_eq!(summarise(choice), Ok((Some(50), None, standing)));
+    }
+}
+
+#[test]
+fn a_stopped_run_takes_up_a_restated_checkpoint_only_if_an_earlier_record_made_it() {
+    let present = at(50).id.epoch.lineage;
+    let stopped = Entry { outcome: cancelled(), ..entry(&at(50), CatchingUp) };
+    let choices = |cut_under| {
+        let mut restated = Manifest { restated_from: Some(cut_under), ..at(70) };
+        restated.id.sequence = 0;
+        open_to_repair(Some(&stopped), &[at(50).into(), restated.into()], |_| true, present).len()
+    };
+    assert_eq!([present, Lineage(2)].map(choices), [1, 2]);
+}
+
+#[test]
 fn a_submission_begins_at_the_start_with_the_standing_that_it_was_given() {
     for standing in [Current, CatchingUp] {
         assert_eq!(

@@ -1,0 +1,71 @@
+use tidewarp_checkpoint::Manifest;
+
+use super::*;
+use crate::fixtures::{HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
+use crate::{HeldManifest, HoldingsUpdate, Record, RunHoldings};
+
+/// It has just taken over a record that was written for other builds, and so shows no cancels.
+fn coordinator(outcome: Outcome) -> Coordinator {
+    let runs = vec![Entry { outcome, ..entry(&manifest(2, 50), Standing::Current) }];
+    let record = Record { census: Census::Complete, epoch: epoch(2), revision: 9, runs, ..Record::default() };
+    Coordinator::new(Duration::ZERO, &config(), record, None, &mut Outbox::new("a".into()))
+}
+
+fn hear_disks(coordinator: &mut Coordinator, cancels: Cancels) {
+    let summary = Manifest { cancels, ..manifest(2, 50) }.summary();
+    let manifests = vec![HeldManifest { summary, copysets: 1, own_copysets: Default::default() }];
+    let runs = vec![(HISTORY.run, RunHoldings { manifests, losses: 0, is_unreadable: false })];
+    let (writing, members, tombstones) = Default::default();
+    let update = HoldingsUpdate { since: 0, version: 1, runs, writing, members, tombstones };
+    for host in HOSTS {
+        coordinator.roster.hear(Duration::ZERO, &host.into(), heartbeat(), Some(update.clone()));
+    }
+}
+
+fn seen_at(revision: u64) -> CancelsSeen {
+    Cancels::default().seen_at(epoch(2).lineage, revision)
+}
+
+fn cancel(run: RunId, revision: u64) -> Command {
+    Command::Cancel { run, reason: "lunch".into(), after: seen_at(revision) }
+}
+
+/// With the revision that the register must hold before it is told.
+fn refusal(coordinator: &mut Coordinator, command: Command) -> Option<(u64, Refusal)> {
+    coordinator.command(Duration::ZERO, 1, command, &mut Outbox::new("a".into()));
+    coordinator.answers.pop().and_then(|(revision, _, result)| Some((revision, result.err()?)))
+}
+
+#[test]
+fn a_run_is_denied_only_once_a_write_has_shown_that_no_successor_has_taken_it() {
+    for command in [cancel(RunId(8), 9), Command::Delete { run: RunId(8) }] {
+        let refused = refusal(&mut coordinator(Outcome::Running), command);
+        assert_eq!(refused, Some((10, Refusal::UnknownRun(RunId(8)))));
+    }
+}
+
+#[test]
+fn a_late_cancel_does_not_undo_a_resumption_that_only_the_disks_show() {
+    let (mut coordinator, mut cancels, lineage) =
+        (coordinator(Outcome::Running), Cancels::default(), epoch(2).lineage);
+    assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, 4)), Some((9, disks_unheard())));
+    cancels.add(lineage, 5);
+    cancels.lift(lineage, lineage);
+    hear_disks(&mut coordinator, cancels);
+    assert_eq!(
+        refusal(&mut coordinator, cancel(HISTORY.run, 4)),
+        Some((10, Refusal::Overtaken(HISTORY.run)))
+    );
+    assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, 9)), None);
+}
+
+#[test]
+fn a_late_resumption_waits_for_the_disks_that_may_show_a_cancel() {
+    let (mut coordinator, mut cancels, run) = (coordinator(cancelled()), Cancels::default(), HISTORY.run);
+    let resume =
+        || Command::Resume { run, settings: None, recompute: false, dead: Vec::new(), after: seen_at(4) };
+    assert_eq!(refusal(&mut coordinator, resume()), Some((9, disks_unheard())));
+    cancels.add(epoch(2).lineage, 5);
+    hear_disks(&mut coordinator, cancels);
+    assert_eq!(refusal(&mut coordinator, resume()), Some((10, Refusal::Overtaken(run))));
+}

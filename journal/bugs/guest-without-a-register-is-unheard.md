@@ -1,0 +1,12 @@
+# A list left out the run of a guest that could not read a new record
+
+**How it showed.** In seed 85047550 both hosts came back with old disks as etcd was lost, and only a guest had a run. The guest was up, but the list left the run out and did not say so (H7, G26).
+
+**The cause.** A coordinator greets only the hosts. A guest learnt of it only from the register, which was failing.
+
+**The fix.** A guest that has no coordinator, and has had no answer from the register for half a second, hails the hosts. A coordinator among them answers.
+A guest that no host's disk names, and that can reach neither, cannot be known of by any means.
+
+**The test.** The kept case `guest-cannot-read-a-new-register`.
+
+**The cost.** One new message. While there is neither etcd nor a coordinator, each guest sends it to each host twice a second.
