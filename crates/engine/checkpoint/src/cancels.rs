@@ -78,6 +78,11 @@ impl Cancels {
         CancelsSeen { lineage, made }
     }
 
+    /// Whether some cancel is known to have been made since the client looked. Other records may have come before its own.
+    pub fn surely_follow(&self, seen: &CancelsSeen, present: Lineage) -> bool {
+        [seen.lineage, present].iter().any(|lineage| self.made.get(lineage) > seen.made.get(lineage))
+    }
+
     /// Whether some cancel may have been made since the client looked.
     pub fn are_newer_than(&self, seen: &CancelsSeen, present: Lineage) -> bool {
         if seen.lineage == present {

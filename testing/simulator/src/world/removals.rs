@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{Manifest, PieceId, PieceKind, RunId, TOMBSTONES_FILE, manifest_name};
-use tidewarp_protocol::Entry;
 
 use super::machine::MachineId;
 use super::{RUN, World};
@@ -40,11 +39,10 @@ impl World<'_> {
                 let covers =
                     |new: &Arc<Manifest>| new.run() == old.run() && new.id != old.id && new.gvt >= old.gvt;
                 let restates = |new: &Arc<Manifest>| covers(new) && old.pieces().all(|it| lists(new, it.id));
-                let is_named = |entry: &Entry| {
-                    entry.manifest == old.id && entry.settled.epoch.lineage == old.id.epoch.lineage
-                };
+                // An agent cannot know what a later record has found on other disks.
+                let record = self.register.record.iter().filter(|it| it.lineage() == old.id.epoch.lineage);
                 let is_in_use = checker.saved.iter().any(|saved| saved.id == old.id)
-                    || self.register.record.iter().flat_map(|record| &record.runs).any(is_named);
+                    || record.flat_map(|record| &record.runs).any(|entry| entry.manifest == old.id);
                 (complete().any(covers) || told.iter().any(restates)) && !is_in_use
             } else {
                 name != TOMBSTONES_FILE

@@ -222,7 +222,7 @@ impl Coordinator {
             // An end that was only found on the disks could yet be overruled by a later decision found on others.
             entry.decided_in = epoch;
         }
-        if !is_repeat {
+        if !entry.cancels.surely_follow(after, epoch.lineage) {
             entry.cancels.add(epoch.lineage, self.record.change().revision);
         }
         if self.record.entry(run) != Some(&entry) {

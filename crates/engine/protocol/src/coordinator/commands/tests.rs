@@ -1,4 +1,4 @@
-use tidewarp_checkpoint::Manifest;
+use tidewarp_checkpoint::{Lineage, Manifest};
 
 use super::*;
 use crate::fixtures::{HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
@@ -68,4 +68,19 @@ fn a_late_resumption_waits_for_the_disks_that_may_show_a_cancel() {
     cancels.add(epoch(2).lineage, 5);
     hear_disks(&mut coordinator, cancels);
     assert_eq!(refusal(&mut coordinator, resume()), Some((10, Refusal::Overtaken(run))));
+}
+
+#[test]
+fn a_cancel_is_no_repeat_of_one_that_may_have_come_before_it() {
+    let stays_cancelled = |dated_under| {
+        let (mut coordinator, earlier) = (coordinator(cancelled()), Lineage(5));
+        coordinator.record.runs[0].cancels.add(earlier, 24);
+        let mut resumed = coordinator.record.runs[0].cancels.clone();
+        resumed.lift(earlier, earlier);
+        let after = Cancels::default().seen_at(dated_under, 0);
+        refusal(&mut coordinator, Command::Cancel { run: HISTORY.run, reason: "lunch".into(), after });
+        resumed.merge(&coordinator.record.runs[0].cancels, epoch(2).lineage);
+        resumed.is_in_force()
+    };
+    assert_eq!([Lineage(5), Lineage(6)].map(stays_cancelled), [false, true]);
 }
