@@ -10,7 +10,7 @@ wait leaves fewer to compete.
 
 **The test.** `several_runs_that_each_need_all_the_memory_take_turns` in `testing/simulator/tests/sim/blame.rs`.
 
-**The cost.** A run that is too large by itself stops only once it has failed alone. While new runs keep coming to its machines, it stays in the queue.
+**The cost.** A run that is too large by itself stops only once it has failed alone. It is [sure to get that try](crowded-out-run-waits-for-ever.md).
 
 **Tried against it.** By reading only. Two runs cannot wait for each other, since one has left its machines before the next is looked at.
 A wait ends if the other run is cancelled, stopped or deleted, and no queued run waits behind one that is held back. No hole was found.

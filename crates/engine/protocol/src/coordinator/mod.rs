@@ -482,6 +482,7 @@ impl Coordinator {
                 self.answer(run, Ok(()));
             }
             JobEvent::Advanced => {
+                self.queue.note_checkpoint(run);
                 self.roster.failures = 0;
                 self.roster.forget_suspects();
                 self.telemetry.entry(run).or_default().forget_endings();

@@ -21,6 +21,9 @@ const FEWEST_MACHINES: u32 = 2;
 /// With a quarter more, the main job still fits the default budget, but its tiles keep moving to make room.
 const LPS_FOR_A_CORE: u32 = 100_000;
 
+/// After so many, no run starts until the one that was crowded out has had a try alone.
+const MOST_CROWDINGS: u32 = 3;
+
 /// The classes end at 4,096, 65,536 and 1,048,576 LPs.
 fn size_class(demand: Demand) -> u32 {
     demand.lps.max(1).ilog(16).clamp(2, 5)
@@ -67,6 +70,8 @@ pub struct Queue {
     aside: BTreeSet<RunId>,
     /// Runs that came back for want of memory, each with those that it still waits for.
     crowded_out: BTreeMap<RunId, BTreeSet<RunId>>,
+    /// How often that has befallen each run since its last checkpoint.
+    crowdings: BTreeMap<RunId, u32>,
 }
 
 struct Started {
@@ -84,6 +89,9 @@ impl Queue {
 
     /// The allotment that a run which has not started may start with now, if any.
     pub fn offer(&self, run: RunId, demand: Demand, record: &Record, pool: Pool) -> Option<u32> {
+        if let Some(owed) = self.owed_a_try_alone(record) {
+            return (run == owed && self.started.is_empty()).then_some(ALL_MACHINES);
+        }
         let mut queued = record.runs.iter().filter(|entry| {
             entry.is_queued()
                 && size_class(entry.demand) == size_class(demand)
@@ -101,6 +109,11 @@ impl Queue {
             Some(_) => Some(ALL_MACHINES),
             None => self.even_allotment(demand, waiting.min(room), pool),
         }
+    }
+
+    fn owed_a_try_alone(&self, record: &Record) -> Option<RunId> {
+        let is_owed = |run: &RunId| self.crowdings.get(run) >= Some(&MOST_CROWDINGS);
+        (!self.crowdings.is_empty()).then(|| record.unfinished().map(Entry::run).find(is_owed))?
     }
 
     /// Cuts the runs into as few waves as will fit, all of about one size, and divides the machines within a wave.
@@ -138,9 +151,15 @@ impl Queue {
     pub fn start(&mut self, run: RunId, demand: Demand, allotment: Option<u32>, machines: Vec<Address>) {
         self.started.insert(run, Started { demand, allotment, machines });
         self.aside.remove(&run);
+        self.crowded_out.remove(&run);
+    }
+
+    pub fn note_checkpoint(&mut self, run: RunId) {
+        self.crowdings.remove(&run);
     }
 
     pub fn stand_aside(&mut self, run: RunId) {
+        self.crowdings.remove(&run);
         self.started.remove(&run);
         self.aside.insert(run);
     }
@@ -154,6 +173,7 @@ impl Queue {
     /// Holds no run back for others that have finished, stopped or been deleted.
     pub fn release(&mut self, record: &Record) {
         let goes_on = |&run: &RunId| record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+        self.crowdings.retain(|run, _| goes_on(run));
         self.crowded_out.retain(|run, others| {
             others.retain(goes_on);
             goes_on(run) && !others.is_empty()
@@ -178,6 +198,7 @@ impl Queue {
     /// there can be no circle.
     pub fn hold_back(&mut self, run: RunId, others: BTreeSet<RunId>) {
         self.crowded_out.insert(run, others);
+        *self.crowdings.entry(run).or_default() += 1;
     }
 
     /// Says of each machine whether it is among the `wanted` that the fewest other runs use, those of the run's own

@@ -103,6 +103,25 @@ fn an_allotment_is_never_one_machine_nor_too_small_for_the_state() {
 }
 
 #[test]
+fn a_run_that_newcomers_keep_crowding_out_gets_a_try_alone() {
+    let (large, town) = (RunId(0), Demand { runs_at_once: Some(1), ..TOWN });
+    let mut rig = Rig::new(4, &[NIGHT, town, town, town, town, town]);
+    assert_eq!(rig.serve().len(), 2);
+    let mut started = Vec::new();
+    for other in 1..=3 {
+        rig.queue.end(large);
+        rig.queue.hold_back(large, [RunId(other)].into());
+        rig.record.runs[0].turn = Turn::Queued;
+        rig.record.runs[other as usize].outcome = Outcome::Finished;
+        rig.queue.release(&rig.record);
+        rig.queue.end(RunId(other));
+        started.push(rig.serve().len());
+    }
+    rig.queue.note_checkpoint(large);
+    assert_eq!((started, rig.serve().len()), (vec![2, 2, 1], 1));
+}
+
+#[test]
 fn a_new_coordinator_starts_nothing_until_it_knows_the_allotments() {
     let mut rig = Rig::new(100, &[NIGHT]);
     rig.queue.start(RunId(7), NIGHT, None, Vec::new());
