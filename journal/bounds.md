@@ -53,8 +53,8 @@ The first version waited for room without limit. With a budget of 32 MiB, a new 
 30 s. The cache evicts lazily, so room may never come by itself. It is now made to evict, and nobody at the head of the line waits over two
 seconds.
 
-The budget does not cover a checkpoint's state and rows on their way through the agent. Nor is it exact for a scenario near the limit,
-of which the coordinator holds several copies for a moment.
+At first the budget did not cover [a checkpoint's state and rows](bugs/checkpoint-escapes-an-agents-budget.md) on their way through the agent, nor
+[the copies of a scenario](bugs/scenario-copies-escape-the-budget.md).
 
 ## The scenario
 

@@ -341,3 +341,17 @@ with the mends, and so did 7,000 fresh seeds, but for one that failed an unchang
 | `must_wait` excuses a restated checkpoint that the present record made | Yes. It [demanded the bug](bugs/cancel-overtakes-a-restated-checkpoint.md) | It asks less, but rightly: only of a stopped run, and only of an opening manifest at a GVT that this record reached and left unpublished. An earlier record's manifest at that GVT must still be taken up, and `check_stop_is_final` is unchanged |
 | `a_named_gvt_never_falls_and_rises_only_with_all_its_copies`, and the test after it | Yes. It expected a run that catches up to take back rows that the present record had saved | Stricter. That row now expects 50 and not 30. The fall to 30 is still demanded where it is right: at a stop, and when an earlier record's manifest is out of reach |
 | The path of the kept case `cancel-overtakes-a-restated-checkpoint` | It was changed just after the case was added | As strict. With the fix undone, two of the eight attempts that are always made still fail |
+
+## The tests of the budgets
+
+Someone who had changed none of them compared each test of memory at `bd93a2d` with its form at `79c8876`, by reading.
+
+| test | verdict |
+|---|---|
+| `requests_wait_for_room_and_oversized_ones_are_refused` | The sizes and demands are the same, but for one. The old test saw a request *wait* for room, and the new one only that it gets 503, which one that never waited would get too. **Slightly looser, and mended:** it must have waited ten seconds |
+| `a_stalled_reader_is_cut_only_while_its_room_is_needed` | As strict. The same five demands on the same sizes, and it now looks at the cut itself |
+| The three tests of memory in `end_to_end/pacing.rs`, and that of 600 workers | As strict. Models, budgets, times and limits are the same. They only keep the vigil from replacing a worker that the test has stopped |
+| `crowds_and_floods_are_dropped_with_bounded_memory` | As strict. The crowd, the floods and the 96 MiB are the same, on two machines of three. It [could hardly fail](bugs/crowd-was-too-small-to-fail.md) before or after |
+| `large_states_with_little_history_do_not_make_a_worker_retreat`, `a_footprint_does_not_depend_on_addresses`, `sim/pacing.rs` | The same, but for arguments that the interfaces now ask for |
+| `workers_may_retreat_while_recomputing` | As strict. Its first 120 plans are unchanged |
+| The planted bug `retreat-after-reporting` | It moves the same call past the same line, and expects the same failure |

@@ -88,7 +88,7 @@ stage_s3() (
     export AWS_ENDPOINT=http://127.0.0.1:$port AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test
     curl --silent --fail --retry 30 --retry-delay 1 --retry-connrefused --output /dev/null \
         --request PUT "$AWS_ENDPOINT/tests" &&
-        TIDEWARP_TEST_STORE=s3://tests/cluster cargo_test --test cluster object_store::
+        TIDEWARP_TEST_STORE=s3://tests/cluster cargo_test --test cluster object_store
 )
 
 stage_example() { cargo test "${example[@]}"; }

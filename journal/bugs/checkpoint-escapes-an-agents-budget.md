@@ -1,11 +1,20 @@
-# A checkpoint escapes an agent's memory budget
+# A checkpoint escaped an agent's memory budget
 
-**This is open.** With four workers of 1 GiB that wrote 64 million rows, an agent reached 623 MiB, where its budget is 512.
+**How it showed.** Agents with a budget of 64 MiB grew by 259 when a run saved 16 million rows in one checkpoint. With 32 MiB, they grew by 272 as the
+state of 1.2 million LPs was saved, read over HTTP and loaded again.
 
-An agent holds its workers' state and rows from a cut until they are saved, with the rows that it is sent, the parts that it makes, and the copies that it keeps for others. None of that is counted.
-It does not grow with the interval alone, since a worker asks for a cut when rows fill a quarter of its room. So it follows the workers' budgets, and not the agent's.
+**The cause.** An agent held its workers' state and rows from a cut until they were saved, with the rows that it was sent, the parts that it made and the copies
+that it kept for others, often twice. It also read whole pieces to check, copy, serve or load them. None of that was counted.
 
-With workers of 256 MiB, which ask four times as often, the same run's agent reached 306 MiB. So asking sooner helps less than in proportion, costs a copy of all the state each time, and does nothing for the state
-itself or for the rows of `close`. A bound needs state and rows to be streamed to the disks. That has not been tried.
+**The fix.** All of these are now parcels (`checkpoint/src/parcel.rs`), which are received, hashed, written and sent 256 KiB at a time. A quarter of the budget holds
+them, and the rest lies in a file without a name (`node/src/os/spool.rs`), where each portion has a checksum. Making parts shares another quarter.
+A machine that restores copies reads no more while 32 MiB have yet to be sent. The two cases above now grow by 51 and 14 MiB.
 
-The reproducer is in `testing/known-bugs/saving`.
+Making senders wait for room would have needed no file. But a machine must hold its rows until all have cut, and a maker its sources until all have sent,
+so agents could wait for each other for ever. Asking for cuts sooner was tried earlier, and did nothing for the state.
+
+**The tests.** `crates/cli/tests/cluster/passage.rs`. Its three tests of memory fail on the old code. In the fourth everything goes through the file.
+
+**The cost.** The data folder needs room for one more checkpoint. If it has none, what is beyond the budget stays in memory, since the machine may hold the last copy of a piece.
+What overflows is written and read once more, though seldom as far as the disk. With the usual budget, only two to four large parts are made at once on a machine.
+An object store gets pieces of over 5 MiB in parts. Messages between agents, and to and from workers, are framed differently. Nothing that is saved has changed.

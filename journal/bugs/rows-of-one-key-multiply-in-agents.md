@@ -9,4 +9,4 @@ The rows of one key all come from one worker, in order. So the blocks that hold 
 `a_slice_takes_few_blocks_however_many_rows_share_a_key` in `crates/engine/rows/tests/round_trip.rs` shows it. An order for a part has two more numbers. Nothing that is saved has changed.
 
 **Tried against it.** Five million rows from one LP at the close, and 10,000 from each of 1,000 LPs. The agents took 185 and 218 MiB, and the digests held.
-That still [grows with a checkpoint's rows](checkpoint-escapes-an-agents-budget.md).
+That still [grew with a checkpoint's rows](checkpoint-escapes-an-agents-budget.md).

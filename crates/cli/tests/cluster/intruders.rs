@@ -191,6 +191,22 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
 }
 
 #[test]
+fn a_crowd_cannot_take_all_of_an_agents_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = Cluster::with_operators_etcd(1);
+    let files = format!("/proc/{}/fd", cluster.agent(0)["pid"]);
+    let (api, mut crowd) = ((cluster.api.addresses[0].clone(), &b"\x16\x03\x01\x3f\xff"[..]), Vec::new());
+    for _ in 0..40 {
+        crowd.extend((0..100).map(|_| connect(&api)));
+        // The agent takes connections in order, so by the end of this handshake it has taken all of those.
+        dial_api(&cluster, 0).flush().unwrap();
+        let open = fs::read_dir(&files).unwrap().count();
+        assert!(open < 1300, "{open} files for {} strangers", crowd.len());
+    }
+}
+
+#[test]
 fn strangers_never_reach_etcd_and_cannot_stay_on_its_port_by_dripping() {
     let cluster = Cluster::start(1);
     let files = format!("/proc/{}/fd", cluster.agent(0)["etcd_pid"]);

@@ -15,6 +15,7 @@ mod late_answers;
 mod lineage;
 mod long_lists;
 mod object_store;
+mod passage;
 mod queue;
 mod rig;
 mod salvaging;

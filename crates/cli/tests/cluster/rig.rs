@@ -77,7 +77,7 @@ pub struct Cluster {
     /// Each letter is the `--zone` of one agent.
     pub zones: &'static str,
     /// Further options for every agent.
-    flags: &'static [&'static str],
+    pub flags: &'static [&'static str],
     /// Hosts that are listed after these, and never start.
     pub absent_hosts: Vec<String>,
     pub folder: TempDir,

@@ -32,6 +32,7 @@ use crate::http::{Context, Server};
 use crate::listener;
 use crate::os::bucket::Bucket;
 use crate::os::disk::RealDisk;
+use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build};
 use crate::transport::net;
 
@@ -123,7 +124,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .enable_all()
         .build()?;
 
-    let (handle, inbox) = Handle::new();
+    let (handle, inbox) = Handle::new(RealSpool::new(&options.data, options.memory.as_u64())?);
     let links =
         Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
     let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);

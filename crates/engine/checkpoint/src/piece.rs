@@ -1,12 +1,12 @@
 //! The names of saved pieces.
 
-use std::fmt;
+use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use crate::HistoryId;
+use crate::{HistoryId, Parcel};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PieceKind {
@@ -57,6 +57,15 @@ pub struct PieceId {
 impl PieceId {
     pub fn of(history: HistoryId, kind: PieceKind, bytes: &[u8]) -> Self {
         Self { history, kind, hash: xxh3_128(bytes) }
+    }
+
+    pub fn of_parcel(history: HistoryId, kind: PieceKind, parcel: &Parcel) -> io::Result<Self> {
+        let mut hasher = Xxh3Default::new();
+        parcel.pour(|bytes| {
+            hasher.update(bytes);
+            Ok(())
+        })?;
+        Ok(Self { history, kind, hash: hasher.digest128() })
     }
 
     pub fn matches(&self, bytes: &[u8]) -> bool {

@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
-use crate::Disk;
+use crate::{Disk, PORTION_BYTES, Parcel};
 
 /// Ends the name of a file that is half written, or only a trial.
 pub(crate) const DRAFT: &str = ".draft";
@@ -19,6 +19,16 @@ pub trait Storage {
     fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes>;
     fn list(&self) -> io::Result<Vec<String>>;
     fn delete(&self, name: &str) -> io::Result<()>;
+
+    /// [`Storage::put`], without having all of it in memory.
+    fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
+        self.put(name, &parcel.clone().into_bytes()?)
+    }
+
+    /// [`Storage::get`], without having all of it in memory.
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn io::Read + Send>> {
+        Ok(Box::new(self.get(name)?.reader()))
+    }
 
     /// If it is cut short, the file may have both names. On a disk it needs no room.
     fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -36,13 +46,21 @@ pub trait Storage {
     /// Finds out whether this many bytes can be written.
     fn try_space(&self, bytes: usize) -> io::Result<()> {
         let name = draft_name("space");
-        self.put(&name, &vec![0; bytes]).and_then(|()| self.delete(&name))
+        self.put_parcel(&name, &zeros(bytes)).and_then(|()| self.delete(&name))
     }
 }
 
 impl<D: Disk> Storage for D {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.rename(&write_draft(self, name, bytes)?, name)
+        self.rename(&write_draft(self, name, |draft| self.write(draft, bytes))?, name)
+    }
+
+    fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
+        self.rename(&write_draft(self, name, |draft| self.write_parcel(draft, parcel))?, name)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn io::Read + Send>> {
+        self.open(name)
     }
 
     fn get(&self, name: &str) -> io::Result<Bytes> {
@@ -74,13 +92,25 @@ impl<D: Disk> Storage for D {
     }
 
     fn try_space(&self, bytes: usize) -> io::Result<()> {
-        self.remove(&write_draft(self, "space", &vec![0; bytes])?)
+        self.remove(&write_draft(self, "space", |draft| self.write_parcel(draft, &zeros(bytes)))?)
     }
 }
 
-fn write_draft(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<String> {
+fn zeros(length: usize) -> Parcel {
+    let portion = Bytes::from(vec![0; PORTION_BYTES]);
+    (0..length)
+        .step_by(PORTION_BYTES)
+        .map(|start| portion.slice(..PORTION_BYTES.min(length - start)).into())
+        .collect()
+}
+
+fn write_draft(
+    disk: &impl Disk,
+    name: &str,
+    write: impl FnOnce(&str) -> io::Result<()>,
+) -> io::Result<String> {
     let draft = draft_name(name);
-    let written = disk.write(&draft, bytes).and_then(|()| disk.sync(&draft));
+    let written = write(&draft).and_then(|()| disk.sync(&draft));
     if written.is_err() {
         disk.remove(&draft).ok();
     }

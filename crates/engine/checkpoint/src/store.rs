@@ -1,16 +1,16 @@
 //! Pieces, manifests and the highest epoch, kept on a disk and checked whenever they are read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, BufRead, BufReader, Read};
 
 use bytes::Bytes;
 use tidewarp_format::{Format, MANIFEST, TOMBSTONES, Unreadable};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::storage::DRAFT;
 use crate::{
-    Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, PieceId, PieceKind, Referral, RunId, Share,
-    Storage, Tombstone, Tombstones,
+    Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, Parcel, PieceId, PieceKind, Referral, RunId,
+    Share, Storage, Tombstone, Tombstones,
 };
 
 pub const TOMBSTONES_FILE: &str = "tombstones";
@@ -20,6 +20,7 @@ const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
 /// Reading a smaller file costs about as much as reading this many bytes.
 const LEAST_READ: usize = 100_000;
+const READ_BYTES: usize = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -176,13 +177,50 @@ impl PieceStore<'_> {
         self.keep(&id.to_string(), bytes)
     }
 
+    pub fn keep_parcel(self, id: PieceId, parcel: &Parcel) -> io::Result<()> {
+        let name = id.to_string();
+        self.0.put_parcel(&name, parcel).inspect(|()| self.0.note_check(&name, true))
+    }
+
     pub fn piece(self, id: PieceId) -> Result<Bytes, StoreError> {
         self.read(&id.to_string(), |bytes| id.matches(bytes))
     }
 
+    /// For a piece that may be too large for the memory. What `read` made of it is given only if all of it proves intact.
+    pub fn read_through<T>(
+        self,
+        id: PieceId,
+        read: impl FnOnce(&mut dyn BufRead) -> T,
+    ) -> Result<T, StoreError> {
+        self.stream(id, read).map(|(made, _)| made)
+    }
+
+    /// Gives the piece's size too.
+    fn stream<T>(
+        self,
+        id: PieceId,
+        read: impl FnOnce(&mut dyn BufRead) -> T,
+    ) -> Result<(T, usize), StoreError> {
+        let name = id.to_string();
+        let result = self.0.open_file(&name).map_err(Into::into).and_then(|file| {
+            let file = Hashed { file, hasher: Xxh3Default::new(), bytes: 0 };
+            let mut reader = BufReader::with_capacity(READ_BYTES, file);
+            let made = read(&mut reader);
+            io::copy(&mut reader, &mut io::sink())?;
+            let Hashed { hasher, bytes, .. } = reader.get_ref();
+            if hasher.digest128() == id.hash {
+                Ok((made, *bytes))
+            } else {
+                Err(StoreError::Damaged(name.clone()))
+            }
+        });
+        self.0.note_check(&name, result.is_ok());
+        result
+    }
+
     /// Reads a piece only if this process has not found it intact since it was last written to.
     pub fn vouch_for(self, id: PieceId) -> Result<(), StoreError> {
-        if self.0.last_check(&id.to_string()) == Some(true) { Ok(()) } else { self.piece(id).map(drop) }
+        if self.0.last_check(&id.to_string()) == Some(true) { Ok(()) } else { self.read_through(id, |_| ()) }
     }
 
     /// Of `files` it reads only those that are not listed or have been written to. It takes about so many bytes of
@@ -204,11 +242,10 @@ impl PieceStore<'_> {
 
     /// Gives the file's size.
     pub fn verify(self, file: FileId) -> Result<usize, StoreError> {
-        let is_intact = |bytes: &[u8]| match file {
-            FileId::Piece(piece) => piece.matches(bytes),
-            FileId::Manifest(..) => has_checksum(bytes),
-        };
-        self.read(&file.to_string(), is_intact).map(|bytes| bytes.len())
+        match file {
+            FileId::Piece(piece) => self.stream(piece, |_| ()).map(|((), bytes)| bytes),
+            FileId::Manifest(..) => self.read(&file.to_string(), has_checksum).map(|bytes| bytes.len()),
+        }
     }
 
     pub fn keep_manifest(self, manifest: &Manifest) -> io::Result<()> {
@@ -365,6 +402,21 @@ impl PieceStore<'_> {
             self.0.delete(name).ok();
         }
         Ok(())
+    }
+}
+
+struct Hashed {
+    file: Box<dyn Read + Send>,
+    hasher: Xxh3Default,
+    bytes: usize,
+}
+
+impl Read for Hashed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read(buffer)?;
+        self.hasher.update(&buffer[..count]);
+        self.bytes += count;
+        Ok(count)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Writing a version, checking it, and the two encodings that may follow it.
 
 use std::fmt::Display;
+use std::io::BufRead;
 use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
@@ -92,6 +93,19 @@ impl Format {
 
     pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Unreadable> {
         ciborium::from_reader(self.body(bytes)?).map_err(|error| self.undecodable(error))
+    }
+
+    /// [`Format::decode`], without having all the bytes in memory as well.
+    pub fn decode_from<T: DeserializeOwned>(self, mut source: impl BufRead) -> Result<T, Unreadable> {
+        self.read_header(&mut source)?;
+        ciborium::from_reader(source).map_err(|error| self.undecodable(error))
+    }
+
+    /// Takes the first line, if this build reads that version.
+    pub fn read_header(self, source: impl BufRead) -> Result<(), Unreadable> {
+        let mut line = Vec::new();
+        let read = source.take(Self::LONGEST_HEADER as u64).read_until(b'\n', &mut line);
+        read.map_err(|error| self.undecodable(error)).and_then(|_| self.body(&line)).map(drop)
     }
 
     /// In postcard, which is small and fast, but where any change of fields is a new version.

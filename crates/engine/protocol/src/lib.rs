@@ -6,6 +6,7 @@
 
 mod agent;
 mod audience;
+mod cargo;
 mod command;
 mod config;
 mod coordinator;
@@ -24,6 +25,7 @@ mod reach;
 mod record;
 mod relay;
 mod round;
+mod state_piece;
 mod task;
 mod timing;
 mod tombstone_news;
@@ -32,6 +34,7 @@ mod validation;
 mod worker;
 
 pub use agent::{Agent, AgentInput, CopyStatus, RunList, Usage};
+pub use cargo::{Blocks, Cargo};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
 pub use coordinator::Holders;
@@ -41,7 +44,7 @@ pub use message::{
     AgentHeartbeat, Ailment, Broadcast, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut,
     Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
-pub use model_info::{ModelInfo, ModelOrder};
+pub use model_info::{ModelInfo, ModelOrder, open_scenario};
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};

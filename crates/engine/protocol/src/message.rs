@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, PieceId,
-    RunId, Settings, TombstoneDigest,
+    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, Parcel,
+    PieceId, RunId, Settings, TombstoneDigest,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
-use tidewarp_rows::{Block, BlockSpan, RowDigest, Slice};
+use tidewarp_rows::{BlockSpan, RowDigest, Slice};
 
+use crate::Blocks;
 use crate::round::{Poll, Report};
 use crate::tombstone_news::{TombstoneAnswer, TombstoneReport};
 
@@ -221,22 +221,22 @@ pub enum ToAgent {
     },
     Keep {
         piece: PieceId,
-        bytes: Bytes,
+        bytes: Parcel,
     },
     /// Keep it, and pass it on to these machines.
     Spread {
         piece: PieceId,
-        bytes: Bytes,
+        bytes: Parcel,
         onward: Vec<Address>,
     },
     SendTiles {
         piece: PieceId,
         tiles: Vec<TileId>,
     },
-    Tiles(Vec<(TileId, Bytes)>),
+    Tiles(Vec<(TileId, Parcel)>),
     /// One machine's rows for the parts that the receiver makes: by order, then by worker.
     Rows {
-        slices: Vec<(u32, Vec<Vec<Block>>)>,
+        slices: Vec<(u32, Vec<Blocks>)>,
     },
 }
 

@@ -3,7 +3,8 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::StopReason;
+use tidewarp_checkpoint::{Parcel, StopReason};
+use tidewarp_format::{SCENARIO, Unreadable};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelSpec, Scenario, TileGeometry};
 
@@ -12,6 +13,11 @@ const BYTES_FOR_A_TILE: u64 = 256;
 
 /// A reason goes into the log and the record, which must stay small.
 const LONGEST_REASON: usize = 1000;
+
+/// Takes a saved scenario into memory.
+pub fn open_scenario(piece: Parcel) -> Result<Scenario, Unreadable> {
+    SCENARIO.decode_from(piece.into_reader())
+}
 
 pub struct ModelOrder {
     pub scenario: Scenario,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceId, RunId, StopReason};
+use tidewarp_checkpoint::{Address, EpochId, Manifest, Parcel, PieceId, RunId, StopReason};
 
 use crate::agent::Writes;
 use crate::{Assignment, BlockingTask, Broadcast, Message, Poll, Refusal, ToAgent};
@@ -19,8 +19,9 @@ pub enum AgentOutput {
         to: Address,
         message: Message,
     },
-    /// Hand this to a worker process that is new, or has dropped all that it had.
-    StartWorker(Box<Assignment>),
+    /// Hand this to a worker process that is new, or has dropped all that it had. Its scenario is left empty, and is to be
+    /// filled in from the piece, by [`crate::open_scenario`].
+    StartWorker(Box<Assignment>, Parcel),
     /// For the epoch's relay, once every worker is ready: the port at which each is reached.
     Ports(EpochId, Arc<[u16]>),
     /// For every worker of the epoch.
@@ -92,7 +93,14 @@ impl Outbox {
     }
 
     /// Has all these machines keep a piece. It goes down a tree, so that no link or memory bears a copy for each of them.
-    pub fn spread(&mut self, machines: &[Address], epoch: EpochId, piece: PieceId, bytes: &Bytes) {
+    pub fn spread(
+        &mut self,
+        machines: &[Address],
+        epoch: EpochId,
+        piece: PieceId,
+        bytes: &(impl Clone + Into<Parcel>),
+    ) {
+        let bytes: Parcel = bytes.clone().into();
         let branches = (SPREAD_BYTES / bytes.len().max(1)).clamp(2, WIDEST_SPREAD);
         for branch in machines.chunks(machines.len().div_ceil(branches).max(1)) {
             let onward = branch[1..].to_vec();

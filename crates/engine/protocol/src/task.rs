@@ -3,12 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, HistoryId, Manifest, PieceId,
-    PieceKind, PieceStore, Referral, RunId, StopReason, Storage, TombstoneDigest, Tombstones,
+    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, HistoryId, Manifest, Parcel, PieceId,
+    PieceKind, PieceStore, Referral, RunId, Spool, StopReason, Storage, StoreError, TombstoneDigest,
+    Tombstones, Unbounded,
 };
-use tidewarp_format::{SCENARIO, STATE};
+use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{Scenario, TileId};
 
@@ -16,7 +16,7 @@ use crate::agent::Merge;
 use crate::coordinator::planning::{Plan, PlanRequest};
 use crate::message::DiskFault;
 use crate::model_info::{ModelInfo, ModelOrder};
-use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator};
+use crate::{AgentOutput, Inventory, ToAgent, ToCoordinator, state_piece};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
 const SPARE_BYTES: usize = 1 << 20;
@@ -69,12 +69,12 @@ pub(crate) enum Task {
     MakeState {
         history: HistoryId,
         cut: CutId,
-        tiles: Vec<(TileId, Bytes)>,
+        tiles: Vec<(TileId, Parcel)>,
     },
     MakePart(Merge),
     Keep {
         piece: PieceId,
-        bytes: Bytes,
+        bytes: Parcel,
     },
     KeepManifest(Arc<Manifest>),
     Tidy {
@@ -114,13 +114,13 @@ pub(crate) enum TaskOutput {
     },
     Plan(Plan),
     ModelInfo(Result<ModelInfo, StopReason>),
-    Scenario(Scenario),
+    Scenario(Parcel),
     ForCoordinator(ToCoordinator),
     ForAgent(Address, ToAgent),
     /// A new piece for the copyset to keep, and the news of it for the coordinator.
     Made {
         piece: PieceId,
-        bytes: Bytes,
+        bytes: Parcel,
         news: ToCoordinator,
     },
     ManifestKept(Arc<Manifest>),
@@ -200,9 +200,19 @@ impl BlockingTask {
         if let Task::KeepManifest(manifest) = &self.task { Some(manifest.run()) } else { None }
     }
 
+    /// Roughly what it needs while it runs, beyond a few portions.
+    pub fn memory_bytes(&self) -> usize {
+        if let Task::MakePart(merge) = &self.task { merge.memory_bytes() } else { 0 }
+    }
+
+    /// With no bound on the memory.
     pub fn run(self, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
+        self.run_with(disk, &Unbounded, catalog)
+    }
+
+    pub fn run_with(self, disk: &dyn Storage, spool: &dyn Spool, catalog: &Catalog) -> TaskResult {
         let (bytes_written, manifest_of) = (self.bytes_to_write(), self.manifest_of());
-        let output = perform(self.task, self.epoch, PieceStore(disk), catalog);
+        let output = perform(self.task, self.epoch, PieceStore(disk), spool, catalog);
         TaskResult {
             epoch: self.epoch,
             bytes_written,
@@ -216,8 +226,11 @@ fn perform(
     task: Task,
     epoch: EpochId,
     store: PieceStore,
+    spool: &dyn Spool,
     catalog: &Catalog,
 ) -> Result<TaskOutput, Box<dyn std::error::Error>> {
+    let read =
+        |piece| -> Result<_, StoreError> { Ok(store.read_through(piece, |bytes| spool.take_all(bytes))??) };
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
         Task::TakeInventory(history) => take_inventory(store, history),
@@ -235,35 +248,30 @@ fn perform(
         Task::ReadScenario(piece) => {
             TaskOutput::ForCoordinator(ToCoordinator::Scenario(read_scenario(store, piece)?))
         }
-        Task::LoadScenario(piece) => TaskOutput::Scenario(read_scenario(store, piece)?),
+        Task::LoadScenario(piece) => TaskOutput::Scenario(read(piece)?),
         Task::ReadPiece { piece, to } => {
-            TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: store.piece(piece)? })
+            TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: read(piece)? })
         }
         Task::ReadTiles { piece, mut tiles, to } => {
             tiles.sort_unstable();
-            let bytes = store.piece(piece)?;
-            let saved: Vec<(TileId, &[u8])> =
-                STATE.unpack(&bytes).map_err(|unreadable| unreadable.named(piece))?;
-            let wanted = saved.into_iter().filter(|(tile, _)| tiles.binary_search(tile).is_ok());
-            TaskOutput::ForAgent(
-                to,
-                ToAgent::Tiles(wanted.map(|(tile, state)| (tile, bytes.slice_ref(state))).collect()),
-            )
+            let is_wanted = |tile| tiles.binary_search(&tile).is_ok();
+            let picked = store.read_through(piece, |bytes| state_piece::pick(bytes, is_wanted, spool))?;
+            TaskOutput::ForAgent(to, ToAgent::Tiles(picked.map_err(|error| format!("{piece}: {error}"))?))
         }
         Task::MakeState { history, cut, tiles } => {
-            let bytes = Bytes::from(STATE.pack(&tiles));
-            let piece = PieceId::of(history, PieceKind::State(cut), &bytes);
+            let bytes = state_piece::pack(tiles);
+            let piece = PieceId::of_parcel(history, PieceKind::State(cut), &bytes)?;
             TaskOutput::Made { piece, bytes, news: ToCoordinator::StateMade(piece) }
         }
         Task::MakePart(merge) => {
             let (piece, bytes, news) = merge.perform(store)?;
-            TaskOutput::Made { piece, bytes, news }
+            TaskOutput::Made { piece, bytes: spool.take_in(&mut &bytes[..], bytes.len())?, news }
         }
-        Task::Keep { piece, bytes } if !piece.matches(&bytes) => {
+        Task::Keep { piece, bytes } if PieceId::of_parcel(piece.history, piece.kind, &bytes)? != piece => {
             TaskOutput::Trouble(format!("{piece} came damaged"))
         }
         Task::Keep { piece, bytes } => written(
-            store.keep_piece(piece, &bytes),
+            store.keep_parcel(piece, &bytes),
             bytes.len(),
             TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)),
         ),
@@ -291,7 +299,9 @@ fn perform(
 }
 
 fn read_scenario(store: PieceStore, piece: PieceId) -> Result<Scenario, Box<dyn std::error::Error>> {
-    Ok(SCENARIO.decode(&store.piece(piece)?).map_err(|unreadable| unreadable.named(piece))?)
+    Ok(store
+        .read_through(piece, |bytes| SCENARIO.decode_from(bytes))?
+        .map_err(|unreadable| unreadable.named(piece))?)
 }
 
 fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOutput {

@@ -30,6 +30,18 @@ pub struct BlockSpan {
     pub rows: u32,
 }
 
+impl AsRef<BlockSpan> for Block {
+    fn as_ref(&self) -> &BlockSpan {
+        &self.span
+    }
+}
+
+impl AsRef<Self> for BlockSpan {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
 /// Sorts whole rows of `width` words stably by key, and packs them.
 pub fn encode_blocks(width: usize, rows: &[u64]) -> Vec<Block> {
     assert!(

@@ -24,7 +24,7 @@ pub use block::{Block, BlockSpan, MOST_ROWS_IN_A_BLOCK, encode_blocks};
 pub use digest::{RowDigest, run_digest};
 pub use earlier::{PartReader, PartStore};
 pub use part::{Part, assemble, encode_part, schema};
-pub use part_sizes::PartSizes;
+pub use part_sizes::{PartSizes, most_rows};
 pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, count_rows_in, read_batches, read_words};
 pub use slice::{BlockIndex, Slice};
 pub use tail::Tail;

@@ -40,6 +40,6 @@ impl PartSizes {
 }
 
 /// The size of a table's largest parts, a power of two.
-pub(crate) fn most_rows(width: usize) -> u64 {
+pub fn most_rows(width: usize) -> u64 {
     1 << (MOST_VALUES / width as u64).clamp(FEWEST_ROWS, MOST_ROWS).ilog2()
 }

@@ -103,13 +103,19 @@ impl Slice {
 
     /// Those of one worker's blocks that the slice is to be taken from.
     pub fn blocks_of<'a>(&self, source: &'a [Block]) -> &'a [Block] {
+        &source[self.places_among(source)]
+    }
+
+    /// Where those lie. Their spans are enough to tell.
+    pub fn places_among(&self, source: &[impl AsRef<BlockSpan>]) -> Range<usize> {
         let (low, high) = ((*self.keys.start(), self.repeats.0), (*self.keys.end(), self.repeats.1));
-        let rest = &source[source.partition_point(|block| block.span.last < low.0)..];
-        let overlapping = &rest[..rest.partition_point(|block| block.span.first <= high.0)];
-        let places = || places(overlapping.iter().map(|block| &block.span));
+        let passed = source.partition_point(|block| block.as_ref().last < low.0);
+        let rest = &source[passed..];
+        let overlapping = &rest[..rest.partition_point(|block| block.as_ref().first <= high.0)];
+        let places = || places(overlapping.iter().map(AsRef::as_ref));
         let start = places().take_while(|&(_, last, _)| last < low).count();
         let end = places().take_while(|&(first, ..)| first <= high).count();
-        &overlapping[start.min(end)..end]
+        passed + start.min(end)..passed + end
     }
 
     /// Finds its rows in the blocks. Rows with equal keys keep the order of their source.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{EpochId, Outcome};
-use tidewarp_protocol::{AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent};
+use tidewarp_protocol::{
+    AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent, open_scenario,
+};
 
 use super::checker::is_new_checkpoint;
 use super::deadly_run::DEADLY_RUN;
@@ -86,7 +88,10 @@ impl World<'_> {
                     self.observe_sharing(life, &message);
                     self.send_message(life, machine_at(&to), message);
                 }
-                AgentOutput::StartWorker(assignment) => self.start_worker(life, *assignment),
+                AgentOutput::StartWorker(mut assignment, scenario) => {
+                    assignment.scenario = open_scenario(scenario).expect("this build saved it");
+                    self.start_worker(life, *assignment)
+                }
                 AgentOutput::Ports(epoch, ports) => self.give_ports(life.machine, epoch, ports),
                 AgentOutput::Poll(epoch, poll) => self.poll_workers(life.machine, epoch, poll),
                 AgentOutput::StopWorkers { epoch, .. } => self.stop_workers(life.machine, Some(epoch), true),

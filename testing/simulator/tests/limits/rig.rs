@@ -132,7 +132,7 @@ impl Rig {
                 WorkerOutput::Notice(Notice::Cut(cut)) => {
                     self.sums += cut.sums.clone();
                     let copy = |block: &Block| Block { span: block.span, bytes: block.bytes.to_vec().into() };
-                    self.blocks.push(cut.rows[0].iter().map(copy).collect());
+                    self.blocks.push(cut.rows[0].clone().open().unwrap().iter().map(copy).collect());
                 }
                 WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready { .. }), "{notice:?}"),
             }

@@ -19,6 +19,7 @@ use super::links::Links;
 use super::workers::{Workers, trial};
 use crate::os::SharedStorage;
 use crate::os::host_sample::thread_cpu_ns;
+use crate::os::spool::RealSpool;
 
 const CPU_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -126,7 +127,7 @@ impl Driver {
                         io.tell_when_done(async { AgentInput::LinkBroken { peer: to } });
                     }
                 }
-                AgentOutput::StartWorker(assignment) => io.workers.start(assignment),
+                AgentOutput::StartWorker(assignment, scenario) => io.workers.start(assignment, scenario),
                 AgentOutput::Ports(epoch, ports) => io.workers.take_ports(epoch, ports),
                 AgentOutput::Poll(epoch, poll) => io.workers.poll(epoch, &poll),
                 AgentOutput::StopWorkers { epoch, has_failed } => io.workers.stop(epoch, has_failed),
@@ -140,7 +141,7 @@ impl Driver {
                 AgentOutput::BlockingTask(task) => match task.model_order() {
                     Some((epoch, _)) => self.builds.push((epoch, io.build_model(task))),
                     None => {
-                        let done = perform(task, io.tasks.clone(), io.disk.clone(), io.catalog.clone());
+                        let done = io.performer().perform(task);
                         io.tell_when_done(async { AgentInput::TaskDone(done.await) });
                     }
                 },
@@ -180,16 +181,21 @@ impl Driver {
 impl Io {
     fn build_model(&self, task: BlockingTask) -> AbortHandle {
         let (handle, builders) = (self.handle.clone(), self.builders.clone());
-        let (tasks, disk, catalog) = (self.tasks.clone(), self.disk.clone(), self.catalog.clone());
+        let performer = self.performer();
         let build = async move {
             let (epoch, order) = task.model_order().expect("the task is to build a model");
             let result = match builders.build(order).await {
                 Some(built) => TaskResult::of_model(epoch, built),
-                None => perform(task, tasks, disk, catalog).await,
+                None => performer.perform(task).await,
             };
             handle.tell(AgentInput::TaskDone(result)).await;
         };
         self.transfer.spawn(build).abort_handle()
+    }
+
+    fn performer(&self) -> Performer {
+        let (tasks, disk, catalog) = (self.tasks.clone(), self.disk.clone(), self.catalog.clone());
+        Performer { tasks, disk, spool: self.handle.spool.clone(), catalog }
     }
 
     fn tell_when_done(&self, work: impl Future<Output = AgentInput> + Send + 'static) {
@@ -198,13 +204,22 @@ impl Io {
     }
 }
 
-fn perform(
-    task: BlockingTask,
+struct Performer {
     tasks: Runtime,
     disk: SharedStorage,
+    spool: RealSpool,
     catalog: Catalog,
-) -> impl Future<Output = TaskResult> {
-    let done = tasks.spawn_blocking(move || task.run(&*disk, &catalog));
-    // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
-    async { done.await.unwrap_or_else(|_| std::process::exit(1)) }
+}
+
+impl Performer {
+    async fn perform(self, task: BlockingTask) -> TaskResult {
+        let Self { tasks, disk, spool, catalog } = self;
+        let _room = match task.memory_bytes() {
+            0 => None,
+            bytes => Some(spool.room_to_work(bytes).await),
+        };
+        let done = tasks.spawn_blocking(move || task.run_with(&*disk, &spool, &catalog));
+        // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
+        done.await.unwrap_or_else(|_| std::process::exit(1))
+    }
 }

@@ -10,6 +10,7 @@ use tidewarp_protocol::{Agent, AgentInput, Command, Refusal};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::recent_parts::RecentParts;
+use crate::os::spool::RealSpool;
 
 /// When this many wait, those who bring more must wait too, and so sockets fill and senders slow.
 pub(crate) const MOST_EVENTS: usize = 1024;
@@ -37,10 +38,12 @@ pub(crate) struct Handle {
     pub recent_parts: watch::Sender<RecentParts>,
     pub worker_pids: Pids,
     pub traffic: Arc<LinkCounters>,
+    /// For the parcels of what it is told.
+    pub spool: RealSpool,
 }
 
 impl Handle {
-    pub(crate) fn new() -> (Self, mpsc::Receiver<Event>) {
+    pub(crate) fn new(spool: RealSpool) -> (Self, mpsc::Receiver<Event>) {
         let (events, inbox) = mpsc::channel(MOST_EVENTS);
         let published = watch::Sender::new(None);
         (
@@ -50,6 +53,7 @@ impl Handle {
                 recent_parts: watch::Sender::default(),
                 worker_pids: Pids::default(),
                 traffic: Arc::default(),
+                spool,
             },
             inbox,
         )

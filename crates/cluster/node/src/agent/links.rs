@@ -22,9 +22,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::ClusterId;
 use super::handle::Handle;
-use crate::transport::framing::{self, LARGEST_FRAME, LARGEST_GREETING};
-use crate::transport::net;
+use crate::transport::framing::{self, LARGEST_GREETING};
 use crate::transport::unauthenticated::Admission;
+use crate::transport::{net, parcels};
 
 const MOST_QUEUED: usize = 16_384;
 /// Small messages that are queued together share a write, up to about one TLS record.
@@ -223,7 +223,7 @@ impl Links {
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
     async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
         if self.me.send(&mut stream).await.is_ok() {
-            while let Ok(message) = framing::receive(&mut stream, LARGEST_FRAME).await {
+            while let Ok(message) = parcels::receive(&mut stream, &self.agent.spool).await {
                 self.agent.traffic.messages_received.inc();
                 self.agent.tell(AgentInput::Message { from: from.clone(), message }).await;
             }
@@ -309,14 +309,16 @@ impl Outbound {
                     None => self.queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
                 };
                 if self.lane != Lane::Control {
-                    traffic.bytes_sent.inc_by(framing::send(&mut writer, message).await? as u64);
+                    traffic.bytes_sent.inc_by(parcels::send(&mut writer, message).await? as u64);
                     continue;
                 }
-                let mut batch = framing::encode_without_blocking(message).await?;
+                // Only bulk messages have parcels.
+                let encode = |message| framing::encode_without_blocking(parcels::unload(message).0);
+                let mut batch = encode(message).await?;
                 while batch.len() < BATCH_BYTES
                     && let Ok(message) = self.queue.try_recv()
                 {
-                    batch.extend(framing::encode_without_blocking(message).await?);
+                    batch.extend(encode(message).await?);
                 }
                 write(&mut writer, &batch).await?;
                 traffic.bytes_sent.inc_by(batch.len() as u64);

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, DiskSummary, PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
+use tidewarp_checkpoint::{Address, DiskSummary, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
 
 use super::ClusterId;
 use crate::os::SharedStorage;
@@ -127,6 +127,10 @@ impl Storage for ClaimedDisk {
         self.taken_over()?.put(name, bytes)
     }
 
+    fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
+        self.taken_over()?.put_parcel(name, parcel)
+    }
+
     fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.taken_over()?.move_file(from, to)
     }
@@ -142,6 +146,10 @@ impl Storage for ClaimedDisk {
 
     fn get(&self, name: &str) -> io::Result<Bytes> {
         self.disk.get(name)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn io::Read + Send>> {
+        self.disk.open_file(name)
     }
 
     fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {

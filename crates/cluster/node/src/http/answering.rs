@@ -7,15 +7,17 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
+use tidewarp_checkpoint::Parcel;
 
 use super::budget::{Size, Source, Turn};
 use super::server::ConnectionHandle;
 use super::{Failure, Shared};
+use crate::transport::parcels;
 
 /// Answers of up to this size never wait for room, so that a status or a cancel is never held up by readers.
 const SMALL_ANSWER: u64 = 64 << 10;
 
-/// Counts the answer against the budget until it is sent.
+/// Counts the answer against the budget until it is sent. A [`Parcel`] among its extensions takes the place of its body.
 pub(super) async fn count(
     State(api): Shared,
     Extension(handle): Extension<ConnectionHandle>,
@@ -39,7 +41,14 @@ pub(super) async fn count(
     }
     let (mut head, body) = response.into_parts();
     let _turn = head.extensions.remove::<Turn>();
-    let body = if body.size_hint().exact().is_some() {
+    let body = if let Some(parcel) = head.extensions.remove::<Parcel>() {
+        // It counts in full wherever it lies, so that stalled readers cannot fill the spool either.
+        let counted = (answers.take_room(parcel.len()), connection.begin_message(parcel.len()), at_work);
+        head.headers.insert(header::CONTENT_LENGTH, parcel.len().into());
+        Body::from_stream(parcels::portions(parcel).inspect_ok(move |_| {
+            let _until_the_end = &counted;
+        }))
+    } else if body.size_hint().exact().is_some() {
         let bytes = to_bytes(body, usize::MAX).await.map_err(Failure::unsure)?;
         connection.track(answers.count(bytes)).into()
     } else {

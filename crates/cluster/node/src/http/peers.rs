@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, Method, Request, Response, StatusCode, Uri, header};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use reqwest::Client;
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, PORTION_BYTES, Parcel, PieceId};
 use tidewarp_credentials::Credentials;
 use tidewarp_protocol::Agent;
 use tokio::time::timeout;
@@ -21,6 +21,7 @@ use super::{Api, Failure};
 /// Marks a request that has been passed on once, and must not be again.
 const PASSED_ON: &str = "tidewarp-passed-on";
 const PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_FETCH: Duration = Duration::from_secs(30);
 /// How long one agent may take before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(300);
 /// Short, since a peer that lost its power does not close its end.
@@ -139,6 +140,44 @@ impl Api {
         path: &str,
         check: impl Fn(Bytes) -> Option<T> + Sync,
     ) -> Option<T> {
+        let check = &check;
+        let take = |response: reqwest::Response| async move {
+            check(timeout(LONGEST_FETCH, response.bytes()).await.ok()?.ok()?)
+        };
+        self.take_from_any(agents, path, take).await
+    }
+
+    /// Gets a piece into the spool, from the first of these agents to send it intact.
+    pub(super) async fn spool_from_any(
+        &self,
+        agents: Vec<Address>,
+        path: &str,
+        id: PieceId,
+    ) -> Option<Parcel> {
+        let take = |mut response: reqwest::Response| async move {
+            let (mut piece, mut waiting, mut has_ended) = (Parcel::default(), Vec::new(), false);
+            while !has_ended {
+                let chunk = timeout(LONGEST_FETCH, response.chunk()).await.ok()?.ok()?;
+                has_ended = chunk.is_none();
+                waiting.extend_from_slice(&chunk.unwrap_or_default());
+                while waiting.len() >= PORTION_BYTES || has_ended && !waiting.is_empty() {
+                    let portion = waiting.drain(..waiting.len().min(PORTION_BYTES)).collect();
+                    piece.append(self.context.agent.spool.hold_without_blocking(portion).await.ok()?);
+                }
+            }
+            let check =
+                move || (PieceId::of_parcel(id.history, id.kind, &piece).ok()? == id).then_some(piece);
+            tokio::task::spawn_blocking(check).await.ok()?
+        };
+        self.take_from_any(agents, path, take).await
+    }
+
+    async fn take_from_any<T, Taking: Future<Output = Option<T>>>(
+        &self,
+        agents: Vec<Address>,
+        path: &str,
+        take: impl Fn(reqwest::Response) -> Taking + Sync,
+    ) -> Option<T> {
         let request = BufferedRequest {
             method: Method::GET,
             uri: path.parse().ok()?,
@@ -147,16 +186,16 @@ impl Api {
             is_spent: false,
             _room: None,
         };
-        let (request, check) = (&request, &check);
+        let (request, take) = (&request, &take);
         let mut untried = agents.into_iter().filter(|agent| *agent != self.context.identity.address);
         let mut asked = futures_util::stream::FuturesUnordered::new();
         loop {
             asked.extend(untried.next().map(|agent| async move {
-                let response = timeout(10 * PATIENCE, self.ask(&self.pools.fetching, &agent, request))
+                let response = timeout(LONGEST_FETCH, self.begin(&self.pools.fetching, &agent, request))
                     .await
                     .ok()?
                     .ok()?;
-                (response.status() == StatusCode::OK).then(|| check(response.into_body()))?
+                if response.status() == StatusCode::OK { take(response).await } else { None }
             }));
             if let Ok(answer) = timeout(HEAD_START, asked.next()).await
                 && let Some(value) = answer?
@@ -172,6 +211,20 @@ impl Api {
         agent: &str,
         original: &BufferedRequest,
     ) -> anyhow::Result<Response<Bytes>> {
+        let response = self.begin(pool, agent, original).await?;
+        let (status, headers) = (response.status(), response.headers().clone());
+        let mut answer = Response::new(response.bytes().await?);
+        (*answer.status_mut(), *answer.headers_mut()) = (status, headers);
+        Ok(answer)
+    }
+
+    /// Returns when the answer's head has come.
+    async fn begin(
+        &self,
+        pool: &Client,
+        agent: &str,
+        original: &BufferedRequest,
+    ) -> anyhow::Result<reqwest::Response> {
         // Without TLS nothing proves who listens. The record and the manifests may name an earlier launch's ports, which
         // anyone may have taken since.
         let is_host = self.context.identity.hosts.iter().any(|host| **host == *agent);
@@ -185,10 +238,6 @@ impl Api {
         if let Some(content_type) = original.headers.get(header::CONTENT_TYPE) {
             request = request.header(header::CONTENT_TYPE, content_type);
         }
-        let response = request.body(original.body.clone()).send().await?;
-        let (status, headers) = (response.status(), response.headers().clone());
-        let mut answer = Response::new(response.bytes().await?);
-        (*answer.status_mut(), *answer.headers_mut()) = (status, headers);
-        Ok(answer)
+        Ok(request.body(original.body.clone()).send().await?)
     }
 }

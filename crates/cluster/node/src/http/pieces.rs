@@ -3,10 +3,12 @@
 use axum::Extension;
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewarp_api::PartsKept;
-use tidewarp_checkpoint::{PieceId, PieceKind, PieceRef, PieceStore};
+use tidewarp_checkpoint::{Parcel, PieceId, PieceKind, PieceRef, PieceStore, Spool};
 use tidewarp_protocol::AgentInput;
 use tokio::time::timeout;
 
@@ -24,18 +26,45 @@ pub(super) async fn serve(
     State(api): Shared,
     Path(name): Path<String>,
     Query(scope): Query<Scope>,
-) -> Result<(Extension<Turn>, Bytes), Failure> {
+) -> Result<Response, Failure> {
     let id = PieceId::parse(&name).ok_or_else(|| Failure::not_found("that is not the name of a piece"))?;
     let size =
         if matches!(id.kind, PieceKind::Scenario | PieceKind::State(_)) { Size::Any } else { Size::Modest };
     let turn =
         api.budget.answers.turn(if scope.local { Source::Here } else { Source::Elsewhere }, size).await?;
-    let bytes = if scope.local {
-        api.piece_here(id, &turn).await?.map_err(|_| Failure::not_found("this agent has no intact copy"))?
-    } else {
-        api.piece(id, &turn).await?
+    let not_here = |_| Failure::not_found("this agent has no intact copy");
+    if matches!(size, Size::Modest) {
+        let bytes = if scope.local {
+            api.piece_here(id, &turn, whole).await?.map_err(not_here)?
+        } else {
+            api.piece(id, &turn).await?
+        };
+        return Ok((Extension(turn), bytes).into_response());
+    }
+    let spool = api.context.agent.spool.clone();
+    let spooled =
+        move |store: PieceStore, id| store.read_through(id, |bytes| spool.take_all(bytes)).ok()?.ok();
+    let parcel: Parcel = match api.piece_here(id, &turn, spooled).await? {
+        Err(held) if !scope.local => api
+            .spool_from_any(held.holders.clone(), &local_path(id), id)
+            .await
+            .ok_or_else(|| no_copy(&held))?,
+        here => here.map_err(not_here)?,
     };
-    Ok((Extension(turn), bytes))
+    Ok((Extension(turn), Extension(parcel), [(header::CONTENT_TYPE, "application/octet-stream")])
+        .into_response())
+}
+
+fn whole(store: PieceStore, id: PieceId) -> Option<Bytes> {
+    store.piece(id).ok()
+}
+
+fn local_path(id: PieceId) -> String {
+    format!("/pieces/{id}?local=true")
+}
+
+fn no_copy(PieceRef { id, holders }: &PieceRef) -> Failure {
+    Failure::unsure(format!("no intact copy of {id} can be had from {}", holders.join(", ")))
 }
 
 #[derive(Deserialize)]
@@ -57,22 +86,25 @@ pub(super) async fn lately_kept(
 
 impl Api {
     pub(super) async fn piece(&self, id: PieceId, turn: &Turn) -> Result<Bytes, Failure> {
-        let holders = match self.piece_here(id, turn).await? {
+        let held = match self.piece_here(id, turn, whole).await? {
             Ok(bytes) => return Ok(bytes),
-            Err(held) => held.holders,
+            Err(held) => held,
         };
-        let names = holders.join(", ");
-        let path = format!("/pieces/{id}?local=true");
-        let bytes = self.fetch_from_any(holders, &path, |bytes| id.matches(&bytes).then_some(bytes)).await;
-        bytes.ok_or_else(|| Failure::unsure(format!("no intact copy of {id} can be had from {names}")))
+        let check = |bytes: Bytes| id.matches(&bytes).then_some(bytes);
+        self.fetch_from_any(held.holders.clone(), &local_path(id), check).await.ok_or_else(|| no_copy(&held))
     }
 
     /// The piece, or failing that what the published manifest says of it.
-    async fn piece_here(&self, id: PieceId, turn: &Turn) -> Result<Result<Bytes, PieceRef>, Failure> {
+    async fn piece_here<T: Send + 'static>(
+        &self,
+        id: PieceId,
+        turn: &Turn,
+        read: impl FnOnce(PieceStore, PieceId) -> Option<T> + Send + 'static,
+    ) -> Result<Result<T, PieceRef>, Failure> {
         let (disk, turn) = (self.context.disk.clone(), turn.clone());
-        let read = tokio::task::spawn_blocking(move || turn.during(|| PieceStore(&*disk).piece(id)));
-        if let Ok(bytes) = read.await.map_err(Failure::unsure)? {
-            return Ok(Ok(bytes));
+        let read = tokio::task::spawn_blocking(move || turn.during(|| read(PieceStore(&*disk), id)));
+        if let Some(piece) = read.await.map_err(Failure::unsure)? {
+            return Ok(Ok(piece));
         }
         let Published { entry, manifest } = self.published(id.history.run).await?;
         let held = manifest.pieces().find(|held| held.id == id);

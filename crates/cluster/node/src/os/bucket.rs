@@ -1,22 +1,32 @@
 //! An object store in place of an agent's disk.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, bail};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
 use reqwest::Url;
-use tidewarp_checkpoint::Storage;
+use tidewarp_checkpoint::{Parcel, Storage};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 /// After this a request fails like one to a broken disk, and the cluster carries on without this machine's copy.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
+
+/// A larger object is sent in parts, which a store wants to be at least this large, and at most so many.
+const PART_BYTES: usize = 5 << 20;
+const MOST_PARTS: usize = 10_000;
+/// What is on its way to the store may take this much memory.
+const UPLOAD_BYTES: usize = 4 * PART_BYTES;
 
 /// A folder in an object store. Its calls block, like those of a disk.
 #[derive(Clone)]
@@ -25,6 +35,7 @@ pub struct Bucket {
     folder: Path,
     is_on_this_machine: bool,
     runtime: Arc<Runtime>,
+    upload_room: Arc<Semaphore>,
     /// Whether each object was intact. A store tells nothing cheaply of a later write, so that is found only by reading.
     checked: Arc<Mutex<BTreeMap<Path, bool>>>,
 }
@@ -50,6 +61,7 @@ impl Bucket {
             folder: Path::from_url_path(url.path())?,
             is_on_this_machine: url.scheme() == "file",
             runtime: runtime.into(),
+            upload_room: Semaphore::new(UPLOAD_BYTES).into(),
             checked: Arc::default(),
         })
     }
@@ -80,6 +92,16 @@ impl Bucket {
         self.folder.clone().join(name)
     }
 
+    fn send_parts(&self, upload: &mut dyn MultipartUpload, mut rest: Parcel) -> io::Result<()> {
+        let length = rest.len();
+        let part_bytes = PART_BYTES.max(length.div_ceil(MOST_PARTS));
+        for _ in 0..length.div_ceil(part_bytes) {
+            let part = rest.split_to(part_bytes).into_bytes()?;
+            self.wait(async { upload.put_part(part.into()).await })?;
+        }
+        self.wait(upload.complete()).map(drop)
+    }
+
     fn checked(&self) -> MutexGuard<'_, BTreeMap<Path, bool>> {
         self.checked.lock().expect("nothing panics while holding the lock")
     }
@@ -89,9 +111,46 @@ impl Bucket {
     }
 }
 
+struct Download {
+    bucket: Bucket,
+    current: Bytes,
+    /// `None` once it has failed, which must not pass for its end.
+    rest: Option<BoxStream<'static, object_store::Result<Bytes>>>,
+}
+
+impl Read for Download {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.current.is_empty() {
+            let mut rest = self.rest.take().ok_or_else(|| io::Error::other("the download was cut short"))?;
+            let next = self.bucket.wait(rest.try_next())?;
+            self.rest = Some(rest);
+            let Some(next) = next else { break };
+            self.current = next;
+        }
+        (&mut self.current).reader().read(buffer)
+    }
+}
+
 impl Storage for Bucket {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.wait(self.store.put(&self.path(name), bytes.to_vec().into())).map(drop)
+    }
+
+    fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
+        let _room = self.runtime.block_on(self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32));
+        if parcel.len() <= PART_BYTES {
+            return self
+                .wait(self.store.put(&self.path(name), parcel.clone().into_bytes()?.into()))
+                .map(drop);
+        }
+        let mut upload = self.wait(self.store.put_multipart(&self.path(name)))?;
+        self.send_parts(&mut *upload, parcel.clone()).inspect_err(|_| drop(self.wait(upload.abort())))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        let rest =
+            self.wait(async { Ok(self.store.get(&self.path(name)).await?.into_stream().fuse().boxed()) })?;
+        Ok(Box::new(Download { bucket: self.clone(), current: Bytes::new(), rest: Some(rest) }))
     }
 
     fn get(&self, name: &str) -> io::Result<Bytes> {

@@ -2,13 +2,16 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::Disk;
+use tidewarp_checkpoint::{Disk, Parcel};
+
+/// Shorter writes are gathered.
+const SHORT_WRITE_BYTES: usize = 64 << 10;
 
 /// A file's inode and length, and the times of its last modification and change. Any write changes it.
 type Stamp = (u64, u64, [i64; 4]);
@@ -58,6 +61,12 @@ impl Disk for RealDisk {
         fs::write(self.folder.join(name), bytes)
     }
 
+    fn write_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
+        self.create()?;
+        let mut file = BufWriter::with_capacity(SHORT_WRITE_BYTES, File::create(self.folder.join(name))?);
+        parcel.pour(|bytes| file.write_all(bytes)).and_then(|()| file.flush())
+    }
+
     fn sync(&self, name: &str) -> io::Result<()> {
         File::open(self.folder.join(name))?.sync_all()
     }
@@ -70,6 +79,10 @@ impl Disk for RealDisk {
 
     fn read(&self, name: &str) -> io::Result<Bytes> {
         fs::read(self.folder.join(name)).map(Bytes::from)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(File::open(self.folder.join(name))?))
     }
 
     fn read_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {

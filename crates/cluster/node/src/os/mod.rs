@@ -5,6 +5,7 @@ pub(crate) mod build;
 pub(crate) mod clocks;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
+pub(crate) mod spool;
 
 use std::sync::Arc;
 

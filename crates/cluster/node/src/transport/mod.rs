@@ -4,6 +4,7 @@ mod connection;
 pub(crate) mod descriptors;
 pub(crate) mod framing;
 pub(crate) mod net;
+pub(crate) mod parcels;
 mod peer_sockets;
 pub(crate) mod reading;
 pub(crate) mod relay;

@@ -7,10 +7,10 @@ use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
-use tidewarp_protocol::Notice;
+use tidewarp_protocol::{Cargo, Notice};
 
-use super::shared_frame;
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+use crate::transport::parcels::{self, Waybill};
 use crate::transport::reading::read_once;
 
 /// For one write to the socket.
@@ -32,7 +32,17 @@ impl AgentLink {
         framing::decode(&self.wait_for_bytes()?)
     }
 
-    fn wait_for_bytes(&mut self) -> io::Result<Vec<u8>> {
+    pub(super) fn wait_for_cargo<T: Cargo + DeserializeOwned>(&mut self) -> io::Result<T> {
+        let (mut value, lengths): Waybill<T> = self.wait_for()?;
+        for (parcel, length) in value.parcels().into_iter().zip(lengths) {
+            let mut bytes = vec![0; length];
+            self.socket.read_exact(&mut bytes)?;
+            *parcel = bytes.into();
+        }
+        Ok(value)
+    }
+
+    pub(super) fn wait_for_bytes(&mut self) -> io::Result<Vec<u8>> {
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header)?;
         let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];
@@ -69,13 +79,14 @@ impl AgentLink {
         Ok(())
     }
 
-    pub(super) fn queue(&mut self, notice: &Notice) {
-        match notice {
-            Notice::Cut(cut) => {
-                self.unsent.extend(shared_frame::encode(notice, cut.tiles.iter().map(|(_, bytes)| bytes)));
-            }
-            _ => self.unsent.push_back(framing::encode(notice).into()),
-        }
+    /// Its parcels are not copied, so that a worker never holds its saved state twice.
+    pub(super) fn queue(&mut self, notice: Notice) -> io::Result<()> {
+        let (waybill, bytes) = parcels::unload(notice);
+        self.unsent.push_back(framing::encode(&waybill).into());
+        bytes.pour(|bytes| {
+            self.unsent.push_back(bytes.clone());
+            Ok(())
+        })
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {

@@ -1,7 +1,6 @@
 //! The worker process: one thread that takes turns between its inbox and its simulation.
 
 mod agent_link;
-mod shared_frame;
 mod turns;
 
 use std::ffi::OsString;
@@ -39,7 +38,8 @@ const RETRY: Duration = Duration::from_micros(300);
 const SPIN: Duration = Duration::from_micros(50);
 
 /// The first frame from the agent in an epoch. The second is the [`Assignment`] with
-/// its files emptied, the third says where they lie in their shared memory, and the rest are polls.
+/// its text and files emptied, the third is the text, the fourth says where the files lie in their shared memory,
+/// and the rest are polls.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
@@ -127,7 +127,8 @@ struct Process {
 impl Process {
     fn start(invitation: Invitation, catalog: &Catalog) -> anyhow::Result<Self> {
         let Invitation { mut agent, setup, segment, files: memory } = invitation;
-        let mut assignment: Assignment = agent.wait_for()?;
+        let mut assignment: Assignment = agent.wait_for_cargo()?;
+        assignment.scenario.text = String::from_utf8(agent.wait_for_bytes()?)?.into();
         let files = ScenarioFiles { memory, ranges: agent.wait_for()? }.map()?;
         assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);
         agent.stop_blocking()?;
@@ -193,7 +194,7 @@ impl Process {
     fn dispatch(&mut self) -> io::Result<()> {
         while let Some(output) = self.worker.poll_output() {
             match output {
-                WorkerOutput::Notice(notice) => self.agent.queue(&notice),
+                WorkerOutput::Notice(notice) => self.agent.queue(notice)?,
                 WorkerOutput::Frame { to, bytes, is_urgent } => {
                     let packet = Packet { origin: Origin { from: self.id, is_urgent }, to, frame: &bytes };
                     self.endpoint.queue(self.segment.layout.endpoint_of(to), packet);

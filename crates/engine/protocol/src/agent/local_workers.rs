@@ -5,8 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidewarp_checkpoint::{Address, EpochId, PieceId};
+use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId};
 use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
 use tidewarp_telemetry::share_within_cores;
 
@@ -25,7 +24,7 @@ pub struct LocalWorkers {
     workers: Range<WorkerId>,
     scenario: ScenarioStep,
     /// The saved tiles that have come so far. The workers start when they all have, and the scenario too.
-    tiles: BTreeMap<TileId, Bytes>,
+    tiles: BTreeMap<TileId, Parcel>,
     tiles_awaited: usize,
     /// Each is taken once every worker has added to it.
     ports: Option<BTreeMap<WorkerId, u16>>,
@@ -43,7 +42,7 @@ pub struct LocalWorkers {
 enum ScenarioStep {
     NotOnDisk,
     Loading,
-    Loaded(Scenario),
+    Loaded(Parcel),
     /// The workers have it, or there are none.
     HandedOver,
 }
@@ -101,14 +100,19 @@ impl LocalWorkers {
         }
     }
 
-    pub fn take_scenario(&mut self, now: Duration, scenario: Scenario, outbox: &mut Outbox) {
+    pub fn take_scenario(&mut self, now: Duration, scenario: Parcel, outbox: &mut Outbox) {
         if matches!(self.scenario, ScenarioStep::Loading) {
             self.scenario = ScenarioStep::Loaded(scenario);
             self.start_if_loaded(now, outbox);
         }
     }
 
-    pub fn take_tiles(&mut self, now: Duration, tiles: Vec<(TileId, Bytes)>, outbox: &mut Outbox) -> Verdict {
+    pub fn take_tiles(
+        &mut self,
+        now: Duration,
+        tiles: Vec<(TileId, Parcel)>,
+        outbox: &mut Outbox,
+    ) -> Verdict {
         let is_ours =
             |tile: TileId| self.work.owners.get(tile as usize).is_some_and(|it| self.workers.contains(it));
         require(
@@ -132,18 +136,19 @@ impl LocalWorkers {
             saved_tiles[(owners[tile as usize] - self.workers.start) as usize].push(bytes);
         }
         for (worker, tiles) in self.workers.clone().zip(saved_tiles) {
-            outbox.push(AgentOutput::StartWorker(Box::new(Assignment {
+            let assignment = Assignment {
                 epoch: self.epoch,
                 worker,
                 slot: worker - self.workers.start,
-                scenario: scenario.clone(),
+                scenario: Scenario::default(),
                 settings: settings.clone(),
                 gvt: *gvt,
                 machines: self.machines.clone(),
                 owners: owners.clone(),
                 saved_tiles: (!sources.is_empty()).then_some(tiles),
                 is_wary: self.work.is_wary,
-            })));
+            };
+            outbox.push(AgentOutput::StartWorker(assignment.into(), scenario.clone()));
         }
         self.scenario = ScenarioStep::HandedOver;
         self.await_answers(now, TIMEOUTS_FOR_LOADING * settings.worker_timeout);

@@ -236,9 +236,9 @@ impl Member {
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
-            TaskOutput::ForAgent(to, body) => {
-                if let ToAgent::Keep { bytes, .. } = &body {
-                    self.copier.note_read(bytes.len());
+            TaskOutput::ForAgent(to, mut body) => {
+                if let ToAgent::Keep { bytes, .. } = &mut body {
+                    self.copier.note_read(bytes);
                 }
                 outbox.tell(&to, self.epoch, body);
             }

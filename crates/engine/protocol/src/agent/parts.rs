@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidewarp_checkpoint::{Address, CutId, EpochId, HistoryId, PieceId, PieceKind, PieceStore};
 use tidewarp_model::{Table, Time};
-use tidewarp_rows::{Block, Tail, assemble};
+use tidewarp_rows::{Tail, assemble, most_rows};
 
+use crate::cargo::Divider;
 use crate::outbox::Outbox;
 use crate::task::Task;
 use crate::tree::Tree;
-use crate::{MachineCut, Message, PartOrder, Product, ToAgent, ToCoordinator, WorkerCut};
+use crate::{Blocks, MachineCut, Message, PartOrder, Product, ToAgent, ToCoordinator, WorkerCut};
 
 pub struct Parts {
     history: HistoryId,
@@ -21,9 +22,9 @@ pub struct Parts {
     coordinator: Address,
     cut: CutId,
     /// The machine's own rows: by worker, then by table.
-    rows: Vec<Vec<Vec<Block>>>,
+    rows: Vec<Vec<Blocks>>,
     /// Rows from all machines for the parts to be made here, by order. They may come before the orders do.
-    sources: BTreeMap<u32, Vec<Vec<Block>>>,
+    sources: BTreeMap<u32, Vec<Blocks>>,
     senders: usize,
     /// The orders for this machine, and once it has them, the number of machines that it must hear from.
     orders: Vec<(u32, Table, PartOrder)>,
@@ -55,7 +56,7 @@ impl Parts {
             summary.took = summary.took.saturating_add(cut.took);
             summary.spans.resize(cut.rows.len(), Vec::new());
             for (spans, blocks) in summary.spans.iter_mut().zip(&cut.rows) {
-                spans.extend(blocks.iter().map(|block| block.span));
+                spans.extend(blocks.spans());
             }
             tiles.extend(cut.tiles);
             self.rows.push(cut.rows);
@@ -73,17 +74,18 @@ impl Parts {
         outbox: &mut Outbox,
     ) {
         let rows = std::mem::take(&mut self.rows);
+        let dividers: Vec<Vec<_>> =
+            rows.iter().map(|by_table| by_table.iter().map(Divider::new).collect()).collect();
         let mut slices_by_maker = BTreeMap::<u32, Vec<_>>::new();
         for (number, order) in (0..).zip(orders) {
-            let overlapping = |by_table: &Vec<Vec<Block>>| {
-                by_table
-                    .get(order.table as usize)
-                    .map_or(Vec::new(), |blocks| order.slice.blocks_of(blocks).to_vec())
+            let overlapping = |by_table: &Vec<_>| match by_table.get(order.table as usize) {
+                Some(divider) => Divider::blocks_of(divider, &order.slice),
+                None => Blocks::default(),
             };
             slices_by_maker
                 .entry(order.maker)
                 .or_default()
-                .push((number, rows.iter().map(overlapping).collect()));
+                .push((number, dividers.iter().map(overlapping).collect()));
         }
         for (maker, slices) in slices_by_maker {
             outbox.tell(&tree.members[maker as usize], self.epoch, ToAgent::Rows { slices });
@@ -94,7 +96,7 @@ impl Parts {
         self.make_if_complete(outbox);
     }
 
-    pub fn take_rows(&mut self, slices: Vec<(u32, Vec<Vec<Block>>)>, outbox: &mut Outbox) {
+    pub fn take_rows(&mut self, slices: Vec<(u32, Vec<Blocks>)>, outbox: &mut Outbox) {
         slices
             .into_iter()
             .for_each(|(order, sources)| self.sources.entry(order).or_default().extend(sources));
@@ -124,10 +126,23 @@ pub(crate) struct Merge {
     number: u32,
     table: Table,
     order: PartOrder,
-    sources: Vec<Vec<Block>>,
+    sources: Vec<Blocks>,
 }
 
 impl Merge {
+    /// At most, roughly. Each value is there unpacked, and packed or in Parquet, and each row has a place in the order.
+    pub fn memory_bytes(&self) -> usize {
+        let width = self.table.width();
+        let new_rows: usize =
+            self.sources.iter().flat_map(Blocks::spans).map(|span| span.rows as usize).sum();
+        let rows = match (self.order.tail, self.order.product) {
+            (Some(_), Product::Part) => new_rows.max(most_rows(width) as usize),
+            (Some(_), Product::Tail) => new_rows.max(most_rows(width) as usize / 2),
+            (None, _) => new_rows,
+        };
+        rows * (2 * width + 1) * size_of::<u64>()
+    }
+
     /// Gives the new piece, and the news of it for the coordinator.
     pub fn perform(
         self,
@@ -138,6 +153,7 @@ impl Merge {
             Some(piece) => Tail::decode(&store.piece(piece)?)?,
             None => Tail::default(),
         };
+        let sources = sources.into_iter().map(Blocks::open).collect::<Result<Vec<_>, _>>()?;
         let slice = order.slice.among_its_blocks();
         let (kind, bytes, digest) = match order.product {
             Product::Part => {

@@ -3,15 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
-use tidewarp_checkpoint::{Address, EpochId, Settings};
+use tidewarp_checkpoint::{Address, EpochId, Parcel, Settings};
 use tidewarp_kernel::{Clock, CutSums};
 use tidewarp_model::{LpId, Scenario, TileId, Time, WorkerId};
-use tidewarp_rows::Block;
 
-use crate::Report;
+use crate::{Blocks, Report};
 
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +25,7 @@ pub struct Assignment {
     pub machines: Vec<(Address, u32)>,
     pub owners: Vec<WorkerId>,
     /// `None` at the start of a run.
-    pub saved_tiles: Option<Vec<Bytes>>,
+    pub saved_tiles: Option<Vec<Parcel>>,
     /// See [`crate::Work::is_wary`].
     pub is_wary: bool,
 }
@@ -60,9 +58,9 @@ pub enum Notice {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerCut {
-    pub tiles: Vec<(TileId, Bytes)>,
+    pub tiles: Vec<(TileId, Parcel)>,
     /// By table.
-    pub rows: Vec<Vec<Block>>,
+    pub rows: Vec<Blocks>,
     pub sums: CutSums,
     /// To copy out the state.
     pub took: Duration,

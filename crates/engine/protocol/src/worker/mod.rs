@@ -71,10 +71,10 @@ impl Worker {
         match saved_tiles {
             None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
             Some(tiles) => {
-                tiles
-                    .into_iter()
-                    .try_for_each(|tile| kernel.adopt(&tile))
-                    .map_err(|error| error.to_string())?;
+                for tile in tiles {
+                    let tile = tile.into_bytes().map_err(|error| error.to_string())?;
+                    kernel.adopt(&tile).map_err(|error| error.to_string())?;
+                }
             }
         }
         if kernel.tiles() != own.len() {
@@ -272,7 +272,9 @@ impl Worker {
         let tables = cut.rows.into_iter().zip(&self.spec.tables);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
             tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
-            rows: tables.map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows)).collect(),
+            rows: tables
+                .map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows).into())
+                .collect(),
             sums: cut.sums,
             took,
         })));

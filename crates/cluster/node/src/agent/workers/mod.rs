@@ -9,14 +9,14 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use pool::Pool;
-use process::WorkerProcess;
 pub(super) use process::stderr_tail;
-use tidewarp_checkpoint::EpochId;
+use process::{SharedScenario, WorkerProcess};
+use tidewarp_checkpoint::{EpochId, Parcel};
 use tidewarp_credentials::Credentials;
 use tidewarp_model::WorkerId;
 use tidewarp_protocol::{AgentInput, Assignment, Notice, Poll, Usage};
@@ -64,6 +64,8 @@ pub(crate) struct Workers {
 struct Group {
     process: WorkerProcess,
     _epoch_end: watch::Sender<()>,
+    /// It is let go once they have all been given it.
+    scenario: Weak<SharedScenario>,
     ports: Ports,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     tasks: JoinSet<()>,
@@ -88,7 +90,7 @@ impl Workers {
         Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new() })
     }
 
-    pub(crate) fn start(&mut self, assignment: Box<Assignment>) {
+    pub(crate) fn start(&mut self, assignment: Box<Assignment>, scenario: Parcel) {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
         let agent = self.agent.clone();
         let report_end = async move |end: io::Result<Option<String>>| {
@@ -106,8 +108,10 @@ impl Workers {
         };
         let (orders, queue) = mpsc::unbounded_channel();
         group.orders.push(orders);
+        let scenario = group.scenario.upgrade().unwrap_or_else(|| SharedScenario::new(scenario).into());
+        group.scenario = Arc::downgrade(&scenario);
         let process = group.process.clone();
-        group.tasks.spawn(async move { report_end(process.run(assignment, queue).await).await });
+        group.tasks.spawn(async move { report_end(process.run(assignment, scenario, queue).await).await });
     }
 
     pub(crate) fn take_ports(&mut self, epoch: EpochId, ports: Arc<[u16]>) {
@@ -180,16 +184,9 @@ impl Workers {
         let (_epoch_end, epoch_end) = watch::channel(());
         let (agent, pool) = (self.agent.clone(), self.pool.clone());
         Ok(Group {
-            process: WorkerProcess {
-                agent,
-                pool,
-                setup,
-                segment,
-                files: Arc::default(),
-                earlier_kills,
-                epoch_end,
-            },
+            process: WorkerProcess { agent, pool, setup, segment, earlier_kills, epoch_end },
             _epoch_end,
+            scenario: Weak::new(),
             ports,
             orders: Vec::new(),
             tasks: JoinSet::new(),

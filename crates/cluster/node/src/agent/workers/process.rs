@@ -1,13 +1,16 @@
 //! A worker process's part in one epoch, as its agent sees it.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewarp_checkpoint::{Parcel, Spool};
+use tidewarp_model::Scenario;
 use tidewarp_process::kills_for_memory;
-use tidewarp_protocol::{AgentInput, Assignment, Notice};
+use tidewarp_protocol::{AgentInput, Assignment, Notice, open_scenario};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::WriteHalf;
@@ -16,10 +19,10 @@ use tokio::sync::{OnceCell, mpsc, watch};
 
 use super::pool::Pool;
 use crate::agent::handle::Handle;
-use crate::transport::descriptors;
-use crate::transport::framing::{self, LARGEST_FRAME};
+use crate::os::spool::RealSpool;
 use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Segment, Signal};
+use crate::transport::{descriptors, framing, parcels};
 use crate::worker::{INPUT_GONE, Setup};
 
 /// A worker moves this much of its saved state for each slice of work. The system may allow less.
@@ -27,14 +30,53 @@ const SOCKET_BYTES: usize = 4 << 20;
 const KILLED: i32 = rustix::process::Signal::KILL.as_raw();
 const STDERR_TAIL_BYTES: usize = 2048;
 
+/// The scenario of an epoch's workers. The first of them to need it opens it for all.
+pub(super) struct SharedScenario {
+    piece: Parcel,
+    opened: OnceCell<Opened>,
+}
+
+struct Opened {
+    /// With its text and its files emptied.
+    outline: Scenario,
+    text: Parcel,
+    files: ScenarioFiles,
+}
+
+/// What a worker needs to fill in the outline.
+struct Contents {
+    text: Parcel,
+    ranges: Vec<Range<usize>>,
+}
+
+impl SharedScenario {
+    pub(super) fn new(piece: Parcel) -> Self {
+        Self { piece, opened: OnceCell::new() }
+    }
+
+    async fn open(&self, spool: &RealSpool) -> io::Result<&Opened> {
+        let open = async || {
+            let (room, piece, spool) =
+                (spool.room_to_work(self.piece.len()).await, self.piece.clone(), spool.clone());
+            let open = move || {
+                let _room = room;
+                let mut outline = open_scenario(piece).map_err(io::Error::other)?;
+                let files: Vec<_> = outline.files.values_mut().map(std::mem::take).collect();
+                let text = spool.take_all(&mut std::mem::take(&mut outline.text).as_bytes())?;
+                Ok(Opened { outline, text, files: ScenarioFiles::share(&files)? })
+            };
+            tokio::task::spawn_blocking(open).await?
+        };
+        self.opened.get_or_try_init(open).await
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct WorkerProcess {
     pub agent: Handle,
     pub pool: Pool,
     pub setup: Setup,
     pub segment: Arc<Segment>,
-    /// The first worker of the epoch to get here makes them for all.
-    pub files: Arc<OnceCell<ScenarioFiles>>,
     /// What [`kills_for_memory`] gave as the epoch began.
     pub earlier_kills: u64,
     /// It closes when the epoch is over.
@@ -46,12 +88,12 @@ impl WorkerProcess {
     pub(super) async fn run(
         &self,
         mut assignment: Box<Assignment>,
+        scenario: Arc<SharedScenario>,
         orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<Option<String>> {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
-        let files: Vec<_> = assignment.scenario.files.values_mut().map(std::mem::take).collect();
-        let share = async || tokio::task::spawn_blocking(move || ScenarioFiles::share(&files)).await?;
-        let files = self.files.get_or_try_init(share).await?;
+        let Opened { outline, text, files } = scenario.open(&self.agent.spool).await?;
+        assignment.scenario = outline.clone();
         let mut process = self.pool.take(assignment.settings.memory).await?;
         let listed = process.child.id().map(|pid| self.agent.worker_pids.list(pid, epoch, worker));
         let (mut socket, theirs) = UnixStream::pair()?;
@@ -59,13 +101,14 @@ impl WorkerProcess {
         theirs.set_nonblocking(false)?;
         socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
         descriptors::send(&process.control, [theirs.as_fd(), frames, bell, files.memory.as_fd()])?;
-        drop(theirs);
+        let contents = Contents { text: text.clone(), ranges: files.ranges.clone() };
+        drop((theirs, scenario));
 
         let mut epoch_end = self.epoch_end.clone();
         tokio::select! {
             biased;
             _ = epoch_end.changed() => {}
-            end = self.converse(&mut process.child, &mut socket, assignment, files, orders) => return end.map(Some),
+            end = self.converse(&mut process.child, &mut socket, assignment, contents, orders) => return end.map(Some),
         }
         self.segment.signal(self.segment.layout.endpoint_of(worker), Signal::Stop);
         // Once it is in the pool, another epoch may list it.
@@ -80,13 +123,13 @@ impl WorkerProcess {
         child: &mut Child,
         socket: &mut UnixStream,
         assignment: Box<Assignment>,
-        files: &ScenarioFiles,
+        contents: Contents,
         orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<String> {
         let (epoch, worker, (reader, writer)) = (assignment.epoch, assignment.worker, socket.split());
         let listen = async {
             let mut reader = BufReader::new(reader);
-            while let Ok(notice) = framing::receive(&mut reader, LARGEST_FRAME).await {
+            while let Ok(notice) = parcels::receive(&mut reader, &self.agent.spool).await {
                 self.agent.tell(AgentInput::Notice { epoch, worker, notice }).await;
             }
         };
@@ -95,7 +138,7 @@ impl WorkerProcess {
             tokio::pin!(hear_out);
             tokio::select! {
                 words = &mut hear_out => words,
-                _ = self.instruct(writer, assignment, files, orders) => hear_out.await,
+                _ = self.instruct(writer, assignment, contents, orders) => hear_out.await,
             }
         };
         let status = child.wait().await?;
@@ -114,13 +157,15 @@ impl WorkerProcess {
         &self,
         mut writer: WriteHalf<'_>,
         assignment: Box<Assignment>,
-        files: &ScenarioFiles,
+        contents: Contents,
         mut orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<()> {
         let slot = self.segment.layout.endpoint_of(assignment.worker);
         writer.write_all(&framing::encode(&self.setup)).await?;
-        framing::send(&mut writer, assignment).await?;
-        writer.write_all(&framing::encode(&files.ranges)).await?;
+        parcels::send(&mut writer, *assignment).await?;
+        writer.write_all(&framing::header(contents.text.len())).await?;
+        parcels::pour(&mut writer, contents.text).await?;
+        writer.write_all(&framing::encode(&contents.ranges)).await?;
         while let Some(mut order) = orders.recv().await {
             // The worker reads only when it is signalled, and an order may be larger than the socket holds.
             while !order.is_empty() {

@@ -78,9 +78,15 @@ impl Answers {
 
     /// The same bytes, which count against the budget until their last clone is dropped.
     pub(in crate::http) fn count(&self, bytes: Bytes) -> Bytes {
-        let (held, length) = (self.held.clone(), bytes.len());
-        held.fetch_add(length, Ordering::Relaxed);
-        guarded(bytes, OnDrop(move || _ = held.fetch_sub(length, Ordering::Relaxed)))
+        let room = self.take_room(bytes.len());
+        guarded(bytes, room)
+    }
+
+    /// Until the result is dropped.
+    pub(in crate::http) fn take_room(&self, bytes: usize) -> impl Send + use<> {
+        let held = self.held.clone();
+        held.fetch_add(bytes, Ordering::Relaxed);
+        OnDrop(move || _ = held.fetch_sub(bytes, Ordering::Relaxed))
     }
 
     pub(in crate::http) fn is_full(&self) -> bool {

@@ -124,11 +124,17 @@ impl Connection {
     }
 
     pub(in crate::http) fn track(self: &Arc<Self>, message: Bytes) -> Bytes {
-        let (connection, bytes) = (self.clone(), message.len());
+        let unsent = self.begin_message(message.len());
+        guarded(message, unsent)
+    }
+
+    /// The message is unsent until the result is dropped.
+    pub(in crate::http) fn begin_message(self: &Arc<Self>, bytes: usize) -> impl Send + use<> {
+        let connection = self.clone();
         self.change(|it| (it.unsent, it.unsent_bytes) = (it.unsent + 1, it.unsent_bytes + bytes));
         let sent =
             move |it: &mut Activity| (it.unsent, it.unsent_bytes) = (it.unsent - 1, it.unsent_bytes - bytes);
-        guarded(message, OnDrop(move || connection.change(sent)))
+        OnDrop(move || connection.change(sent))
     }
 
     pub(in crate::http) fn note_written(&self, bytes: usize) {

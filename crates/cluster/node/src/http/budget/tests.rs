@@ -51,7 +51,8 @@ async fn requests_wait_for_room_and_oversized_ones_are_refused() {
     assert_eq!(read(MIB + 1).await.err().unwrap().status, StatusCode::PAYLOAD_TOO_LARGE);
     let first = read(MIB).await.unwrap();
     assert!(read(100).now_or_never().is_some());
-    assert!(read(MIB / 2).await.err().unwrap().is_unsure());
+    let began = Instant::now();
+    assert!(read(MIB / 2).await.err().unwrap().is_unsure() && began.elapsed() >= Duration::from_secs(10));
     assert!(requests.take_more(100, MIB / 2).is_err());
     drop(first);
     assert!(read(MIB / 2).await.is_ok());

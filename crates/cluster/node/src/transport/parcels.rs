@@ -1,0 +1,74 @@
+//! A value with parcels on a stream: a frame that has it without them, and their lengths, and then their bytes.
+
+use std::io::{self, Read};
+use std::pin::pin;
+
+use futures_util::{Stream, TryStreamExt, stream};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewarp_checkpoint::{PORTION_BYTES, Parcel};
+use tidewarp_protocol::Cargo;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::framing::{self, LARGEST_FRAME};
+use crate::os::spool::RealSpool;
+
+/// What the frame holds.
+pub(crate) type Waybill<T> = (T, Vec<usize>);
+
+/// Gives the frame's contents, and all that follows it.
+pub(crate) fn unload<T: Cargo>(mut value: T) -> (Waybill<T>, Parcel) {
+    let parcels: Vec<_> = value.parcels().into_iter().map(std::mem::take).collect();
+    ((value, parcels.iter().map(Parcel::len).collect()), parcels.into_iter().collect())
+}
+
+/// Gives the number of bytes.
+pub(crate) async fn send(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: impl Cargo + Serialize + Send + 'static,
+) -> io::Result<usize> {
+    let (waybill, bytes) = unload(value);
+    let length = framing::send(stream, waybill).await? + bytes.len();
+    pour(stream, bytes).await.map(|()| length)
+}
+
+/// Writes the bytes alone.
+pub(crate) async fn pour(stream: &mut (impl AsyncWrite + Unpin), parcel: Parcel) -> io::Result<()> {
+    let mut portions = pin!(portions(parcel));
+    while let Some(portion) = portions.try_next().await? {
+        stream.write_all(&portion).await?;
+    }
+    stream.flush().await
+}
+
+/// No thread is held between one and the next.
+pub(crate) fn portions(parcel: Parcel) -> impl Stream<Item = io::Result<Vec<u8>>> {
+    let (length, is_in_memory) = (parcel.len(), parcel.is_in_memory());
+    stream::try_unfold((parcel.into_reader(), length), move |(mut reader, left)| async move {
+        if left == 0 {
+            return Ok(None);
+        }
+        let read = move || {
+            let mut portion = vec![0; PORTION_BYTES.min(left)];
+            reader.read_exact(&mut portion)?;
+            Ok(Some((portion, (reader, left.saturating_sub(PORTION_BYTES)))))
+        };
+        if is_in_memory { read() } else { tokio::task::spawn_blocking(read).await? }
+    })
+}
+
+pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
+    stream: &mut (impl AsyncRead + Unpin),
+    spool: &RealSpool,
+) -> io::Result<T> {
+    let (mut value, lengths): Waybill<T> = framing::receive(stream, LARGEST_FRAME).await?;
+    let length = lengths.iter().copied().fold(0, usize::saturating_add);
+    let mut bytes = Parcel::default();
+    for start in (0..length).step_by(PORTION_BYTES) {
+        let mut portion = vec![0; PORTION_BYTES.min(length - start)];
+        stream.read_exact(&mut portion).await?;
+        bytes.append(spool.hold_without_blocking(portion).await?);
+    }
+    value.parcels().into_iter().zip(lengths).for_each(|(parcel, length)| *parcel = bytes.split_to(length));
+    Ok(value)
+}
