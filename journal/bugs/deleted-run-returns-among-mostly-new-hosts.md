@@ -1,19 +1,15 @@
-# A deleted run comes back among mostly new hosts
+# A deleted run came back among mostly new hosts
 
-This bug is open, and no fix is possible that does not destroy data.
+**How it showed.** Disk A missed a deletion, and started in a cluster of mostly new hosts, which listed its run and made copies. Disk B, which knew of
+the deletion, came later. The run stayed.
 
-**How it shows.** Disk A misses a deletion, and starts in a cluster of mostly new hosts, which lists its run and makes copies. Disk B, which knows of
-the deletion, comes later. The run stays.
+**The cause.** The run was listed before B had been heard. From then on users might rely on it, so B's word could no longer be taken.
 
-**Why it cannot be mended.** Take two histories. In one, the run is deleted while A is switched off, and then A moves. In the other, A moves first,
-the new cluster's users come to rely on the run, and the old cluster deletes its own copy afterwards. To the old cluster A is simply down in both, and
-the new one hears nothing until B comes. So every disk holds the same bytes and gets the same messages in both. A rule that removes the run in the
-first destroys a saved result in the second. Only the machines' clocks differ, and we promise that none needs to be right.
+**The fix.** A run that a disk has brought [waits for every host](stray-run-shadows-a-home-run.md). The coordinator then asks the machines that are up
+what the run's own cluster had deleted, and either lists the run or deletes it. No run that was ever listed here is touched.
 
-We keep the run, since it can be deleted again, and a destroyed one cannot be brought back. Believing late disks even where most of the hosts had come
-along [did destroy runs](inherited-deletions-destroy-a-kept-run.md).
+**The test.** `among_mostly_new_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it`, in `crates/cli/tests/cluster/two_clusters.rs`.
 
-**The reproducer** is `testing/known-bugs/saving/deleted-run-returns-among-mostly-new-hosts`.
+**The cost.** One request to each machine, and the wait. The id is then refused here too, and a host that was declared dead has no say in that.
 
-**Tried against it.** The argument was checked by reasoning alone, and holds. The two histories would differ only if a deletion waited for every
-disk that has the run, and then one host that is down would block it.
+**What is left.** If B is not among the hosts, [nothing can help](deleted-run-returns-if-no-host-knows.md).

@@ -16,8 +16,8 @@ A disk that finds an heir brings none. A disk that is coming back does not ask w
 **The tests.** `a_cluster_that_began_with_anothers_disks_does_not_take_its_later_deletions` and
 `a_disk_that_comes_back_keeps_the_run_that_was_deleted_as_a_stray_while_it_was_down`, in `crates/cli/tests/cluster/two_clusters.rs`.
 
-**The cost.** If every disk of that first majority had missed a deletion, a later disk no longer undoes the run's return. [Nothing can
-tell](deleted-run-returns-among-mostly-new-hosts.md) that case from the first above.
+**The cost.** If every host's disk had missed a deletion, a later disk no longer undoes the run's return. [Nothing can
+tell](deleted-run-returns-if-no-host-knows.md) that case from the first above.
 
 **Tried against it.** For labelled disks, the order in which heirs and latecomers decide was only read, and no fault was found. To inherit only once
 [lost a deletion](upgrade-drops-or-spreads-deletions.md) in an upgrade by machines, where the former cluster does live on.

@@ -1,25 +1,30 @@
-# Another cluster's run can take the id of one at home
+# Another cluster's run could take the id of one at home
 
-This bug is partly open. It needs two runs with one id and different scenarios, which ids that are drawn at random never give.
+It needs two runs with one id and different scenarios, which ids that are drawn at random never give.
 
-**How it showed.** A disk from another cluster joined, and etcd was lost. The id then gave the stray run's digest.
+**How it showed.** A disk from another cluster joined, and etcd was lost. The id then gave the stray run's digest, if the home run's disks came
+later or the stray disk had kept its address. And if most of the first hosts got disks from a cluster that had deleted that id, the home run was destroyed.
 
-**The cause.** Of two runs with one id, a new record took the one from the higher epoch, and epochs of two clusters cannot be compared.
+**The cause.** A new record entered a run as soon as any disk showed it, and told a moved disk only by its address. Deletions that were inherited held for
+every run.
 
-**The fix.** It prefers a run whose manifest names the machine that has it. The test is
-`a_run_from_another_cluster_does_not_take_the_id_of_one_that_was_saved_here`, in `crates/engine/protocol/src/coordinator/census/tests.rs`. It cost a
-byte for each manifest that an agent tells of.
+**The fix.** As a disk leaves a cluster, it marks its manifests as brought. A run that only such manifests show is entered once every host has been heard
+or declared dead, and a run that was saved here comes first. The disk then drops the marks, but for a run whose id was taken. Inherited deletions wait for
+the same moment, and pass over every run that is listed. `salvage` reads the marks too.
+Replacing the stray's entry afterwards had been tried, and still gave the wrong digest until then.
+Waiting only for most hosts would not do either, since two of three disks can be strays.
 
-**What is open.** The stray still wins if its disk kept its address, or if it was listed before the home run's disks came.
-The reproducer is `testing/known-bugs/saving/stray-run-shadows-a-home-run`.
+**The tests.** In `crates/cli/tests/cluster/two_clusters.rs`, `another_clusters_run_never_answers_for_one_whose_disk_comes_later`,
+`disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_saved_here` and `a_brought_run_is_taken_in_once_the_silent_host_is_declared_dead`
+fail on the old code, and so does the one of `salvage`.
+`the_runs_do_not_wait_for_a_host_that_has_been_replaced` guards against waiting too long. The census has a test of its own. The simulator
+has only one cluster, and so no case. The old reproducer can no longer get the stray run listed.
 
-**What was tried.** Two cures were built and run, and neither was kept. Neither helps if the stray disk kept its address.
+**The cost.** After the hosts have changed and etcd is new, the earlier runs get 503 while a listed host is down, until it is declared dead, and otherwise
+for one more second. If the coordinator and every holder of such a run fail meanwhile, the run is unknown until one holder is back. A few bytes for each
+manifest that an agent tells of, and two more kinds of empty file. An agent whose disk has moved no longer starts up to 15 s late.
 
-The first replaced the stray's entry when the home run's disk came. Clients still read the stray's digest until then, and ten seconds afterwards the
-id had no digest at all.
+An upgrade from unlabelled disks must go on while a host is down, so there most of the first hosts are still believed.
 
-The second hid a moved disk's runs while any host was unheard. That gave 503 and then the right digest. But it also hid the runs of a cluster whose
-addresses had changed while one host was down, and `under_other_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it` failed. The
-coordinator sees the same in that test as in the reproducer: a moved disk, an empty one, and a silent host. So a cure has to give up serving such
-runs. What is left to try is to hide them only until most hosts' disks are known to have come together, or the silent are declared dead, and to tell
-a moved disk by its label and not by its address.
+`under_other_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it` used to wait until the deleted run was listed, which is this bug. At that point
+it now demands an empty list that says it is incomplete. Its other demands are the same.

@@ -19,8 +19,8 @@ in `crates/cli/tests/cluster/two_clusters.rs`, and `an_earlier_builds_disk_that_
 `crates/cluster/node/src/agent/moved_disk.rs`. All but the third way were also run before and after on disks that `bd93a2d` had written.
 
 **The cost.** A disk that was away while the record was made anew looks like a stray. If most of the first hosts' disks differ in that way, their
-deletions are not inherited, and a run that one of them still has [comes back](deleted-run-returns-among-mostly-new-hosts.md). And two clusters that
-the earlier build ran from copies of the same disks count as one, if neither has begun an epoch under a record of its own.
+deletions are not inherited, and a run that one of them still has [comes back](deleted-run-returns-if-no-host-knows.md). And two clusters that
+the earlier build ran from copies of the same disks [can count as one](copied-disks-count-as-one-cluster.md), if neither has begun an epoch under a record of its own.
 
 **Tried against it.** By reading only. A crash between setting the tombstones aside and marking the disk does no harm. One hole was found: a stray
 that is full or read-only at its first start takes no mark. If it then becomes writable and joins an epoch, it is named after this cluster's record at

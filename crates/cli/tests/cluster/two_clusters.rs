@@ -6,17 +6,23 @@ use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
 use rustix::process::{Resource, getrlimit, prlimit};
-use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, Tombstone};
+use serde_json::Value;
+use tidewarp_api::{CLUSTER_HEADER, INCOMPLETE_HEADER};
+use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, RunId, Tombstone};
 use tidewarp_node::RealDisk;
 
-use crate::job::{Job, command, settings, submission};
+use crate::job::{Job, command, on_every_machine, settings, submission};
 use crate::rig::{Cluster, PROGRAM, eventually};
 
 const RUN: &str = "/runs/00000000000000aa";
+const OTHER: &str = "/runs/00000000000000bb";
 
 fn finish(cluster: &Cluster, run: &str) {
-    command(cluster, Method::PUT, run, submission(&[], &settings()));
+    finish_with(cluster, run, submission(&[], &settings()));
+}
+
+fn finish_with(cluster: &Cluster, run: &str, submission: Vec<u8>) {
+    command(cluster, Method::PUT, run, submission);
     eventually("the run's end", || cluster.api.json(0, run).filter(|status| status["state"] == "finished"));
 }
 
@@ -120,7 +126,7 @@ fn under_other_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_
     [0, 2].into_iter().for_each(|machine| move_disk((&before, machine), (&after, machine)));
     (1..3).for_each(|machine| after.boot(machine));
     let is_listed = |cluster: &Cluster| Some(!cluster.api.json(1, "/runs")?.as_array()?.is_empty());
-    eventually("the old disk's run", || is_listed(&after).filter(|&is_listed| is_listed));
+    assert_lists_nothing_yet(&after);
     after.boot(0);
     eventually("its files to go", || (!has_file(&after, 2, &RUN["/runs/".len()..])).then_some(()));
     eventually("an empty list", || is_listed(&after).filter(|&is_listed| !is_listed));
@@ -315,4 +321,162 @@ fn a_stray_that_was_full_at_its_first_start_deletes_nothing_at_its_next() {
     });
     cluster.kill(2);
     assert_guest_deletes_nothing(&mut cluster, 2);
+}
+
+/// The first cluster, whose third disk alone has its run, and whose first so many have another cluster's run with that id.
+fn with_strays_of_the_same_id(strays: usize) -> (Cluster, Value) {
+    let mut first = Cluster::start(3);
+    finish_with(&first, RUN, submission(&[], &on_every_machine()));
+    let digest = digest_of(&first);
+    first.kill_together(0..3);
+    let home = first.path("home");
+    fs::rename(first.data(2).join("saved"), &home).unwrap();
+    (0..2).for_each(|machine| fs::remove_dir_all(first.data(machine).join("saved")).unwrap());
+
+    // The other cluster has the same addresses, so that nothing but the label shows that its disks have moved.
+    let mut second = first.beside(2);
+    second.api.addresses = first.api.addresses.clone();
+    let mut second = second.booted();
+    finish(&second, OTHER);
+    finish_with(&second, RUN, submission(&["seed=2"], &settings()));
+    assert_ne!(digest_of(&second), digest);
+    second.kill_together(0..2);
+    (0..strays).for_each(|machine| move_disk((&second, machine), (&first, machine)));
+    fs::rename(home, first.data(2).join("saved")).unwrap();
+    (first, digest)
+}
+
+fn is_deleted(cluster: &Cluster, run: &str) -> Option<bool> {
+    Some(cluster.api.request(Method::GET, 0, run).send().ok()?.text().ok()?.contains("has been deleted"))
+}
+
+fn digest_of(cluster: &Cluster) -> Value {
+    eventually("a digest", || Some(cluster.api.json(0, RUN)?["digest"].take()).filter(|it| !it.is_null()))
+}
+
+/// Waits until the cluster has given up waiting for a host, and says so with its list.
+fn assert_lists_nothing_yet(cluster: &Cluster) {
+    for machine in cluster.running() {
+        let ask = || cluster.api.request(Method::GET, machine, "/runs").send().ok()?.error_for_status().ok();
+        let list = eventually("the list", ask);
+        assert!(list.headers().contains_key(INCOMPLETE_HEADER));
+        assert_eq!(list.text().unwrap(), "[]");
+    }
+}
+
+#[test]
+fn another_clusters_run_never_answers_for_one_whose_disk_comes_later() {
+    let (mut cluster, digest) = with_strays_of_the_same_id(2);
+    (0..2).for_each(|machine| cluster.boot(machine));
+    assert_lists_nothing_yet(&cluster);
+    cluster.boot(2);
+    assert_eq!(digest_of(&cluster), digest);
+    assert_eq!(status_of(&cluster, OTHER), StatusCode::OK);
+
+    // The disks remember which of the runs that they brought was taken in, and which was not.
+    eventually("the runs to be settled", || {
+        (0..2).all(|it| !has_file(&cluster, it, "brought")).then_some(())
+    });
+    cluster.kill_together(0..3);
+    (0..2).for_each(|machine| cluster.boot(machine));
+    assert_eq!(status_of(&cluster, OTHER), StatusCode::OK);
+    cluster.boot(2);
+    assert_eq!(digest_of(&cluster), digest);
+}
+
+#[test]
+fn salvage_takes_the_run_that_was_saved_here_and_not_one_with_its_id_that_a_disk_has_brought() {
+    let (mut cluster, digest) = with_strays_of_the_same_id(1);
+    cluster.boot(0);
+    eventually("the disk to be taken over", || has_file(&cluster, 0, "came-from").then_some(()));
+    cluster.kill(0);
+    let (mut salvage, out) = (cluster.command("salvage"), cluster.path("out"));
+    salvage
+        .args([0, 2].map(|it| cluster.data(it)))
+        .args(["--run", &RUN["/runs/".len()..], "--out"])
+        .arg(&out);
+    assert!(salvage.output().unwrap().status.success());
+    let summary: Value = serde_json::from_slice(&fs::read(out.join("summary.json")).unwrap()).unwrap();
+    assert_eq!(summary["digest"], digest);
+}
+
+#[test]
+fn a_brought_run_is_taken_in_once_the_silent_host_is_declared_dead() {
+    let (mut cluster, _) = with_strays_of_the_same_id(1);
+    (0..2).for_each(|machine| cluster.boot(machine));
+    assert_lists_nothing_yet(&cluster);
+    let dead = serde_json::json!({ "dead": [cluster.api.addresses[2]] });
+    command(&cluster, Method::POST, &format!("{OTHER}/resume"), dead.to_string().into());
+    assert_eq!(status_of(&cluster, OTHER), StatusCode::OK);
+}
+
+#[test]
+fn disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_saved_here() {
+    let mut first = Cluster::start(3);
+    let mut second = first.beside(2).booted();
+    finish(&first, RUN);
+    for run in [RUN, OTHER] {
+        finish(&second, run);
+        command(&second, Method::DELETE, run, Vec::new());
+    }
+    first.kill_together(0..3);
+    second.kill_together(0..2);
+    (0..2).for_each(|machine| move_disk((&second, machine), (&first, machine)));
+
+    let first = first.booted();
+    eventually("the deletions to be inherited", || {
+        is_deleted(&first, OTHER).filter(|&is_deleted| is_deleted)
+    });
+    assert!(!eventually("an answer", || is_deleted(&first, RUN)));
+}
+
+#[test]
+fn among_mostly_new_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it() {
+    let mut before = Cluster::start(3);
+    finish(&before, RUN);
+    before.kill(2);
+    delete(&before, RUN);
+    before.kill_together(0..2);
+
+    let mut after = before.beside(5);
+    [0, 2].into_iter().for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    (1..5).for_each(|machine| after.boot(machine));
+    assert_lists_nothing_yet(&after);
+    after.boot(0);
+    assert_eq!(status_of(&after, RUN), StatusCode::NOT_FOUND);
+    eventually("its files to go", || (!has_file(&after, 2, &RUN["/runs/".len()..])).then_some(()));
+}
+
+/// The earlier build ran a second cluster from a copy of a disk, and deleted runs there before it had begun any epoch.
+#[test]
+fn an_earlier_builds_copy_of_a_disk_deletes_no_run_that_the_record_has_had_from_the_start() {
+    let mut cluster = Cluster::start(2);
+    finish(&cluster, RUN);
+    let copy = RealDisk::inside(cluster.data(2));
+    let epoch = PieceStore(&RealDisk::inside(cluster.data(0))).contents().unwrap().epoch;
+    PieceStore(&copy).keep_epoch(epoch).unwrap();
+    let deleted = [0xaa, 0xbb].map(|run| Tombstone { run: RunId(run), copies: 1 });
+    PieceStore(&copy).keep_tombstones_as_names(&deleted.into_iter().collect()).unwrap();
+
+    cluster.boot(2);
+    eventually("the deletions to be inherited", || {
+        is_deleted(&cluster, OTHER).filter(|&is_deleted| is_deleted)
+    });
+    assert_eq!(status_of(&cluster, RUN), StatusCode::OK);
+}
+
+#[test]
+fn the_runs_do_not_wait_for_a_host_that_has_been_replaced() {
+    let mut before = Cluster::start(3);
+    finish_with(&before, RUN, submission(&[], &on_every_machine()));
+    before.kill_together(0..3);
+    let mut after = before.beside(3);
+    after.api.addresses[..2].clone_from_slice(&before.api.addresses[..2]);
+    (0..2).for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    let after = after.booted();
+    assert_eq!(status_of(&after, RUN), StatusCode::OK);
+    let list = eventually("the list", || {
+        after.api.request(Method::GET, 0, "/runs").send().ok()?.error_for_status().ok()
+    });
+    assert_eq!(list.headers()[INCOMPLETE_HEADER], before.api.addresses[2]);
 }

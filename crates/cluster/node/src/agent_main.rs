@@ -17,7 +17,7 @@ use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
 use tidewarp_process::Priority;
-use tidewarp_protocol::{Agent, AgentConfig};
+use tidewarp_protocol::{Agent, AgentConfig, AgentInput, Brought};
 use tidewarp_register::Host;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -74,12 +74,17 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     PieceStore(&*disk).remove_leftovers().context("cannot read what this agent has saved")?;
     let cluster = identity.cluster;
     // A local run's disks never leave it, and its ports differ at each launch.
-    let (disk, origin, mut summary): (SharedStorage, _, _) = match options.local {
-        Some(_) => (disk.clone(), None, PieceStore(&*disk).summary(&identity.address)?),
+    let (disk, origin, brought, summary): (SharedStorage, _, _, _) = match options.local {
+        Some(_) => (disk.clone(), None, Brought::default(), PieceStore(&*disk).summary(&identity.address)?),
         None => {
             let disk = Arc::new(ClaimedDisk::new(disk, cluster));
             let summary = moved_disk::summary(&*disk, &identity.address, cluster)?;
-            (disk.clone(), moved_disk::origin(&*disk, cluster)?, summary)
+            (
+                disk.clone(),
+                moved_disk::origin(&*disk, cluster)?,
+                moved_disk::brought(&*disk, cluster)?,
+                summary,
+            )
         }
     };
     let config = AgentConfig {
@@ -178,20 +183,20 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         });
         io::Result::Ok(())
     })?;
+    let mut agent = Agent::new(config, summary, Duration::ZERO);
     if let Some(origin) = origin {
-        // A disk that is back may have the last copy of a run of this cluster, which was deleted as a stray over there.
-        if !origin.is_inherited && !origin.is_back && !summary.shares.is_empty() {
-            PieceStore(&*disk).remove_runs(&transfer.block_on(server.deletions_missed_in(origin.cluster)))?;
-            summary = moved_disk::summary(&*disk, &config.address, cluster)?;
-        }
-        transfer.spawn(server.inherit_deletions(origin));
+        transfer.spawn(server.clone().inherit_deletions(origin));
     }
-    let agent = Agent::new(config, summary, Duration::ZERO);
+    if !brought.lineages.is_empty() {
+        transfer.spawn(server.clone().settle_brought_runs());
+    }
+    agent.handle(Duration::ZERO, AgentInput::Brought(brought));
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
         let builders = Arc::new(Builders::new(options.local.is_some()));
         let (tasks, transfer) = (tasks.handle().clone(), transfer.handle().clone());
-        let outputs = Io { handle, links, workers, builders, register, disk, catalog, tasks, transfer };
+        let outputs =
+            Io { handle, links, workers, builders, register, server, disk, catalog, tasks, transfer };
         Driver::new(agent, outputs).run(inbox).await;
         Ok(())
     })

@@ -19,6 +19,7 @@ mod worker;
 pub use agent::AgentOptions;
 pub use agent::ClusterId;
 pub use agent::USUAL_BUDGET;
+pub use agent::brought_runs::has_brought;
 pub use agent::moved_disk::{cluster_of, tombstones_set_aside};
 pub use agent_main::run_agent;
 pub use builder::run_builder;

@@ -88,6 +88,7 @@ impl Manifest {
     pub fn summary(&self) -> ManifestSummary {
         ManifestSummary {
             has_moved: false,
+            brought_from: None,
             history: self.history(),
             id: self.id,
             submitted_in: self.submitted_in,
@@ -179,6 +180,8 @@ pub struct ManifestSummary {
     pub demand: Demand,
     /// Whether the disk that has it served under another address then, and so perhaps in another cluster.
     pub has_moved: bool,
+    /// If the disk brought it, and this cluster has not made it its own: the clusters whose deletions hold for it.
+    pub brought_from: Option<Vec<u64>>,
 }
 
 /// What a run asks of the cluster, as far as the queue must know it.

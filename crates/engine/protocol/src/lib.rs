@@ -6,6 +6,7 @@
 
 mod agent;
 mod audience;
+mod brought;
 mod cargo;
 mod command;
 mod config;
@@ -34,6 +35,7 @@ mod validation;
 mod worker;
 
 pub use agent::{Agent, AgentInput, CopyStatus, RunList, Usage};
+pub use brought::{Brought, Findings, FormerCluster, Inquiry};
 pub use cargo::{Blocks, Cargo};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;

@@ -9,7 +9,7 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of, tombstones_set_aside};
+use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of, has_brought, tombstones_set_aside};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
@@ -220,12 +220,20 @@ impl Disks {
         let mut manifests: Vec<_> =
             listed.iter().filter(|(_, other)| Some(*other) == run).filter_map(read).collect();
         manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
-        let Some(scenario) = manifests.first().map(|furthest| furthest.scenario.id.hash) else {
+        let chosen = manifests.iter().find(|manifest| self.is_at_home(manifest)).or(manifests.first());
+        let Some(scenario) = chosen.map(|manifest| manifest.scenario.id.hash) else {
             return Err(Exit::Stopped
                 .because("these folders hold no intact manifest of the run, so nothing can be salvaged"));
         };
         manifests.retain(|manifest| manifest.scenario.id.hash == scenario);
         Ok(manifests)
+    }
+
+    /// A disk may have brought another cluster's run with the same id.
+    fn is_at_home(&self, manifest: &Manifest) -> bool {
+        let mut holders =
+            self.0.iter().filter(|(_, it)| it.manifests.contains(&(manifest.run(), manifest.id)));
+        holders.any(|(disk, _)| has_brought(&**disk, manifest).is_ok_and(|is_brought| !is_brought))
     }
 
     fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Manifest> {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Address, Lineage};
+use tidewarp_protocol::FormerCluster;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The part of the list that must not change while any agent runs.
@@ -31,6 +32,18 @@ impl ClusterId {
 
     pub(crate) fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
+    }
+}
+
+impl From<FormerCluster> for ClusterId {
+    fn from(cluster: FormerCluster) -> Self {
+        Self(cluster)
+    }
+}
+
+impl From<ClusterId> for FormerCluster {
+    fn from(cluster: ClusterId) -> Self {
+        cluster.0
     }
 }
 

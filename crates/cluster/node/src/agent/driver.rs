@@ -17,6 +17,7 @@ use super::builders::Builders;
 use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
 use super::workers::{Workers, trial};
+use crate::http::Server;
 use crate::os::SharedStorage;
 use crate::os::host_sample::thread_cpu_ns;
 use crate::os::spool::RealSpool;
@@ -30,6 +31,7 @@ pub(crate) struct Io {
     pub workers: Workers,
     pub builders: Arc<Builders>,
     pub register: Register,
+    pub server: Arc<Server>,
     pub disk: SharedStorage,
     pub catalog: Catalog,
     /// Its blocking threads do the tasks and nothing else.
@@ -161,6 +163,7 @@ impl Driver {
                         })
                     });
                 }
+                AgentOutput::Inquire(inquiry) => drop(io.transfer.spawn(io.server.clone().inquire(inquiry))),
                 AgentOutput::Answer { request, result } => {
                     if let Some(answer) = self.unanswered.remove(&request) {
                         answer.send(result).ok();

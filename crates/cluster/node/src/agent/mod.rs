@@ -1,5 +1,6 @@
 //! What the agent's state machine acts through: its links to other agents, its workers and the register.
 
+pub(crate) mod brought_runs;
 mod builders;
 mod cluster_id;
 mod coordination;

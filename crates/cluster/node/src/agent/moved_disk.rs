@@ -1,6 +1,6 @@
 //! A disk that has served another cluster, or this one under another list of hosts.
 //!
-//! The disk alone cannot tell those two cases apart, so it brings its runs along. It must not bring its tombstones, which
+//! The disk alone cannot tell those two cases apart, so it brings its runs along, as [`Brought`]. It must not bring its tombstones, which
 //! would spread to every disk, and destroy any run that has the same id here. They are set aside until it returns, or until
 //! most of the first hosts turn out to have come with it.
 
@@ -10,8 +10,9 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Address, DiskSummary, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
+use tidewarp_protocol::Brought;
 
-use super::ClusterId;
+use super::{ClusterId, brought_runs};
 use crate::os::SharedStorage;
 
 // These begin the names of empty files. They are renamed, and not written anew, since the disk may be full.
@@ -60,14 +61,18 @@ pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
     Ok(marked(&disk.list()?, LABEL).last())
 }
 
+fn has_served_before(names: &[String], present: ClusterId) -> bool {
+    [CAME_FROM, HEIR_OF, ONCE_IN]
+        .into_iter()
+        .any(|mark| marked(names, mark).any(|cluster| cluster == present))
+}
+
 pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Option<Origin>> {
     let names = disk.list()?;
-    let has_served = |mark| marked(&names, mark).any(|cluster| cluster == present);
+    let is_back = has_served_before(&names, present);
     if let Some(cluster) = owner(disk, &names)?.filter(|&owner| owner != present) {
-        let is_back = [CAME_FROM, HEIR_OF, ONCE_IN].into_iter().any(has_served);
         return Ok(Some(Origin { cluster, is_inherited: false, is_back }));
     }
-    let is_back = has_served(ONCE_IN);
     let find = |mark, is_inherited| {
         let cluster = marked(&names, mark).find(|&cluster| cluster != present)?;
         Some(Origin { cluster, is_inherited, is_back })
@@ -85,6 +90,7 @@ fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<()> {
         for mark in [CAME_FROM, HEIR_OF] {
             marked(&names, mark).try_for_each(|earlier| remark(disk, earlier, mark, ONCE_IN))?;
         }
+        brought_runs::mark_all(disk, former)?;
         set_aside(disk, former)?;
         remark(disk, former, LABEL, CAME_FROM)?;
     }
@@ -186,6 +192,16 @@ pub(crate) fn summary(disk: &dyn Storage, address: &Address, cluster: ClusterId)
     summary.tombstones = tombstones_set_aside(disk, cluster)?;
     summary.shares.retain(|share| !summary.tombstones.contains(share.manifest.history.run));
     Ok(summary)
+}
+
+pub(crate) fn brought(disk: &dyn Storage, present: ClusterId) -> io::Result<Brought> {
+    let leaving = owner(disk, &disk.list()?)?.filter(|&owner| owner != present);
+    let mut brought = brought_runs::read(disk, leaving)?;
+    // It may have the last copy of a run of this cluster, which was deleted as a stray over there.
+    if has_served_before(&disk.list()?, present) {
+        brought.lineages.values_mut().for_each(Vec::clear);
+    }
+    Ok(brought)
 }
 
 /// The disk takes up its former cluster's deletions for all that came with it, and so must know them all.

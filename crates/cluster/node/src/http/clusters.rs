@@ -1,5 +1,6 @@
 //! Keeps apart clusters that have the same credentials, and so the same token.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,22 +12,23 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{Address, Storage, Tombstone, Tombstones};
+use tidewarp_checkpoint::{Address, HistoryId, Storage, Tombstone, Tombstones};
 use tidewarp_format::TOMBSTONES;
-use tidewarp_protocol::AgentInput;
+use tidewarp_protocol::{AgentInput, Brought, Census, Findings, Inquiry, Record};
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Failure, Shared};
 use crate::agent::moved_disk::{self, Origin};
-use crate::agent::{ClusterId, FIRST_HOSTS};
+use crate::agent::{ClusterId, FIRST_HOSTS, brought_runs};
 
-/// Every disk that was up has every tombstone, so a few will do.
-const MOST_HOSTS_ASKED: usize = 16;
+const MOST_ASKED_AT_ONCE: usize = 32;
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
-/// How long an agent whose disk has moved waits for the cluster to form, before it offers the disk's runs.
-const LONGEST_WAIT: Duration = Duration::from_secs(15);
+/// The machines that are asked were up a moment ago, so only one that has just failed makes it last this long.
+const LONGEST_INQUIRY: Duration = Duration::from_secs(15);
 const ASKING_INTERVAL: Duration = Duration::from_millis(250);
+const SETTLING_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a disk that takes no writes is tried again.
 const NOTING_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -60,18 +62,26 @@ pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, F
     api.on_disk(move |disk| moved_disk::origin(disk, cluster)).await.map(Json).map_err(Failure::unsure)
 }
 
+/// The disks that came with this one.
+#[derive(Default)]
+struct Fellows {
+    deleted: Tombstones,
+    /// Whether some have served this cluster before. They are then all of the first hosts'.
+    are_back: bool,
+}
+
 impl Api {
     /// If this cluster is the disk's former one under other hosts, that one's deletions hold here.
     pub(super) async fn inherit_deletions(&self, origin: Origin) {
         let former = origin.cluster;
-        let theirs = if origin.is_inherited {
-            Some(Tombstones::default())
-        } else if let Some(theirs) = self.deletions_of_fellows(origin).await {
-            Some(theirs)
+        let fellows = if origin.is_inherited {
+            Some(Fellows { deleted: Tombstones::default(), are_back: origin.is_back })
+        } else if let Some(fellows) = self.fellows(origin).await {
+            Some(fellows)
         } else {
-            self.has_the_record_of(former).await.then(Tombstones::default)
+            self.has_the_record_of(former).await.then(Fellows::default)
         };
-        let Some(theirs) = theirs else {
+        let Some(Fellows { deleted: theirs, are_back }) = fellows else {
             self.has_stray_disk.store(true, Relaxed);
             while self.on_disk(move |disk| moved_disk::forget_origin(disk, former)).await.is_err() {
                 sleep(NOTING_INTERVAL).await;
@@ -84,22 +94,62 @@ impl Api {
                 Err(_) => sleep(ASKING_INTERVAL).await,
             }
         };
+        let is_upgrade = former.lineage().is_some();
+        let deleted = match () {
+            () if are_back => deleted,
+            () if is_upgrade => self.sparing_runs_of_this_record(deleted).await,
+            () => self.sparing_listed_runs(deleted).await,
+        };
         self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
         // If the disk fails to note this, the others are asked again at the next start.
         if !origin.is_inherited {
             self.on_disk(move |disk| moved_disk::become_heir(disk, former, &deleted)).await.ok();
+        }
+        // The disk has never left, so an upgrade need not wait for a host that is down.
+        if is_upgrade && !origin.is_inherited {
+            self.settle_with(BTreeSet::new()).await;
+        }
+    }
+
+    /// The other hosts may have served this cluster before the disks came, and have runs of their own with those ids.
+    async fn sparing_listed_runs(&self, deleted: Tombstones) -> Tombstones {
+        let record = self.await_record(|record| record.census == Census::Complete).await;
+        deleted.iter().filter(|it| record.entry(it.run).is_none()).collect()
+    }
+
+    /// A record that lists a run which was submitted under it has never deleted that. A cluster that the earlier build ran
+    /// from a copy of the disk has.
+    async fn sparing_runs_of_this_record(&self, deleted: Tombstones) -> Tombstones {
+        let (record, mut inherited) = (self.await_record(|_| true).await, Tombstones::default());
+        let lineage = record.lineage();
+        for tombstone in deleted.iter() {
+            let is_spared = match record.entry(tombstone.run).filter(|it| it.decided_in.lineage == lineage) {
+                Some(entry) => {
+                    let manifest = self.manifest(tombstone.run, entry.manifest).await.ok();
+                    manifest.is_none_or(|manifest| manifest.submitted_in.lineage == lineage)
+                }
+                None => false,
+            };
+            if !is_spared {
+                inherited.insert(tombstone);
+            }
+        }
+        inherited
+    }
+
+    async fn await_record(&self, is_wanted: impl Fn(&Record) -> bool) -> Record {
+        loop {
+            match self.record().await {
+                Ok(record) if is_wanted(&record) => return record,
+                _ => sleep(ASKING_INTERVAL).await,
+            }
         }
     }
 
     /// Whether an unlabelled disk last worked for the record that is still in use, which shows that it has not moved.
     async fn has_the_record_of(&self, former: ClusterId) -> bool {
         let Some(lineage) = former.lineage() else { return false };
-        loop {
-            match self.record().await {
-                Ok(record) => return record.lineage() == lineage,
-                Err(_) => sleep(ASKING_INTERVAL).await,
-            }
-        }
+        self.await_record(|_| true).await.lineage() == lineage
     }
 
     /// What the disks know that came with this one, if most of the first hosts' did. If one of those is only coming back,
@@ -107,7 +157,7 @@ impl Api {
     ///
     /// Deletions are inherited once. The former cluster may have lived on, and a later disk may know what it deleted since.
     /// But in an upgrade by machines it is this cluster that lives on, under the earlier build, so a late host is believed.
-    async fn deletions_of_fellows(&self, own: Origin) -> Option<Tombstones> {
+    async fn fellows(&self, own: Origin) -> Option<Fellows> {
         let identity = &self.context.identity;
         let first = &identity.hosts[..identity.hosts.len().min(FIRST_HOSTS)];
         let mut unheard = Vec::from_iter(first.iter().filter(|&host| *host != identity.address));
@@ -131,7 +181,8 @@ impl Api {
             }
             let needed = if is_any_back { first.len() } else { first.len() / 2 + 1 };
             if fellows >= needed || fellows + unheard.len() < needed {
-                return (fellows >= needed).then(|| deleted.into_iter().collect());
+                return (fellows >= needed)
+                    .then(|| Fellows { deleted: deleted.into_iter().collect(), are_back: is_any_back });
             }
             sleep(ASKING_INTERVAL).await;
         }
@@ -164,25 +215,54 @@ impl Api {
         tokio::task::spawn_blocking(move || work(&*disk)).await?
     }
 
-    /// What a cluster had deleted, as far as the disks know that have come here from it. Its word holds for this agent's
-    /// own disk, which has just left it, and for no other.
-    pub(super) async fn deletions_missed_in(&self, former: ClusterId) -> Tombstones {
-        let identity = &self.context.identity;
-        let others = identity.hosts.iter().filter(|&host| *host != identity.address);
-        let (mut unheard, mut deleted) = (Vec::from_iter(others.take(MOST_HOSTS_ASKED)), Vec::new());
-        let ask_all = async {
-            loop {
-                let has_formed = self.context.coordination.register.read().await.is_ok();
-                let asked = unheard.iter().map(|host| self.ask_for_tombstones(host, former));
-                let mut answers = join_all(asked).await.into_iter();
-                unheard.retain(|_| answers.next().flatten().map(|it| deleted.extend(it)).is_none());
-                if has_formed || unheard.is_empty() {
-                    break;
-                }
-                sleep(Duration::from_millis(100)).await;
-            }
+    pub(super) async fn inquire(&self, Inquiry { runs, clusters, machines }: Inquiry) {
+        let questions =
+            clusters.iter().flat_map(|&cluster| machines.iter().map(move |it| (it.clone(), cluster)));
+        let asked_after = &runs;
+        let ask = |(machine, cluster): (Address, u64)| async move {
+            let deleted = self.await_tombstones(&machine, cluster.into()).await.into_iter().map(|it| it.run);
+            Vec::from_iter(deleted.filter(|run| asked_after.contains(run)).map(|run| (cluster, run)))
         };
-        timeout(LONGEST_WAIT, ask_all).await.ok();
-        deleted.into_iter().collect()
+        let answers = stream::iter(Vec::from_iter(questions)).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE);
+        let deleted = answers.take_until(sleep(LONGEST_INQUIRY)).flat_map(stream::iter).collect().await;
+        self.context.agent.tell(AgentInput::Findings(Findings { runs, deleted })).await;
+    }
+
+    async fn await_tombstones(&self, machine: &Address, former: ClusterId) -> Vec<Tombstone> {
+        loop {
+            let answer = if *machine == self.context.identity.address {
+                let own = self.on_disk(move |disk| moved_disk::tombstones_set_aside(disk, former)).await;
+                own.ok().map(|own| own.iter().collect())
+            } else {
+                self.ask_for_tombstones(machine, former).await
+            };
+            match answer {
+                Some(tombstones) => return tombstones,
+                None => sleep(ASKING_INTERVAL).await,
+            }
+        }
+    }
+
+    /// A run that the record has taken in is this cluster's own, and waits for nobody if the record is lost.
+    pub(super) async fn settle_brought_runs(&self) {
+        loop {
+            let record = self.await_record(|_| true).await;
+            match self.context.agent.inspect(move |agent| agent.shadowed_runs(&record)).await {
+                Some(shadowed) => return self.settle_with(shadowed).await,
+                None => sleep(SETTLING_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn settle_with(&self, shadowed: BTreeSet<HistoryId>) {
+        let brought = Brought { shadowed: shadowed.clone(), ..Brought::default() };
+        self.context.agent.tell(AgentInput::Brought(brought)).await;
+        loop {
+            let shadowed = shadowed.clone();
+            match self.on_disk(move |disk| brought_runs::settle(disk, &shadowed)).await {
+                Ok(()) => return,
+                Err(_) => sleep(NOTING_INTERVAL).await,
+            }
+        }
     }
 }

@@ -53,7 +53,7 @@ pub(super) struct Published {
 
 /// Of a manifest, from the machines that are up.
 #[derive(Clone, Copy)]
-enum Absence {
+pub(super) enum Absence {
     Proved,
     /// The coordinator could not be asked, or may not have heard from them all.
     Unproved,
@@ -115,7 +115,7 @@ impl Api {
         Record::decode(&bytes).map_err(Failure::unsure)
     }
 
-    async fn manifest(&self, run: RunId, id: CheckpointId) -> Result<Arc<Manifest>, Absence> {
+    pub(super) async fn manifest(&self, run: RunId, id: CheckpointId) -> Result<Arc<Manifest>, Absence> {
         let is_wanted = |manifest: &Arc<Manifest>| (manifest.run(), manifest.id) == (run, id);
         let path = format!("/runs/{run}/manifests/{id}");
         let fetch = |agents| {

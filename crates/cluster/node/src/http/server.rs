@@ -8,7 +8,7 @@ use axum::Router;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tidewarp_checkpoint::Tombstones;
+use tidewarp_protocol::Inquiry;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -17,7 +17,6 @@ use tokio_rustls::TlsAcceptor;
 use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
-use crate::agent::ClusterId;
 use crate::agent::moved_disk::Origin;
 use crate::transport::unauthenticated::Admission;
 
@@ -83,8 +82,12 @@ impl Server {
         tokio::time::timeout(LONGEST_DRAIN, wait).await.ok();
     }
 
-    pub(crate) async fn deletions_missed_in(&self, former: ClusterId) -> Tombstones {
-        self.api.deletions_missed_in(former).await
+    pub(crate) async fn inquire(self: Arc<Self>, inquiry: Inquiry) {
+        self.api.inquire(inquiry).await;
+    }
+
+    pub(crate) async fn settle_brought_runs(self: Arc<Self>) {
+        self.api.settle_brought_runs().await;
     }
 
     pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin) {

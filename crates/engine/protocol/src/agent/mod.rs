@@ -22,7 +22,7 @@ pub(crate) use parts::Merge;
 pub use vigil::Usage;
 pub(crate) use writes::Writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use builds::Builds;
@@ -35,7 +35,9 @@ use holdings::Holdings;
 use member::Member;
 use prober::Prober;
 use scrubber::Scrubber;
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, PieceId, PieceKind, RunId, Tombstones};
+use tidewarp_checkpoint::{
+    Address, DiskSummary, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId, Tombstones,
+};
 use tidewarp_model::WorkerId;
 
 use crate::coordinator::Holders;
@@ -44,15 +46,18 @@ use crate::message::{DiskFault, Stamp};
 use crate::outbox::Outbox;
 use crate::task::{Task, TaskOutput};
 use crate::{
-    AgentConfig, AgentHeartbeat, AgentOutput, Ailment, Broadcast, Census, Command, Entry, LeaderHeartbeat,
-    Message, NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap, TimelineRow, ToAgent,
-    ToCoordinator, Trace, UnusableRecord, timing, validation,
+    AgentConfig, AgentHeartbeat, AgentOutput, Ailment, Broadcast, Brought, Census, Command, Entry, Findings,
+    LeaderHeartbeat, Message, NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap,
+    TimelineRow, ToAgent, ToCoordinator, Trace, UnusableRecord, timing, validation,
 };
 
 #[derive(Clone)]
 pub enum AgentInput {
     /// What this cluster had deleted under an earlier list of hosts.
     Inherited(Tombstones),
+    /// It replaces what was said before, and must come before the first tick.
+    Brought(Brought),
+    Findings(Findings),
     Message {
         from: Address,
         message: Message,
@@ -260,6 +265,12 @@ impl Agent {
                 self.deleter.learn(now, tombstones.iter());
                 tombstones.iter().for_each(|tombstone| self.forget_deleted(tombstone.run));
             }
+            AgentInput::Brought(brought) => self.holdings.set_brought(brought),
+            AgentInput::Findings(findings) => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.take_findings(findings);
+                }
+            }
             AgentInput::DamageFound { piece } => {
                 // The reader's failure may have been a passing one, which the next scrub will show.
                 self.holdings.note_doubt(FileId::Piece(piece));
@@ -302,8 +313,11 @@ impl Agent {
         match record.entry(run) {
             _ if self.deleter.is_deleted(run) => Err(NoAnswer::Deleted),
             Some(entry) => self.vouch_for(entry),
-            None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
-            None => Err(record.explain_absence(run)),
+            None => Err(match record.explain_absence(run) {
+                unheard @ NoAnswer::HostsUnheard(_) if self.holdings.has_brought(run) => unheard,
+                _ if self.holdings.unentered(record).any(|held| held == run) => NoAnswer::CensusUnderWay,
+                absence => absence,
+            }),
         }
     }
 
@@ -311,14 +325,21 @@ impl Agent {
     /// list until the machines that are up have been heard, and then it names those that are not.
     pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {
         let unheard = match &record.census {
-            _ if self.holdings.unentered(record).next().is_some() => return Err(NoAnswer::CensusUnderWay),
             Census::Complete => Vec::new(),
             Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
             _ => return Err(NoAnswer::CensusUnderWay),
         };
+        if self.holdings.unentered(record).any(|run| unheard.is_empty() || !self.holdings.has_brought(run)) {
+            return Err(NoAnswer::CensusUnderWay);
+        }
         let kept = record.runs.iter().filter(|entry| !self.deleter.is_deleted(entry.run()));
         let entries = kept.map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
         Ok(RunList { entries, unheard })
+    }
+
+    /// Once the record has an entry for every run on the disk, those whose entries are other runs'.
+    pub fn shadowed_runs(&self, record: &Record) -> Option<BTreeSet<HistoryId>> {
+        self.holdings.unentered(record).next().is_none().then(|| self.holdings.shadowed(record))
     }
 
     /// Only the coordinator knows.

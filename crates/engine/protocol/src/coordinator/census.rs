@@ -3,9 +3,12 @@
 //! An old disk cannot be told from a current one, so no number of disks can prove how far a run had got. A run that is
 //! found here therefore catches up in silence, unless enough disks show that it had reached its end.
 
+mod quarantine;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use quarantine::Quarantine;
 use tidewarp_checkpoint::{
     Cancels, CheckpointId, EpochId, Lineage, ManifestSummary, Outcome, RunId, StopReason,
 };
@@ -16,19 +19,24 @@ use crate::{Census, Entry, Record, Standing, Turn};
 /// Takes in what the machines have lately said of these runs, and names those whose entries have changed.
 pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTreeSet<RunId>) -> Vec<RunId> {
     let lineage = record.lineage();
+    let mut brought = Vec::new();
     let revise = |run| {
-        let found: Vec<_> = roster.manifests(run).filter(|found| found.id.epoch.lineage != lineage).collect();
+        let found = Vec::from_iter(from_before(roster, run, lineage));
         let submitted_in = found.first()?.submitted_in;
         let entry = match record.entry(run) {
+            None if found.iter().all(|found| found.brought_from.is_some()) => {
+                brought.push(run);
+                return None;
+            }
             None => first_entry(&found, lineage)?,
             Some(old) => revised_entry(&with_resumptions(old, roster, lineage), &found, lineage)?,
         };
         Some((submitted_in, entry))
     };
-    let mut entries: Vec<(EpochId, Entry)> = runs.into_iter().filter_map(revise).collect();
-    entries.sort_by_key(|&(submitted_in, _)| submitted_in);
-    let changed = entries.iter().map(|(_, entry)| entry.run()).collect();
-    entries.into_iter().for_each(|(_, entry)| record.enter(entry));
+    let entries = runs.into_iter().filter_map(revise).collect();
+    let changed = enter_in_order(record, entries);
+    roster.quarantine.runs.extend(brought);
+    roster.quarantine.has_heard_all = record.census == Census::Complete;
 
     let awaited = match &record.census {
         Census::NotTaken => &roster.hosts().to_vec(),
@@ -36,12 +44,28 @@ pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTree
         Census::Complete => return changed,
     };
     let unheard = roster.take_unheard(awaited, record);
+    if quarantine::holds_up_census(now, roster, &unheard) {
+        return changed;
+    }
     let is_complete = unheard.is_empty() && roster.has_settled(now);
     let census = if is_complete { Census::Complete } else { Census::Incomplete { unheard } };
     if census != record.census {
         record.change().census = census;
     }
     changed
+}
+
+/// A run's manifests that other records saved.
+fn from_before(roster: &Roster, run: RunId, lineage: Lineage) -> impl Iterator<Item = &ManifestSummary> {
+    roster.manifests(run).filter(move |found| found.id.epoch.lineage != lineage)
+}
+
+/// Each entry comes with the epoch of its submission.
+fn enter_in_order(record: &mut Record, mut entries: Vec<(EpochId, Entry)>) -> Vec<RunId> {
+    entries.sort_by_key(|&(submitted_in, _)| submitted_in);
+    let entered = entries.iter().map(|(_, entry)| entry.run()).collect();
+    entries.into_iter().for_each(|(_, entry)| record.enter(entry));
+    entered
 }
 
 /// For a record that has been found to have lost writes, and so is no better than a new one.
@@ -87,7 +111,10 @@ fn obey_cancels<'a>(mut entry: Entry, found: impl Iterator<Item = &'a ManifestSu
 fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
     // Two scenarios under one id come from another cluster's disk, or from a client that used the id again while this run was
     // out of reach.
-    let history = found.iter().max_by_key(|found| (!found.has_moved, found.submitted_in))?.history;
+    let history = found
+        .iter()
+        .max_by_key(|found| (found.brought_from.is_none(), !found.has_moved, found.submitted_in))?
+        .history;
     let found = || found.iter().copied().filter(|found| found.history == history);
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let mut cancels = Cancels::default();

@@ -44,7 +44,7 @@ impl Coordinator {
         Ok(())
     }
 
-    fn enter_tombstone(&mut self, tombstone: Tombstone) {
+    pub(super) fn enter_tombstone(&mut self, tombstone: Tombstone) {
         let run = tombstone.run;
         self.record.delete(tombstone);
         self.end_job(run);

@@ -263,6 +263,7 @@ impl Coordinator {
         let is_review_due = std::mem::take(&mut self.is_review_due);
         if is_review_due {
             self.review(now);
+            self.inquire_after_brought_runs(outbox);
         }
         self.face_challenge(now, recorded, has_had_turn);
         let mut next = self.jobs.keys().next().copied();
@@ -344,11 +345,15 @@ impl Coordinator {
         changed.retain(|&run| self.tombstone(run).is_none());
         self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
         for run in census::take(now, &mut self.record, &mut self.roster, changed) {
-            // The job was begun on what the record said before.
-            self.end_job(run);
-            self.answer(run, Err(Refusal::NotCoordinator));
-            self.repairs.forget(run);
+            self.note_found(run);
         }
+    }
+
+    /// Any job of the run was begun on what the record said before.
+    fn note_found(&mut self, run: RunId) {
+        self.end_job(run);
+        self.answer(run, Err(Refusal::NotCoordinator));
+        self.repairs.forget(run);
     }
 
     fn serve_queue(&mut self, now: Duration) {

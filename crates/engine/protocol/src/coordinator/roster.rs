@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId};
 
+use super::census::Quarantine;
 use super::lateness::Lateness;
 use crate::copysets::Rule;
 use crate::message::Trouble;
@@ -33,6 +34,7 @@ pub struct Roster {
     pub changes: u64,
     /// The runs of which some machine has said something that the census has not yet seen.
     changed_runs: BTreeSet<RunId>,
+    pub quarantine: Quarantine,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
     /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
@@ -96,6 +98,7 @@ impl Roster {
             contested_until: now,
             changes: 0,
             changed_runs: BTreeSet::new(),
+            quarantine: Quarantine::default(),
             failures: 0,
             suspects: BTreeSet::new(),
             machine_timeout: config.machine_timeout,
@@ -143,6 +146,7 @@ impl Roster {
         let (mut holdings, mut holdings_version, mut writing) =
             same.map(|old| (old.holdings, old.holdings_version, old.writing)).unwrap_or_default();
         if let Some(update) = update.filter(|update| update.since <= holdings_version) {
+            self.quarantine.hear(&update);
             (holdings_version, writing) = (update.version, update.writing);
             self.mentioned.extend(update.members);
             for (run, new) in update.runs {
@@ -170,6 +174,11 @@ impl Roster {
         if self.other_builds.insert(from.clone(), (build, self.last_tick)).is_none() {
             self.mentioned.insert(from.clone());
         }
+    }
+
+    /// The census is to take these up when it next asks.
+    pub fn mention(&mut self, machines: &[Address]) {
+        self.mentioned.extend(machines.iter().cloned());
     }
 
     /// These machines had all answered a poll by this time.
@@ -247,6 +256,7 @@ impl Roster {
 
     /// Has the census look at every run again.
     pub fn forget_census(&mut self) {
+        self.quarantine.has_heard_all = false;
         self.changed_runs.extend(self.machines.values().flat_map(|machine| machine.holdings.keys()));
     }
 
