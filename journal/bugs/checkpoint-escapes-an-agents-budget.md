@@ -10,11 +10,14 @@ that it kept for others, often twice. It also read whole pieces to check, copy, 
 them, and the rest lies in a file without a name (`node/src/os/spool.rs`), where each portion has a checksum. Making parts shares another quarter.
 A machine that restores copies reads no more while 32 MiB have yet to be sent. The two cases above now grow by 51 and 14 MiB.
 
+On 32 cores the first still grew by 230, since the allocator had eight arenas, and each kept what one part had needed. There is now at most one for each 256 MiB of the budget.
+
 Making senders wait for room would have needed no file. But a machine must hold its rows until all have cut, and a maker its sources until all have sent,
 so agents could wait for each other for ever. Asking for cuts sooner was tried earlier, and did nothing for the state.
 
 **The tests.** `crates/cli/tests/cluster/passage.rs`. Its three tests of memory fail on the old code. In the fourth everything goes through the file.
 
 **The cost.** The data folder needs room for one more checkpoint. If it has none, what is beyond the budget stays in memory, since the machine may hold the last copy of a piece.
-What overflows is written and read once more, though seldom as far as the disk. With the usual budget, only two to four large parts are made at once on a machine.
+What overflows is written and read once more, though seldom as far as the disk. With the usual budget, only two to four large parts are made at once on a machine,
+so a local run gives its agents 64 MiB for each core.
 An object store gets pieces of over 5 MiB in parts. Messages between agents, and to and from workers, are framed differently. Nothing that is saved has changed.

@@ -46,7 +46,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     options.parent.map(tidewarp_process::die_with_parent).transpose()?;
     tidewarp_process::allow_many_files()?;
     let cores = std::thread::available_parallelism()?.get();
-    tidewarp_process::reuse_large_blocks(cores);
+    tidewarp_process::reuse_large_blocks(cores, options.memory.as_u64());
     start_logging(options.log_format);
     let identity = options.identity()?;
     let mut credentials = Credentials::load(&options.credentials)?;

@@ -12,6 +12,8 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 /// This very program, even if its file has since been replaced.
 pub const EXECUTABLE: &str = "/proc/self/exe";
 
+const BUDGET_FOR_AN_ARENA: u64 = 256 << 20;
+
 /// How far a thread gives way to others: its `nice` value, relative to the agent's.
 #[derive(Clone, Copy)]
 pub enum Priority {
@@ -67,13 +69,16 @@ pub fn most_files() -> u64 {
 
 /// Has the allocator keep large blocks that are freed, and share them among threads. Each checkpoint needs tens of
 /// megabytes on whichever thread is free, and fresh pages cost more than the work that is done in them.
+///
+/// Each of its arenas keeps the most that it has ever held, so a small budget allows few of them.
 #[allow(unsafe_code, reason = "a running program has no other way to tune its allocator")]
-pub fn reuse_large_blocks(cores: usize) {
+pub fn reuse_large_blocks(cores: usize, budget_bytes: u64) {
+    let arenas = cores.div_ceil(4).min((budget_bytes / BUDGET_FOR_AN_ARENA).max(1) as usize);
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
         (libc::M_MMAP_THRESHOLD, 32 << 20),
         (libc::M_TRIM_THRESHOLD, 128 << 20),
-        (libc::M_ARENA_MAX, cores.div_ceil(4) as i32),
+        (libc::M_ARENA_MAX, arenas as i32),
     ] {
         // SAFETY: it takes two integers, and holds the allocator's lock. A value that it refuses changes nothing.
         unsafe { libc::mallopt(setting, value) };

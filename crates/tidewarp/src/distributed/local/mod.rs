@@ -186,8 +186,9 @@ impl Drop for LocalCluster {
 }
 
 /// An agent takes a scenario of up to a quarter of its budget. This one's files are in the folder, and so are the tables
-/// that a chain may send along with it.
+/// that a chain may send along with it. The budget also decides how many parts are made at once.
 fn agents_budget(folder: &Path) -> u64 {
+    const BYTES_FOR_A_CORE: u64 = 64 << 20;
     fn bytes_under(path: &Path) -> u64 {
         match std::fs::read_dir(path) {
             Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
@@ -195,7 +196,9 @@ fn agents_budget(folder: &Path) -> u64 {
         }
     }
     let scenario = bytes_under(&folder.join(crate::request::FILES)) + bytes_under(&folder.join("runs"));
-    tidewarp_node::USUAL_BUDGET.max(8 * scenario)
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    let for_parts = (cores * BYTES_FOR_A_CORE).min(tidewarp_process::machine_bytes() / 8);
+    tidewarp_node::USUAL_BUDGET.max(8 * scenario).max(for_parts)
 }
 
 fn run_url(agent: &str, run: RunId) -> String {
