@@ -315,8 +315,12 @@ fn scrub(
     bytes: usize,
     in_doubt: Vec<FileId>,
 ) -> TaskOutput {
-    // Any that are kept as names count as missing, and so are filed once there is room.
-    let tombstones = store.filed_tombstones().ok().map(|tombstones| tombstones.digest());
+    // While any is kept as a name, all count as missing, and so are filed once there is room. A power cut can bring back
+    // the name of one that has been filed.
+    let tombstones = match store.has_loose_tombstones() {
+        Ok(true) => Some(TombstoneDigest::default()),
+        _ => store.filed_tombstones().ok().map(|tombstones| tombstones.digest()),
+    };
     let (mut flaws, mut pieces, mut manifests) =
         (store.scrub(files, &mut unread, bytes), Vec::new(), Vec::new());
     for file in in_doubt {
