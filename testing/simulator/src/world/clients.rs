@@ -110,11 +110,15 @@ impl World<'_> {
         let Some(record) = &self.register.record else { return false };
         let kept = self.checker.acknowledged.iter().filter(|&&run| self.has_manifest(run));
         let mut agents = self.machines.iter().flat_map(|machine| &machine.agent);
-        let is_held = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
-        let whole = self.checker.other_manifests.values().filter(|manifest| is_whole(manifest, is_held));
-        let whole = whole.map(|manifest| manifest.run()).filter(|run| !self.deletions.recorded.contains(run));
-        kept.copied().chain(whole).all(|run| record.entry(run).is_some())
+        kept.copied().chain(self.other_whole_runs()).all(|run| record.entry(run).is_some())
             && agents.all(|agent| agent.state.all_published(record).is_ok())
+    }
+
+    /// Those that have a whole checkpoint on the disks, and have not been deleted.
+    pub(super) fn other_whole_runs(&self) -> impl Iterator<Item = RunId> {
+        let is_held = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
+        let whole = self.checker.other_manifests.values().filter(move |manifest| is_whole(manifest, is_held));
+        whole.map(|manifest| manifest.run()).filter(|run| !self.deletions.recorded.contains(run))
     }
 
     fn follow(&mut self, client: usize, offered: &Manifest) {

@@ -413,9 +413,18 @@ impl World<'_> {
     /// Says whether there were too few.
     fn replace_machines(&mut self) -> bool {
         // As the refusal of a new run or of a deletion advises, if every listed host is gone.
-        let needs_a_host = self.register.entry().is_none() && self.checker.published.is_none()
-            || self.deletions.are_pending();
-        if needs_a_host && self.survivors().first().is_none_or(|&first| first >= self.plan.cluster.machines) {
+        let is_refused = |run| {
+            self.story.marks.contains_key(&Mark::NoHostInReach)
+                && self.register.entry_of(run).is_none()
+                && !self.checker.acknowledged.contains(&run)
+        };
+        let needs_a_host = || {
+            self.register.entry().is_none() && self.checker.published.is_none()
+                || self.deletions.are_pending()
+                || self.other_whole_runs().any(is_refused)
+        };
+        if self.survivors().first().is_none_or(|&first| first >= self.plan.cluster.machines) && needs_a_host()
+        {
             (self.machines[0].is_destroyed, self.machines[0].disk_changed_at) = (false, self.now);
             self.injector.calm_at = self.now;
             self.boot(0);
