@@ -39,7 +39,7 @@ mod telemetry;
 mod throttle;
 mod triage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ pub(crate) struct Coordinator {
     roster: Roster,
     queue: Queue,
     telemetry: BTreeMap<RunId, Telemetry>,
+    /// Why the last few submissions were given up, so that one which is repeated does not report the same faults again.
+    refused: Vec<(RunId, BTreeSet<String>)>,
     jobs: BTreeMap<RunId, Job>,
     repairs: Repairs,
     /// Commands that wait for a job.
@@ -118,6 +120,7 @@ impl Coordinator {
             roster,
             queue: Queue::default(),
             telemetry: BTreeMap::new(),
+            refused: Vec::new(),
             jobs: BTreeMap::new(),
             repairs: Repairs::default(),
             requests: Vec::new(),
@@ -398,7 +401,10 @@ impl Coordinator {
             attempts::forget(&mut self.record, run);
             match self.record.entry(run) {
                 None if job.may_be_saved => attempts::note(&mut self.record, run),
-                None => _ = self.telemetry.remove(&run),
+                None => {
+                    self.refused.drain(..self.refused.len().saturating_sub(ENDED_RUNS_NOTED - 1));
+                    self.refused.extend(self.telemetry.remove(&run).map(|it| (run, it.last_endings)));
+                }
                 Some(_) => {}
             }
             self.is_review_due = true;
@@ -414,7 +420,10 @@ impl Coordinator {
     }
 
     fn start_run(&mut self, now: Duration, job: Job) {
-        self.telemetry.entry(job.run()).or_default().take_up(now);
+        let telemetry = self.telemetry.entry(job.run()).or_default();
+        telemetry.take_up(now);
+        let earlier_tries = self.refused.extract_if(.., |(run, _)| *run == job.run());
+        telemetry.last_endings.extend(earlier_tries.flat_map(|(_, endings)| endings));
         self.repairs.forget(job.run());
         self.jobs.insert(job.run(), job);
     }

@@ -39,7 +39,7 @@ pub struct Telemetry {
     /// When the coordinator took up the run.
     taken_up_at: Duration,
     /// Why the run's epochs have ended since it last got anywhere, so that a lasting fault is reported once.
-    last_endings: BTreeSet<String>,
+    pub last_endings: BTreeSet<String>,
     ended_at: Option<Duration>,
     crowding: Crowding,
 }
