@@ -57,7 +57,8 @@ pub use round::{Measurement, Pace, Poll, Report};
 pub use task::{BlockingTask, TaskResult};
 pub use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow, Trace};
 pub use timing::{
-    FIRST_DIAL_PATIENCE, LEAST_RETRANSMISSION_TIME, LONGEST_TRIAL, MACHINE_SILENCE, MEMBER_SILENCE, TRIAL,
+    FIRST_DIAL_PATIENCE, LEAST_RETRANSMISSION_TIME, LONG_DIAL, LONGEST_TRIAL, MACHINE_SILENCE,
+    MEMBER_SILENCE, TRIAL,
 };
 pub use worker::{
     Assignment, Frame, Host, Notice, Rest, Stamp, Worker, WorkerCut, WorkerOutput, is_contended, last_turn,

@@ -14,6 +14,7 @@ use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
 use tidewarp_rows::{BlockSpan, RowDigest, Slice};
 
 use crate::Blocks;
+use crate::relay::Unanswered;
 use crate::round::{Poll, Report};
 use crate::tombstone_news::{TombstoneAnswer, TombstoneReport};
 
@@ -105,6 +106,8 @@ pub enum TroubleSource {
     Link,
     /// The channel between its relay and this machine's, which no probe tries.
     Channel(Address),
+    /// Channels that its relay could not open.
+    Dials(Unanswered),
     WorkerDeath,
     /// A worker's death for want of memory, which other runs may have taken.
     Memory,

@@ -69,6 +69,8 @@ pub const LONGEST_GRACE: Duration = ms(15_000);
 pub const LEAST_RETRANSMISSION_TIME: Duration = ms(20);
 /// TCP would wait a second to repeat a first packet. This doubles with each dial.
 pub const FIRST_DIAL_PATIENCE: Duration = ms(30);
+/// A relay that has been dialled for this long is not merely slow to answer.
+pub const LONG_DIAL: Duration = ms(3000);
 
 // Sickness.
 
@@ -107,6 +109,8 @@ pub const SICK_INVENTORY: Duration = ms(200);
 pub const FETCH: Duration = ms(20_000);
 /// Before the next epoch, for each one that has failed in a row after the first.
 pub const REST_AFTER_FAILURE: Duration = ms(100);
+/// If the fault that ends an epoch may be on many machines, the rest have this long to tell of theirs.
+pub const HEARING: Duration = ms(500);
 /// Epochs that fail this soon after the first of them count as one towards giving up.
 pub const BURST: Duration = ms(1000);
 /// Runs that may have ended earlier coordinators are taken up one at a time, but each keeps the rest waiting no longer than this.

@@ -136,7 +136,7 @@ impl World<'_> {
     }
 
     fn fail_relay(&mut self, id: RelayId, failure: RelayFailure) {
-        assert!(matches!(failure, RelayFailure::ChannelBroke(_)), "a relay failed: {failure:?}");
+        assert!(!matches!(failure, RelayFailure::Other(_)), "a relay failed: {failure:?}");
         let RelayThread { agent, epoch, first_worker: worker, .. } = self.relays[id];
         self.relays[id].state = None;
         self.tell(
@@ -240,6 +240,9 @@ impl World<'_> {
         // A relay that has failed keeps its channels open until it is stopped.
         let far_end = self.machines[channel.machine].relays.get(&self.relays[channel.from].epoch);
         let is_ignored = far_end.is_some_and(|&id| self.relays[id].state.is_none());
+        if is_filtered {
+            self.dial_in_vain(channel.from, self.now.saturating_sub(due));
+        }
         if is_filtered || self.is_cut(agent.machine, channel.machine) {
             if self.now < due + if is_filtered { LONGEST_DIALLING } else { self.relays.patience } {
                 let delay = self.rng.up_to(2 * RETRANSMISSION);
@@ -276,6 +279,24 @@ impl World<'_> {
         self.wake_relay(id, relay.next_transmit().unwrap_or(Duration::MAX));
         self.relays[id].state = Some(relay);
         self.mark_times(if knows_ports { Mark::SecondHop } else { Mark::SecondHopBeforePorts }, passing);
+    }
+
+    fn dial_in_vain(&mut self, id: RelayId, lasted: Duration) {
+        let now = self.now;
+        let RelayThread { state: Some(relay), channels, .. } = &mut self.relays.threads[id.0 as usize] else {
+            return;
+        };
+        if lasted >= LONGEST_DIALLING {
+            let is_filtered = |it: &&Channel| now < self.machines[it.machine].relay_filtered_until;
+            let dial = |&it: &Channel| Some((it.to, now.saturating_sub(self.relays.channels.peek(it)?.0)));
+            let has_reached_others = channels.keys().any(|it| !is_filtered(&it));
+            let failure =
+                relay.failed_dials(channels.keys().filter(is_filtered).filter_map(dial), has_reached_others);
+            self.fail_relay(id, failure);
+        } else if lasted >= LONGEST_DIALLING / 2 {
+            relay.dial_all(now);
+            self.wake_relay(id, now);
+        }
     }
 
     fn lose_link(&mut self, id: RelayId, peer: Rank) {

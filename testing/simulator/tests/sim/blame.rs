@@ -6,7 +6,7 @@ use tidewarp_simulator::{Fault, Mark};
 
 use crate::wire::{Blow, finish_after, needed_an_operator};
 
-pub fn goes_on(machines: usize, blows: &[Blow]) {
+fn goes_on(machines: usize, blows: &[Blow]) {
     for seed in 0..4 {
         let story =
             finish_after(seed, machines, blows, |plan| plan.settings.patience = Duration::from_secs(3));
@@ -44,6 +44,21 @@ fn most_machines_kill_a_runs_workers_and_the_rest_are_enough() {
 #[test]
 fn two_machines_relays_cannot_be_reached() {
     goes_on(5, &[1, 3].map(|machine| (Fault::FilteredRelay, machine, 1000, 120_000)));
+}
+
+#[test]
+fn two_good_machines_of_twelve_are_enough() {
+    goes_on(12, &Vec::from_iter((0..10).map(|machine| (Fault::DoomedWorkers, machine, 100, 120_000))));
+}
+
+#[test]
+fn two_good_machines_of_sixty_are_enough() {
+    goes_on(60, &Vec::from_iter((1..59).map(|machine| (Fault::DoomedWorkers, machine, 10, 120_000))));
+}
+
+#[test]
+fn half_of_the_relays_cannot_be_reached() {
+    goes_on(8, &[0, 2, 4, 6].map(|machine| (Fault::FilteredRelay, machine, 100, 120_000)));
 }
 
 #[test]

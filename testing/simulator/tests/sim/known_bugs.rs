@@ -4,18 +4,13 @@ use std::path::Path;
 
 use tidewarp_simulator::{Case, Fault};
 
-use crate::blame::goes_on;
-
-#[test]
-#[should_panic(expected = "stopped for a reason that is not so")]
-fn two_good_machines_of_twelve_are_enough() {
-    goes_on(12, &Vec::from_iter((0..10).map(|machine| (Fault::DoomedWorkers, machine, 100, 120_000))));
-}
+use crate::wire::finish_after;
 
 #[test]
 #[should_panic(expected = "the run waits for a fault to end")]
-fn half_of_the_relays_cannot_be_reached() {
-    goes_on(8, &[0, 2, 4, 6].map(|machine| (Fault::FilteredRelay, machine, 100, 120_000)));
+fn a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached() {
+    let blows = Vec::from_iter((1..11).map(|machine| (Fault::FilteredRelay, machine, 10, 120_000)));
+    finish_after(0, 12, &blows, |plan| plan.settings.machines = Some(2));
 }
 
 /// They come from fresh seeds, and have not been diagnosed. For some it may be the checker that is wrong.

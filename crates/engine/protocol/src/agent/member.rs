@@ -206,6 +206,9 @@ impl Member {
                 let reason = format!("the channel to {peer} broke");
                 self.blame(TroubleSource::Channel(peer), reason)
             }
+            Notice::RelayFailed(RelayFailure::Dials(unanswered)) => {
+                self.blame(TroubleSource::Dials(unanswered.clone()), unanswered.to_string())
+            }
         }
         self.pass_up(outbox);
     }

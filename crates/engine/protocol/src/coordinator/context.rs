@@ -42,13 +42,14 @@ impl JobContext<'_> {
     /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
     pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
         let (ailments, shunned): (Vec<_>, Vec<_>) =
-            machines.map(|it| (self.ailment_of(it), self.shunned.contains_key(it))).unzip();
+            machines.map(|it| (self.ailment_of(it), self.shunned.get(it).map(|it| it.last_failure))).unzip();
         triage::to_leave_out(&ailments, &shunned, least)
     }
 
     /// See [`Roster::adds_a_zone`].
     pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
-        self.shunned.get(machine) != Some(&false) && self.roster.adds_a_zone(machine, others, copies)
+        !self.shunned.get(machine).is_some_and(|it| it.cannot_keep)
+            && self.roster.adds_a_zone(machine, others, copies)
     }
 
     pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {

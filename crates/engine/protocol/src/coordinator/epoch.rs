@@ -21,6 +21,7 @@ use crate::{Broadcast, Poll, Standing, ToCoordinator, timing};
 pub struct Epoch {
     pub members: Members,
     began: Duration,
+    follows_failure: bool,
     /// The last manifest that was saved, or at first the opening one.
     manifest: Arc<Manifest>,
     standing: Standing,
@@ -50,6 +51,11 @@ enum Phase {
     RepairOnly,
     /// A checkpoint has been saved for this machine's sake, and the next epoch is to take it in.
     Admitting(Address),
+    /// It has failed, and only waits to hear on which machines.
+    Failed {
+        end: EpochEnd,
+        until: Duration,
+    },
 }
 
 enum Saving {
@@ -109,6 +115,7 @@ impl Epoch {
         Self {
             members,
             began: now,
+            follows_failure,
             saving: Saving::Publishing(Publication::new(manifest.clone())),
             manifest: Arc::new(manifest),
             standing,
@@ -177,7 +184,16 @@ impl Epoch {
 
     /// Gives a manifest if one has just been saved.
     pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
-        self.members.check(context)?;
+        if !matches!(self.phase, Phase::Failed { .. })
+            && let Err(end) = self.members.check(context)
+        {
+            let hearing =
+                self.members.hearing(self.follows_failure && self.manifest.id.sequence == 0, context);
+            self.phase = Phase::Failed { end, until: context.now + hearing };
+        }
+        if let Phase::Failed { end, until } = &self.phase {
+            return if context.now < *until { Ok(None) } else { Err(end.clone()) };
+        }
         if context.is_review_due {
             self.watch_for_stall(context)?;
         }

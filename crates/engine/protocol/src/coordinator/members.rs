@@ -11,6 +11,7 @@ use super::recovery::probe_number;
 use crate::audience::Audience;
 use crate::debt::Debt;
 use crate::laggard::Arrivals;
+use crate::message::{Trouble, TroubleSource};
 use crate::tree::Tree;
 use crate::{Broadcast, Laggard, Message, Poll, ToAgent, neighbours, timing};
 
@@ -124,6 +125,20 @@ impl Members {
         });
         let failure = self.failure.take().or_else(|| failures.next()).or_else(|| self.sickness(context));
         failure.map(EpochEnd::Failure).map_or(Ok(()), Err)
+    }
+
+    /// How long to wait for the other members' troubles. Found one at a time, each would cost an epoch.
+    pub fn hearing(&self, has_failed_before: bool, context: &JobContext) -> Duration {
+        let may_be_common = |(_, trouble): (_, &Trouble)| match trouble.source {
+            TroubleSource::Dials(_) => true,
+            TroubleSource::WorkerDeath => has_failed_before,
+            _ => false,
+        };
+        if context.roster.troubles_in(self.epoch).any(may_be_common) {
+            timing::HEARING
+        } else {
+            Duration::ZERO
+        }
     }
 
     fn sickness(&self, context: &JobContext) -> Option<String> {

@@ -9,18 +9,23 @@ use std::time::Duration;
 use tidewarp_checkpoint::Address;
 
 use crate::message::TroubleSource;
+use crate::relay::Unanswered;
 use crate::timing::{FIRST_RETEST, LONGEST_RETEST};
 
 const MOST_POINTS: u32 = 12;
 const STRIKE: u32 = MOST_POINTS / 3;
 /// A channel is slow to break, and so counts for more. The machine that found it broken gets half as many.
 const BROKEN_CHANNEL: u32 = MOST_POINTS / 2;
+/// After this many in a row, there may be many machines to find, and one more failure is enough to shun each.
+const MANY_FAILURES: u32 = 6;
 
 #[derive(Default)]
 pub struct Suspects {
     by_machine: BTreeMap<Address, Suspect>,
     /// The machines whose workers have died, once for each epoch, since the last checkpoint or [`Self::take_deaths`].
     deaths: Vec<Address>,
+    failures: u32,
+    failures_in_a_row: u32,
 }
 
 #[derive(Default)]
@@ -28,36 +33,78 @@ struct Suspect {
     points: u32,
     /// When it may try again. That is set once the run has saved something without it.
     back_at: Option<Duration>,
-    /// Whether it has failed even as a shunned machine that only keeps copies.
-    cannot_keep: bool,
+    blame: Blame,
 }
 
-/// The machines that a run counts as sick, each with whether it may still keep copies.
-pub type Shunned = BTreeMap<Address, bool>;
+#[derive(Clone, Copy, Default)]
+pub struct Blame {
+    /// The number of the last of the run's failures in which it had a part.
+    pub last_failure: u32,
+    /// Whether it has failed even as a shunned machine that only keeps copies.
+    pub cannot_keep: bool,
+}
+
+/// The machines that a run counts as sick.
+pub type Shunned = BTreeMap<Address, Blame>;
 
 impl Suspects {
-    pub fn note(&mut self, machine: &Address, source: &TroubleSource) {
-        match source {
-            TroubleSource::Link | TroubleSource::Input => {}
-            TroubleSource::Channel(peer) => {
-                self.strike(machine, BROKEN_CHANNEL / 2);
-                self.strike(peer, BROKEN_CHANNEL);
+    /// Takes all that the members of an epoch have said was wrong.
+    pub fn note_failure(
+        &mut self,
+        troubles: &[(&Address, &TroubleSource)],
+        has_taken_part: impl Fn(&Address) -> bool,
+    ) {
+        self.failures += 1;
+        self.failures_in_a_row += 1;
+        let strike = if self.failures_in_a_row > MANY_FAILURES { MOST_POINTS } else { STRIKE };
+        for &(machine, source) in troubles {
+            match source {
+                TroubleSource::Link | TroubleSource::Input => {}
+                TroubleSource::Channel(peer) => {
+                    self.strike(machine, BROKEN_CHANNEL / 2);
+                    self.strike(peer, BROKEN_CHANNEL);
+                }
+                TroubleSource::Dials(unanswered) => self.note_dials(machine, unanswered),
+                TroubleSource::WorkerDeath | TroubleSource::Memory => {
+                    self.deaths.push(machine.clone());
+                    self.strike(machine, if *source == TroubleSource::Memory { STRIKE } else { strike });
+                }
+                TroubleSource::Machine => {
+                    self.by_machine
+                        .entry(machine.clone())
+                        .and_modify(|it| it.blame.cannot_keep |= it.points >= MOST_POINTS);
+                    self.strike(machine, strike);
+                }
             }
-            TroubleSource::WorkerDeath | TroubleSource::Memory => {
-                self.deaths.push(machine.clone());
-                self.strike(machine, STRIKE);
-            }
-            TroubleSource::Machine => {
-                self.by_machine
-                    .entry(machine.clone())
-                    .and_modify(|it| it.cannot_keep |= it.points >= MOST_POINTS);
-                self.strike(machine, STRIKE);
+        }
+        self.acquit(has_taken_part);
+    }
+
+    /// A dial takes long to fail, so one end is shunned at once. It is the dialler, if that has tried several and reached none.
+    fn note_dials(&mut self, dialler: &Address, Unanswered { peers, has_reached_others }: &Unanswered) {
+        let is_own_fault = !has_reached_others && peers.len() > 1;
+        peers.iter().for_each(|peer| self.strike(peer, if is_own_fault { STRIKE } else { MOST_POINTS }));
+        if !has_reached_others {
+            self.strike(dialler, if is_own_fault { MOST_POINTS } else { STRIKE });
+        }
+    }
+
+    /// A shunned machine that the run had to use, and that did well where another failed, is given another chance.
+    fn acquit(&mut self, has_taken_part: impl Fn(&Address) -> bool) {
+        let is_at_fault = |it: &Suspect| it.blame.last_failure == self.failures;
+        if self.by_machine.values().any(is_at_fault) {
+            for (machine, suspect) in &mut self.by_machine {
+                let is_shunned = suspect.points >= MOST_POINTS && suspect.back_at.is_none();
+                if is_shunned && !is_at_fault(suspect) && has_taken_part(machine) {
+                    suspect.points = MOST_POINTS - STRIKE;
+                }
             }
         }
     }
 
     pub fn note_checkpoint(&mut self, now: Duration, has_taken_part: impl Fn(&Address) -> bool) {
         self.deaths.clear();
+        self.failures_in_a_row = 0;
         self.by_machine.retain(|machine, it| it.points >= MOST_POINTS && !has_taken_part(machine));
         for suspect in self.by_machine.values_mut() {
             let relapses = (suspect.points - MOST_POINTS).div_ceil(STRIKE).min(8);
@@ -74,7 +121,7 @@ impl Suspects {
             out.sort_by_key(|(_, it)| Reverse(it.points));
             out.truncate(machines.saturating_sub(1) / 2);
         }
-        out.into_iter().map(|(machine, it)| (machine.clone(), !it.cannot_keep)).collect()
+        out.into_iter().map(|(machine, it)| (machine.clone(), it.blame)).collect()
     }
 
     /// Whether workers keep dying on more than one machine, as they would for want of memory. It then counts afresh.
@@ -89,12 +136,19 @@ impl Suspects {
     fn strike(&mut self, machine: &Address, points: u32) {
         let suspect = self.by_machine.entry(machine.clone()).or_default();
         (suspect.points, suspect.back_at) = (suspect.points + points, None);
+        suspect.blame.last_failure = self.failures;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Suspects {
+        fn note(&mut self, machine: &Address, source: &TroubleSource) {
+            self.note_failure(&[(machine, source)], |_| false);
+        }
+    }
 
     fn shunned_at(suspects: &Suspects, seconds: u64) -> Vec<Address> {
         suspects.shunned(Duration::from_secs(seconds), 2, || 3).into_keys().collect()
@@ -111,6 +165,28 @@ mod tests {
         suspects.note_checkpoint(Duration::from_secs(10), |_| false);
         assert_eq!([19, 20].map(|at| shunned_at(&suspects, at).len()), [1, 0]);
         assert!(!suspects.take_deaths());
+    }
+
+    #[test]
+    fn unanswered_dials_are_blamed_on_the_dialler_only_if_it_reached_nobody() {
+        let shunned = |peers: &[&str], has_reached_others| {
+            let (mut suspects, peers) = (Suspects::default(), peers.iter().map(|&it| it.into()).collect());
+            suspects.note(&"a".into(), &TroubleSource::Dials(Unanswered { peers, has_reached_others }));
+            Vec::from_iter(suspects.shunned(Duration::ZERO, 2, || 4).into_keys()).join("")
+        };
+        assert_eq!(shunned(&["b"], false), "b");
+        assert_eq!(shunned(&["b", "c"], true), "bc");
+        assert_eq!(shunned(&["b", "c", "d"], false), "a");
+    }
+
+    #[test]
+    fn a_shunned_machine_that_does_well_beside_a_failing_one_is_acquitted() {
+        let mut suspects = Suspects::default();
+        for machine in ["a", "b", "c"].into_iter().cycle().take(9) {
+            suspects.note(&machine.into(), &TroubleSource::WorkerDeath);
+        }
+        suspects.note_failure(&[(&"b".into(), &TroubleSource::WorkerDeath)], |it| &**it != "a");
+        assert_eq!(Vec::from_iter(suspects.shunned(Duration::ZERO, 2, || 4).into_keys()).join(""), "ab");
     }
 
     #[test]

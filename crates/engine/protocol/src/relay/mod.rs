@@ -8,7 +8,7 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +16,9 @@ pub use batching::{OVERDUE_BATCH, is_batch_ready};
 pub use packet::{Origin, Packet};
 use routes::Routes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, EpochId};
+use tidewarp_checkpoint::{Address, EpochId, Machines};
 
-use crate::Assignment;
+use crate::{Assignment, timing};
 
 /// Frames that only pass through wait this long for others to join them.
 const FORWARDING_DELAY: Duration = Duration::from_millis(1);
@@ -56,7 +56,17 @@ pub struct Transmit<'a> {
 pub enum RelayFailure {
     /// To this machine. Frames are never sent again, so any later one would follow a gap.
     ChannelBroke(Address),
+    Dials(Unanswered),
     Other(String),
+}
+
+/// The relays that one has dialled in vain.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("no channel could be opened to {}", Machines::from_iter(peers.iter().cloned()))]
+pub struct Unanswered {
+    pub peers: Vec<Address>,
+    /// Whether any other has answered a dial of its own.
+    pub has_reached_others: bool,
 }
 
 pub struct Relay {
@@ -72,6 +82,7 @@ pub struct Relay {
     send_at: Option<Duration>,
     most_bytes: usize,
     backlog: Backlog,
+    has_dialled_all: bool,
 }
 
 /// Bytes that cannot go on yet.
@@ -101,6 +112,7 @@ impl Relay {
             send_at: None,
             most_bytes,
             backlog: Backlog::default(),
+            has_dialled_all: false,
         }
     }
 
@@ -156,6 +168,28 @@ impl Relay {
         self.addresses
             .get(machine as usize)
             .map_or_else(unknown, |peer| RelayFailure::ChannelBroke(peer.clone()))
+    }
+
+    /// For when a dial has failed for half of its time. By its end, the relay will know of every machine that it cannot reach.
+    pub fn dial_all(&mut self, now: Duration) {
+        if !std::mem::replace(&mut self.has_dialled_all, true) {
+            for &machine in self.machine_of_worker.iter().filter(|&&machine| machine != self.me) {
+                self.outgoing.entry(machine).or_default();
+                self.send_at = Some(now);
+            }
+        }
+    }
+
+    /// For when a dial has been given up. It takes that and any others under way, each with how long it has lasted.
+    pub fn failed_dials(
+        &self,
+        dials: impl Iterator<Item = (Rank, Duration)>,
+        has_reached_others: bool,
+    ) -> RelayFailure {
+        let long: BTreeSet<_> =
+            dials.filter(|&(_, lasted)| lasted >= timing::LONG_DIAL).map(|(to, _)| to).collect();
+        let peers = long.into_iter().filter_map(|to| self.addresses.get(to as usize).cloned()).collect();
+        RelayFailure::Dials(Unanswered { peers, has_reached_others })
     }
 
     pub fn next_transmit(&self) -> Option<Duration> {

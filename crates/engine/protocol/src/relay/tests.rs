@@ -41,6 +41,19 @@ fn a_frame_that_passes_through_waits_for_the_ports() {
 }
 
 #[test]
+fn a_failing_dial_has_every_machine_dialled_once_and_only_long_dials_are_reported() {
+    let mut relay = relay();
+    relay.handle_ports((100..125).collect());
+    let mut dialled = || {
+        relay.dial_all(NOW);
+        std::iter::from_fn(|| relay.poll_transmit(NOW).map(|it| it.to)).count()
+    };
+    assert_eq!([dialled(), dialled()], [24, 0]);
+    let failure = relay.failed_dials([(7, 8 * LATER), (3, LATER), (2, 4 * LATER)].into_iter(), true);
+    assert!(matches!(failure, RelayFailure::Dials(it) if it.peers == ["2", "7"].map(Address::from)));
+}
+
+#[test]
 fn frames_that_pass_through_count_against_the_limit_and_stop_only_the_links_that_bring_them() {
     let mut relay = relay();
     relay.handle_link(NOW, 0, &packet(6, &[0; LIMIT]), |_| ()).unwrap();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
@@ -18,8 +18,7 @@ use slab::Slab;
 use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
-use tidewarp_protocol::FIRST_DIAL_PATIENCE;
-use tidewarp_protocol::{Rank, RelayGreeting};
+use tidewarp_protocol::{FIRST_DIAL_PATIENCE, LONG_DIAL, Rank, RelayGreeting};
 
 use super::connection::Connection;
 use crate::transport::net;
@@ -32,8 +31,13 @@ const MOST_STRANGERS: usize = 512;
 const MOST_DIALS: u32 = 8;
 
 pub(crate) enum Arrival<'a> {
-    Batch { from: Rank, bytes: &'a [u8] },
+    Batch {
+        from: Rank,
+        bytes: &'a [u8],
+    },
     Broken(Rank),
+    /// Its last dial has failed, this long after the first began.
+    Unanswered(Rank, Duration),
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +53,7 @@ enum Channel {
         address: SocketAddr,
         dials: u32,
         dialled_at: Instant,
+        began: Instant,
         held: Vec<Vec<u8>>,
     },
     Open {
@@ -71,6 +76,8 @@ pub(crate) struct PeerSockets {
     strangers: VecDeque<(usize, Instant)>,
     /// The connections that may have something to read, and whether the peer has closed them.
     unread: BTreeMap<usize, bool>,
+    /// Whether any of its own dials has been answered.
+    pub(crate) has_reached_any: bool,
 }
 
 impl PeerSockets {
@@ -94,6 +101,7 @@ impl PeerSockets {
             channels: HashMap::new(),
             strangers: VecDeque::new(),
             unread: BTreeMap::new(),
+            has_reached_any: false,
         })
     }
 
@@ -104,6 +112,23 @@ impl PeerSockets {
             Channel::Open { slot } => (peer, self.connections[*slot].1.unsent_bytes()),
             Channel::Broken => (peer, 0),
         })
+    }
+
+    /// The machines that keep failing to take a connection, each with how long it has been dialled. One that has taken it
+    /// and does not greet may only be waiting for an answer to its own dial.
+    pub(crate) fn failing_dials(&self) -> impl Iterator<Item = (Rank, Duration)> {
+        self.channels.iter().filter_map(|(&peer, channel)| match channel {
+            Channel::Dialling { dials, began, .. } if *dials > MOST_DIALS / 2 => {
+                Some((peer, began.elapsed()))
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether some machine has long failed to take a connection. One that is only busy would have.
+    pub(crate) fn is_dialling_in_vain(&self) -> bool {
+        let is_last = |channel: &Channel| matches!(channel, Channel::Dialling { dials: MOST_DIALS, began, .. } if began.elapsed() >= LONG_DIAL);
+        self.channels.values().any(is_last)
     }
 
     /// Fails when the channel breaks. After that, frames for it are dropped without a word.
@@ -118,9 +143,8 @@ impl PeerSockets {
                 Ok(())
             }
             Some(Channel::Broken) => Ok(()),
-            None => {
-                Self::locate(machine, port).and_then(|address| self.dial(to, address, 1, vec![frame.into()]))
-            }
+            None => Self::locate(machine, port)
+                .and_then(|address| self.dial(to, address, 1, Instant::now(), vec![frame.into()])),
         };
         sent.inspect_err(|_| drop(self.abandon(to)))
     }
@@ -202,8 +226,11 @@ impl PeerSockets {
             return self.close(slot);
         };
         let redialled = match self.abandon(peer) {
-            Some(Channel::Dialling { address, dials, held, .. }) if dials < MOST_DIALS => {
-                self.dial(peer, address, dials + 1, held).is_ok()
+            Some(Channel::Dialling { address, dials, began, held, .. }) if dials < MOST_DIALS => {
+                self.dial(peer, address, dials + 1, began, held).is_ok()
+            }
+            Some(Channel::Dialling { began, .. }) if began.elapsed() >= LONG_DIAL => {
+                return deliver(Arrival::Unanswered(peer, began.elapsed()));
             }
             _ => false,
         };
@@ -253,6 +280,7 @@ impl PeerSockets {
     /// its dialler to close, which would otherwise take the closing for a failure.
     fn open(&mut self, slot: usize, peer: Rank) -> io::Result<()> {
         let accepted = matches!(self.connections[slot].0, Role::Stranger);
+        self.has_reached_any |= !accepted;
         match self.channels.get(&peer) {
             Some(Channel::Open { .. }) => return Ok(()),
             Some(Channel::Dialling { .. }) if accepted && self.me < peer => return Ok(()),
@@ -280,13 +308,22 @@ impl PeerSockets {
         Ok(address)
     }
 
-    fn dial(&mut self, peer: Rank, address: SocketAddr, dials: u32, held: Vec<Vec<u8>>) -> io::Result<()> {
+    fn dial(
+        &mut self,
+        peer: Rank,
+        address: SocketAddr,
+        dials: u32,
+        began: Instant,
+        held: Vec<Vec<u8>>,
+    ) -> io::Result<()> {
         let tls = ClientConnection::new(self.client.clone(), tidewarp_credentials::node_name());
         let tls = tls.map_err(io::Error::other)?.into();
         let slot = self.enrol(Role::Dialling(peer), TcpStream::connect(address)?, tls)?;
         self.greet(slot, peer).inspect_err(|_| self.close(slot))?;
-        self.channels
-            .insert(peer, Channel::Dialling { slot, address, dials, dialled_at: Instant::now(), held });
+        self.channels.insert(
+            peer,
+            Channel::Dialling { slot, address, dials, dialled_at: Instant::now(), began, held },
+        );
         Ok(())
     }
 

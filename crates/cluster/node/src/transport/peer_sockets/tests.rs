@@ -42,7 +42,7 @@ impl End {
         let chosen = self.channels.choose_readable(|_| self.is_reading);
         self.channels.serve(chosen, &mut [0; 50_000], |arrival| match arrival {
             Arrival::Batch { from, bytes } => self.frames.push((from, bytes.to_vec())),
-            Arrival::Broken(peer) => self.broken.push(peer),
+            Arrival::Broken(peer) | Arrival::Unanswered(peer, _) => self.broken.push(peer),
         });
     }
 
@@ -156,4 +156,13 @@ fn a_stranger_has_a_deadline_and_a_peer_has_none() {
     assert_eq!(ends[1].channels.connections.len(), 1);
     ends[0].send(1, port, b"another");
     run_until(&mut ends, |[_, end]| end.frames.len() == 2);
+}
+
+#[test]
+fn a_peer_that_takes_a_connection_and_does_not_greet_is_not_blamed() {
+    let mut ends = [End::new(&credentials(), 1, 0)];
+    let silent = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    ends[0].send(1, silent.local_addr().unwrap().port(), b"frame");
+    ends[0].turn();
+    assert_eq!((ends[0].unsent_bytes(), ends[0].channels.failing_dials().count()), (5, 0));
 }

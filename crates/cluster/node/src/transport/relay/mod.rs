@@ -99,6 +99,9 @@ impl RelayThread {
                 self.take_batch()?;
             }
             self.sockets.dial_again_if_unanswered();
+            if self.sockets.is_dialling_in_vain() {
+                self.relay.dial_all(self.began.elapsed());
+            }
             self.sockets.close_overdue_strangers(Instant::now());
             let may_read_on = self.read_links(&mut buffer)?;
             self.endpoint.flush();
@@ -128,14 +131,23 @@ impl RelayThread {
     fn read_links(&mut self, buffer: &mut [u8]) -> Result<bool, RelayFailure> {
         let (now, layout, mut result) = (self.began.elapsed(), self.endpoint.segment.layout, Ok(()));
         let chosen = self.sockets.choose_readable(|machine| self.relay.takes_from_link(machine));
+        let mut given_up = Vec::new();
         let may_read_on = self.sockets.serve(chosen, buffer, |arrival| {
             result = result.clone().and(match arrival {
                 Arrival::Broken(machine) => Err(self.relay.broken_link(machine)),
+                Arrival::Unanswered(machine, lasted) => {
+                    given_up.push((machine, lasted));
+                    Ok(())
+                }
                 Arrival::Batch { from, bytes } => self.relay.handle_link(now, from, bytes, |packet| {
                     self.endpoint.queue(layout.endpoint_of(packet.to), packet);
                 }),
             });
         });
+        if !given_up.is_empty() {
+            let dials = given_up.into_iter().chain(self.sockets.failing_dials());
+            return Err(self.relay.failed_dials(dials, self.sockets.has_reached_any));
+        }
         result.map(|()| may_read_on)
     }
 
