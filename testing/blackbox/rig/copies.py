@@ -5,6 +5,7 @@ import shutil
 import threading
 import time
 
+from record.history import now
 from record.run import piece_name
 
 from . import small_runs
@@ -62,6 +63,7 @@ def remove_files_under_living_agents(trial):
 
     for victim in holders()[1:]:
         (victim.data / "saved" / name).unlink()
+        victim.damaged_at = now()
         run.note("remove a part under a living agent", victim)
     trial.await_copies_on_disks(run.id)
 

@@ -146,6 +146,7 @@ def return_with_corrupt_disk(trial):
                 with open(path, "r+b") as file:
                     file.seek(trial.draws.randrange(size))
                     file.truncate() if trial.draws.random() < 0.5 else file.write(b"garbage!")
+        machine.damaged_at = now()
     trial.run.endure("damage every file of a machine", machine)
 
 

@@ -12,6 +12,7 @@ import sys
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from record.history import now
 from record.run import wait_for
 
 # From the range that is set aside for tests of networks. No route leads out of the namespaces in any case.
@@ -43,6 +44,8 @@ class Machine:
         self.url = f"https://{self.name}"
         self.disk = folder / f"disk{number}"
         self.data = self.disk / "data"
+        # When the rig last removed or damaged its files.
+        self.damaged_at = 0
         self.log = folder / f"agent{number}.log"
         self.link = f"wire{number}"
         self.zone = zone
@@ -118,6 +121,7 @@ class Machine:
 
     def wipe(self):
         shutil.rmtree(self.data)
+        self.damaged_at = now()
 
     def back_up(self):
         """Only while nothing runs on it."""

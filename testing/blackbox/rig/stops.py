@@ -41,6 +41,7 @@ def lose_every_holder(trial):
     run.note("lose every holder of a piece", *holders)
     if stopped := trial.await_stop():
         run.note_harm(run.history.read("manifest search")[-1].furthest["rows"], began)
+        trial.note_spared()
         commands.execute(run, "resume", run.results, "--no-report", expected=3)
         run.resume("--recompute")
     return stopped

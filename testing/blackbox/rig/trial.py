@@ -105,7 +105,15 @@ class Trial:
     def salvage_without(self, *lost):
         began = now()
         found = commands.salvage(self.run, [machine.data for machine in self.cluster.others(*lost)])
-        self.run.history.add("salvage", began, **found)
+        damaged_at = max(machine.damaged_at for machine in self.cluster.machines)
+        self.run.history.add("salvage", began, **found, disks_damaged_at=damaged_at)
+
+    def note_spared(self):
+        """Records how many rows of each table the harm has left, before or after gaps, whichever one disk is left out."""
+        began = now()
+        disks = [[other.data for other in self.cluster.others(lost)] for lost in self.cluster.machines]
+        salvages = [commands.salvage(self.run, rest) for rest in disks]
+        self.run.history.add("spared", began, found={table: min(it["found"][table] for it in salvages) for table in self.run.tables})
 
     def salvage_without_each_disk(self):
         for lost in self.cluster.machines:

@@ -74,6 +74,19 @@ def test_of_a_destroyed_checkpoint_salvage_owes_the_parts_made_again(history, ha
     assert history.keeps("saved_rows_outlive_any_one_disk") == is_kept
 
 
+@pytest.mark.parametrize("found, is_damaged_since, is_kept", [(60, False, True), (59, False, False), (30, True, True)])
+def test_of_a_destroyed_checkpoint_salvage_owes_what_was_spared(history, found, is_damaged_since, is_kept):
+    history.status(75)
+    harm = history.add("harm", rows={"events": 75})
+    history.status(75, catching_up=True, state="stopped")
+    history.add("spared", found={"events": 60})
+    resumed = history.add("resumed", recomputes=True)
+    history.status(35, catching_up=True)
+    salvage = history.salvage(75, 30)
+    salvage.found, salvage.disks_damaged_at = {"events": found}, (resumed if is_damaged_since else harm).began
+    assert history.keeps("saved_rows_outlive_any_one_disk") == is_kept
+
+
 @within_and_outside
 def test_a_second_salvage_may_give_less_only_if_it_lacks_the_manifest(history, within):
     history.status(30)

@@ -78,6 +78,10 @@ def saved_rows_outlive_any_one_disk(history, oracle):
         gvt = max(known(entry.began), min(salvaged(entry.began), found))
         owed = rows_made_again(history, oracle, entry) or {table: oracle.rows_before(table, gvt) for table in entry.rows}
         yield all(rows >= owed[table] for table, rows in entry.rows.items()), (owed, entry)
+        # What the rig spared of a checkpoint that it harmed is still owed, until it damages another disk.
+        for spared in history("spared"):
+            if entry.disks_damaged_at < spared.began and spared.ended < entry.began:
+                yield all(entry.found[table] >= rows for table, rows in spared.found.items()), (spared, entry)
 
 
 def no_saved_row_leaves_an_intact_disk(history, oracle):
