@@ -355,3 +355,19 @@ Someone who had changed none of them compared each test of memory at `bd93a2d` w
 | `large_states_with_little_history_do_not_make_a_worker_retreat`, `a_footprint_does_not_depend_on_addresses`, `sim/pacing.rs` | The same, but for arguments that the interfaces now ask for |
 | `workers_may_retreat_while_recomputing` | As strict. Its first 120 plans are unchanged |
 | The planted bug `retreat-after-reporting` | It moves the same call past the same line, and expects the same failure |
+
+## The simulator's workers and the fuzzer's tiles
+
+Someone who had changed neither compared them at `bd93a2d` and at `79c8876`, by reading.
+
+| test | verdict |
+|---|---|
+| `testing/fuzz/src/targets/tiles.rs` | As strict. The same tiles, horizon and cut make the samples, and the same calls take the input. `Allowance::UNLIMITED` is the old endless deadline with no other limit, and the new clocks stand still |
+| `testing/simulator/src/world/workers.rs` | As strict. The clock is only made earlier, with the same values and the same order of draws, and neither creating a tile nor a glance spends time. Doomed workers and scarce memory only add faults. Its workers never name an LP, so it does not test the wait for one that goes on from LP to LP, which is new |
+
+These two changes came with the [last stuck seeds](bugs/seeds-that-still-fail.md), and **have not had their second reading yet**.
+
+| test | change |
+|---|---|
+| The simulator's operator | It [brings a host back](bugs/half-saved-run-waits-for-a-host.md) for a half-saved run too, once all are destroyed and the coordinator has said so. The run must still be listed |
+| The judge's `saved_rows_outlive_any_one_disk` | It only adds a demand, for the [rows that a harm spared](bugs/judge-demands-destroyed-rows.md), of which `rows_made_again` asks nothing |

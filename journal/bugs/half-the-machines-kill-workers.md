@@ -16,4 +16,4 @@ With doomed workers 59 plans of 60 went on. In the other, seven machines of nine
 excuse failures. With read errors, or mixed faults, all 120 kept the promises. With filtered relays 17 of 60 stalled for over 40 s, some with two of four.
 Seed 24191 found that [one slow machine beside a shunned one](slow-machine-beside-a-shunned-one.md) ended every epoch.
 
-That stop and those stalls are still open, and have tests that are expected to fail in `testing/simulator/tests/sim/known_bugs.rs`.
+[That stop](many-machines-kill-workers.md) and [those stalls](several-unreachable-relays-stall-a-run.md) have since been mended.

@@ -11,4 +11,7 @@ have been offered again. In every other case it owes what it did. It is not aske
 Two faults of the rig were mended with it. In `seed-9035` the one machine that was left had joined late, and the clients lacked its URL, so they
 never heard of the stop; they are now given it. And the storm recorded a stream as `stopped` if its reader left on a heartbeat. No demand changed for either.
 
-None of the three has had a second reader. They cost nothing.
+A second reader found that too loose, since the harm may have spared other parts. So the rig now counts the rows that it has spared, whichever one disk is left out,
+and until it damages another disk every `salvage` must find as many. `test_of_a_destroyed_checkpoint_salvage_owes_what_was_spared` has both sides.
+
+None of these changes costs anything.

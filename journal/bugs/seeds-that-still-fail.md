@@ -7,7 +7,3 @@ and two are [open](waiting-run-holds-the-queue.md) [bugs](manifest-waits-on-one-
 | seeds | the checker's complaint | what is known |
 |---|---|---|
 | 86003828 | A run has lost its settings | It was resumed with more copies, and then took up a finished checkpoint. A finished run keeps the copies that it had |
-| 85020501, 85024812 | A needless stop for repeated failures | Not looked into |
-| 84027810, 85046188, 85079994, 85088512, 86011339 | The cluster is stuck | In the first, every listed host was destroyed, and a half-saved run could not be taken |
-| 85042542 | A needless stall | Not looked into |
-| 84002305, 85012729 | A fault is logged twice | In the first, a refused submission was tried again at once |
