@@ -16,3 +16,4 @@ it. So if it still lists such a run, the deletion was another cluster's, and is 
 **What no fix can tell.** If the record under which the run was submitted is gone, the copy has the same bytes as a disk at home that alone saw a deletion:
 the same epoch, and a tombstone, which names no cluster. The other disks are the same in both histories, since they were away in the second. One demands that
 the run stay, and the other that it go. We believe the disk, as the earlier build would, since a deletion that only some disks saw is usual.
+That is [a known issue](unlabelled-strays-pass-for-an-upgrade.md).

@@ -13,7 +13,15 @@ have every write wait for all three would stop the cluster whenever one host is 
 
 **The reproducer** is `testing/known-bugs/saving/long-pause-loses-the-record`.
 
-**Tried against it.** The argument was checked by reasoning alone. It holds while C is paused, so the new etcd cannot be avoided. It does not show
-that the run must stay silent once C wakes. Neither A nor C has restarted, and one of them had every write, so their old members together know the
-highest GVT that a client can have seen. To use that, each would have to keep its old member's last record and hand it to the new coordinator. That
-has not been tried.
+**Tried against it.** By reasoning alone. The reproducer wants a GVT in the first answer after C wakes, so A and B must have had one while it slept.
+Take a second history, in which A is cut off or paused just before B's restart, B and C publish one more checkpoint, and B comes back with its disk as it was before.
+Without a clock that can be trusted, A and B see the same in both. So any GVT that they name in the first is too low in some version of the second.
+
+Three ways round were weighed, and none was built.
+
+- *Ask the old members once C wakes.* A member without a quorum shows only the writes that it knows to be committed. B's may have answered a client and died before C's
+  learnt that, so the highest that A and C show can be too low. To let them elect a leader again would be a second etcd, which C's old coordinator could write to.
+- *Wait longer if C's port still takes connections,* as that of a stopped process does. It only moves the limit, does nothing for a paused machine or a cut, and stops every
+  run for that long, where now they only lack a GVT.
+- *Have most of etcd's hosts remember each GVT before it is published.* A and C together would then know a bound, and the run could name its GVT again some time after
+  C wakes. That is sound, but is one more step in every checkpoint, and the run is still silent until then.

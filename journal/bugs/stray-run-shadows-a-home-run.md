@@ -24,7 +24,7 @@ has only one cluster, and so no case. The old reproducer can no longer get the s
 for one more second. If the coordinator and every holder of such a run fail meanwhile, the run is unknown until one holder is back. A few bytes for each
 manifest that an agent tells of, and two more kinds of empty file. An agent whose disk has moved no longer starts up to 15 s late.
 
-An upgrade from unlabelled disks must go on while a host is down, so there most of the first hosts are still believed.
+An upgrade from unlabelled disks must go on while a host is down, so there most of the first hosts [are still believed](unlabelled-strays-pass-for-an-upgrade.md).
 
 `under_other_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it` used to wait until the deleted run was listed, which is this bug. At that point
 it now demands an empty list that says it is incomplete. Its other demands are the same.

@@ -480,3 +480,22 @@ fn the_runs_do_not_wait_for_a_host_that_has_been_replaced() {
     });
     assert_eq!(list.headers()[INCOMPLETE_HEADER], before.api.addresses[2]);
 }
+
+#[test]
+fn an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade() {
+    let mut first = Cluster::start(3);
+    let mut second = first.beside(2).booted();
+    finish_with(&first, RUN, submission(&[], &on_every_machine()));
+    [RUN, OTHER].iter().for_each(|run| finish(&second, run));
+    delete(&second, RUN);
+    first.kill_together(0..3);
+    second.kill_together(0..2);
+    for machine in 0..2 {
+        as_an_earlier_build_left_it(&second, machine);
+        move_disk((&second, machine), (&first, machine));
+    }
+
+    let mut first = first.booted();
+    (0..2).for_each(|machine| await_verdict(&mut first, machine));
+    assert_eq!([RUN, OTHER].map(|run| status_of(&first, run)), [StatusCode::OK; 2]);
+}

@@ -183,13 +183,15 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         });
         io::Result::Ok(())
     })?;
-    let mut agent = Agent::new(config, summary, Duration::ZERO);
     if let Some(origin) = origin {
-        transfer.spawn(server.clone().inherit_deletions(origin));
+        transfer.spawn(
+            server.clone().inherit_deletions(origin, moved_disk::had_other_address(&summary, &brought)),
+        );
     }
     if !brought.lineages.is_empty() {
         transfer.spawn(server.clone().settle_brought_runs());
     }
+    let mut agent = Agent::new(config, summary, Duration::ZERO);
     agent.handle(Duration::ZERO, AgentInput::Brought(brought));
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;

@@ -204,6 +204,13 @@ pub(crate) fn brought(disk: &dyn Storage, present: ClusterId) -> io::Result<Brou
     Ok(brought)
 }
 
+/// Whether the manifests that it brought show that it has moved, as a disk with no label cannot otherwise.
+pub(crate) fn had_other_address(summary: &DiskSummary, brought: &Brought) -> bool {
+    let manifests = summary.shares.iter().map(|share| &share.manifest);
+    let mut manifests = manifests.filter(|manifest| brought.origins(manifest).is_some()).peekable();
+    manifests.peek().is_some() && manifests.all(|manifest| manifest.has_moved)
+}
+
 /// The disk takes up its former cluster's deletions for all that came with it, and so must know them all.
 pub(crate) fn become_heir(disk: &dyn Storage, former: ClusterId, deleted: &Tombstones) -> io::Result<()> {
     if deleted.digest() != tombstones_set_aside(disk, former)?.digest() {

@@ -72,7 +72,7 @@ struct Fellows {
 
 impl Api {
     /// If this cluster is the disk's former one under other hosts, that one's deletions hold here.
-    pub(super) async fn inherit_deletions(&self, origin: Origin) {
+    pub(super) async fn inherit_deletions(&self, origin: Origin, had_other_address: bool) {
         let former = origin.cluster;
         let fellows = if origin.is_inherited {
             Some(Fellows { deleted: Tombstones::default(), are_back: origin.is_back })
@@ -94,7 +94,7 @@ impl Api {
                 Err(_) => sleep(ASKING_INTERVAL).await,
             }
         };
-        let is_upgrade = former.lineage().is_some();
+        let is_upgrade = former.lineage().is_some() && !had_other_address;
         let deleted = match () {
             () if are_back => deleted,
             () if is_upgrade => self.sparing_runs_of_this_record(deleted).await,

@@ -90,8 +90,8 @@ impl Server {
         self.api.settle_brought_runs().await;
     }
 
-    pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin) {
-        self.api.inherit_deletions(origin).await;
+    pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin, had_other_address: bool) {
+        self.api.inherit_deletions(origin, had_other_address).await;
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

@@ -1,0 +1,18 @@
+# An earlier build's disks from another cluster can pass for an upgrade
+
+This bug is open. It is what is left of [a stray run that shadows one at home](stray-run-shadows-a-home-run.md), and of
+[copied disks](copied-disks-count-as-one-cluster.md). It needs an id that two clusters have used, and the loss of the record that the home run was submitted under.
+
+**How it shows.** Two of three hosts get disks that an earlier build left in another cluster, which had deleted that id. The run on the third is destroyed.
+
+**What was mended.** A disk whose manifests all name other addresses has moved, and is treated like a labelled one. The test is
+`an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade`, in `crates/cli/tests/cluster/two_clusters.rs`. That leaves disks that have no run, or kept their address.
+
+**Why the rest cannot be.** Take a cluster whose third host is switched off, which then loses its record, deletes a run, and is upgraded. Two disks have a
+tombstone and an epoch of one record, and the third has the run and an epoch of another. Those are the same files as above. This history demands that the run go,
+and the other that it stay. We keep what the earlier build did, since an upgrade is usual and such strays are not.
+
+If the third disk has this cluster's label the two could be told apart, but only by waiting for it. Every upgrade would then serve no run while a host is down,
+so that was not done.
+
+**The reproducer** is `testing/known-bugs/saving/unlabelled-strays-pass-for-an-upgrade`.
