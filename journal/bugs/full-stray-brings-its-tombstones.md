@@ -16,3 +16,7 @@ old code. In `crates/cluster/node/src/agent/moved_disk.rs`, `a_stray_that_was_fu
 `a_stray_takes_no_epoch_until_it_has_been_taken_over_wherever_that_was_cut_short` makes the disk read-only at each step.
 
 **The cost.** A disk that has moved, or has just been upgraded, and is too full to set its tombstones aside, takes no empty files either until it has room.
+
+**Tried against it.** Strays that were read-only or out of inodes held, with real agents. One whose writes failed at random did not: the draft of a label that could
+be neither renamed nor removed counted as a label, so the tombstones stayed and destroyed a run. Only whole names count now, and the test is
+`a_label_that_was_half_written_is_no_label`.

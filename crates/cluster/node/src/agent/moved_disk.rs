@@ -39,13 +39,13 @@ fn marked<'a>(names: &'a [String], mark: &'a str) -> impl Iterator<Item = Cluste
     names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(mark)?))
 }
 
-fn is_mark(name: &str) -> bool {
-    [LABEL, CAME_FROM, HEIR_OF, ONCE_IN].iter().any(|mark| name.starts_with(mark))
+fn has_marks(names: &[String]) -> bool {
+    [LABEL, CAME_FROM, HEIR_OF, ONCE_IN].into_iter().any(|mark| marked(names, mark).next().is_some())
 }
 
 /// The cluster that a disk served under an earlier build, until the disk has taken a mark.
 fn unmarked_origin(disk: &dyn Storage, names: &[String]) -> io::Result<Option<ClusterId>> {
-    if names.is_empty() || names.iter().any(|name| is_mark(name)) {
+    if names.is_empty() || has_marks(names) {
         return Ok(None);
     }
     Ok(Some(ClusterId::unlabelled(PieceStore(disk).contents()?.epoch.lineage)))
@@ -359,6 +359,19 @@ mod tests {
         PieceStore(&disk.real).keep_epoch(EpochId { number: 2, lineage: Lineage(8) }).unwrap();
         let former = start_on(&disk.real, here).unwrap().unwrap().cluster;
         assert_eq!(former.lineage(), Some(Lineage(7)), "it has forgotten");
+    }
+
+    #[test]
+    fn a_label_that_was_half_written_is_no_label() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, here) = (RealDisk::inside(folder.path()), ClusterId::of(&["a".into()], None));
+        PieceStore(&disk).keep_epoch(EpochId { number: 1, lineage: Lineage(7) }).unwrap();
+        PieceStore(&disk)
+            .keep_tombstones(&[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect())
+            .unwrap();
+        disk.put(&format!("{LABEL}{}.0.draft", ClusterId::unlabelled(Lineage(7))), &[]).unwrap();
+        start_on(&disk, here).unwrap();
+        assert_eq!(summary(&disk, &"a".into(), here).unwrap().tombstones.count(), 0);
     }
 
     #[test]
