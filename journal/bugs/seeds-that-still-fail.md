@@ -7,5 +7,3 @@ and two are [open](waiting-run-holds-the-queue.md) [bugs](manifest-waits-on-one-
 | seeds | the checker's complaint | what is known |
 |---|---|---|
 | 86003828 | A run has lost its settings | It was resumed with more copies, and then took up a finished checkpoint. A finished run keeps the copies that it had. It has since ceased to fail in 300 attempts, for no known reason |
-| 91001361 | A scenario is left with too few copies | The run waits for another build. By reading, its pieces are copied meanwhile, but no manifest names the new holders |
-| 91004566 | The same | 35 runs need repair, at one a second since another is at work, and the checker allows 20 s for all |

@@ -60,6 +60,10 @@ impl Cancels {
         }
     }
 
+    pub fn lift_those_under(&mut self, lineage: Lineage) {
+        self.lifted.extend(self.made.get_key_value(&lineage));
+    }
+
     pub fn merge(&mut self, other: &Self, present: Lineage) {
         raise(&mut self.made, &other.made);
         raise(&mut self.lifted, &other.lifted);

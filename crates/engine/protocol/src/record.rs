@@ -263,6 +263,21 @@ impl Entry {
         (self.standing != Standing::CatchingUp).then_some(self.gvt)
     }
 
+    /// Its own and those found, which the record may have left out. A run that is going has been resumed since any that the
+    /// record took.
+    pub(crate) fn cancels_with<'a>(
+        &self,
+        found: impl Iterator<Item = &'a Cancels>,
+        present: Lineage,
+    ) -> Cancels {
+        let mut cancels = self.cancels.clone();
+        found.for_each(|other| cancels.merge(other, present));
+        if self.outcome == Outcome::Running {
+            cancels.lift_those_under(present);
+        }
+        cancels
+    }
+
     /// Whether a manifest is news to it. Then either that is about to be published, or etcd has lost writes.
     pub(crate) fn is_behind(&self, manifest: &ManifestSummary) -> bool {
         let is_accounted_for =

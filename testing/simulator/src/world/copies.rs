@@ -28,6 +28,8 @@ pub struct Copies {
     next_look: Duration,
     /// Since when nothing has stood in the way of a repair.
     simple_since: Option<Duration>,
+    /// The most runs that have since been seen to await repair while another was at work. They get it at one a second.
+    backlog: u32,
     /// Whether any fault has done more than kill workers.
     has_lost_more_than_workers: bool,
     /// Those that have struck, but for other people's runs.
@@ -46,8 +48,8 @@ impl Copies {
     fn deadline(&self, further_patience: Duration) -> Duration {
         let simple_since =
             if self.faults == [Fault::VanishedFiles] { Some(Duration::ZERO) } else { self.simple_since };
-        let soon =
-            simple_since.map_or(Duration::MAX, |then| then.max(self.owed_from) + LONGEST_SIMPLE_BREACH);
+        let longest = LONGEST_SIMPLE_BREACH + Duration::from_secs(self.backlog.saturating_sub(1).into());
+        let soon = simple_since.map_or(Duration::MAX, |then| then.max(self.owed_from) + longest);
         soon.min(self.owed_from + LONGEST_BREACH + further_patience)
     }
 }
@@ -99,9 +101,14 @@ impl World<'_> {
         self.copies.next_look = self.now + LOOK_INTERVAL;
         let now = self.now;
         self.copies.simple_since = self.is_repair_simple().then(|| self.copies.simple_since.unwrap_or(now));
-        match self.breach_of_copies(self.sound_machines().count()) {
+        let breaches = Vec::from_iter(self.breaches(self.sound_machines().count()));
+        let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
+        if runs.any(|it| it.outcome == Outcome::Running && !it.is_queued()) {
+            self.copies.backlog = self.copies.backlog.max(breaches.len() as u32);
+        }
+        match breaches.first() {
             Some(breach) => assert!(self.now < self.copies.deadline(self.further_patience()), "{breach}"),
-            None => self.copies.owed_from = self.copies.owed_from.max(self.now),
+            None => (self.copies.owed_from, self.copies.backlog) = (self.copies.owed_from.max(self.now), 0),
         }
     }
 
@@ -133,10 +140,16 @@ impl World<'_> {
         }
     }
 
-    /// In any run for whose copies so many machines are enough.
     pub(super) fn breach_of_copies(&self, machines: usize) -> Option<String> {
+        self.breaches(machines).next()
+    }
+
+    /// One for each run that has any, if so many machines are enough for its copies.
+    fn breaches(&self, machines: usize) -> impl Iterator<Item = String> {
         let entries = self.register.record.iter().flat_map(|record| &record.runs);
-        entries.filter(|it| *self.copies_of(it.run()).end() <= machines).find_map(|it| self.breach_in(it))
+        entries
+            .filter(move |it| *self.copies_of(it.run()).end() <= machines)
+            .filter_map(|it| self.breach_in(it))
     }
 
     /// What has no copy at all cannot be repaired, and then the run must say that it is stopped.
@@ -154,7 +167,11 @@ impl World<'_> {
         let has_scenario = exists(&manifest.scenario.id.to_string());
         let keepers = if has_scenario { named(&manifest.scenario) } else { self.survivors() };
         let files = pieces.chain([(own_name, keepers)]);
-        files.filter(|(name, _)| !is_stopped || exists(name)).find_map(|(name, mut holders)| {
+        // A run that cannot open an epoch writes no manifest, but each of its tries takes an inventory of every disk.
+        let is_waiting = (entry.outcome == Outcome::Running || self.is_resuming(run))
+            && (self.lacks_a_piece(run) || self.needs_other_build(run));
+        files.filter(|(name, _)| !is_stopped || exists(name)).find_map(|(name, named)| {
+            let mut holders = if is_waiting { self.survivors() } else { named };
             holders.retain(|&id| self.machines[id].disk.holds(&name));
             if holders.len() < manifest.settings.copies as usize {
                 return Some(format!("{name} was left with too few copies, on {holders:?}"));

@@ -180,7 +180,7 @@ impl World<'_> {
 
     /// Whether the sound machines have no whole checkpoint that the run may go on from. If they have only another build's, a
     /// broken one is all that it could go on from, if that is further on, or as far and of the usual build.
-    fn lacks_a_piece(&self, run: RunId) -> bool {
+    pub(super) fn lacks_a_piece(&self, run: RunId) -> bool {
         let (whole, broken): (Vec<_>, Vec<_>) =
             self.late_enough(run).partition(|it| is_whole(it, |name| self.is_on_a_sound_disk(name)));
         let rank = |it: &Manifest| (it.gvt, is_usual_to_load(it));
@@ -193,7 +193,7 @@ impl World<'_> {
     }
 
     /// Whether the disks have a whole checkpoint that the run may go on from, but the sound ones none that the usual build can load.
-    fn needs_other_build(&self, run: RunId) -> bool {
+    pub(super) fn needs_other_build(&self, run: RunId) -> bool {
         let is_held = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
         let (usual, others): (Vec<_>, Vec<_>) = self.late_enough(run).partition(|it| is_usual_to_load(it));
         others.iter().any(|it| is_whole(it, is_held))

@@ -131,25 +131,21 @@ impl Coordinator {
         self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(seen, self.record.lineage()))
     }
 
-    /// A record that was written for other builds has left the cancels to the disks. If it shows the run going, a cancel that
-    /// they show has been lifted.
-    fn check_disks_for_later_resumption(
-        &self,
-        now: Duration,
-        run: RunId,
-        seen: &CancelsSeen,
-    ) -> Result<(), Refusal> {
-        if !self.record.unfinished().any(|entry| entry.run() == run && entry.cancels == Cancels::default()) {
+    /// A record that was written for other builds has left its cancels to the disks.
+    fn recall_cancels(&mut self, now: Duration, run: RunId) -> Result<(), Refusal> {
+        let Some(entry) = self.record.entry(run).filter(|it| it.cancels == Cancels::default()) else {
             return Ok(());
+        };
+        if self.roster.is_new(now) {
+            return Err(disks_unheard());
         }
-        let mut lifted = self.roster.manifests(run).map(|it| &it.cancels).filter(|it| !it.is_in_force());
-        if lifted.any(|it| it.are_newer_than(seen, self.record.lineage())) {
-            Err(Refusal::Overtaken(run))
-        } else if self.roster.is_new(now) {
-            Err(disks_unheard())
-        } else {
-            Ok(())
+        let present = self.record.lineage();
+        let own = self.roster.manifests(run).filter(|it| it.id.epoch.lineage == present);
+        let cancels = entry.cancels_with(own.map(|it| &it.cancels), present);
+        if cancels != entry.cancels {
+            self.record.enter(Entry { cancels, ..entry.clone() });
         }
+        Ok(())
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
@@ -186,12 +182,12 @@ impl Coordinator {
         note: String,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
+        self.recall_cancels(now, run)?;
         let is_repeat = self.was_cancelled_since(run, after);
         let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
         if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
             return Err(Refusal::Overtaken(run));
         }
-        self.check_disks_for_later_resumption(now, run, after)?;
         let reason = StopReason::Cancelled(note.clone());
         let (is_listed, job) =
             (self.record.entry(run).is_some(), self.jobs.get(&run).filter(|job| !job.is_repair()));

@@ -54,7 +54,7 @@ fn a_late_cancel_does_not_undo_a_resumption_that_only_the_disks_show() {
     hear_disks(&mut coordinator, cancels);
     assert_eq!(
         refusal(&mut coordinator, cancel(HISTORY.run, 4)),
-        Some((10, Refusal::Overtaken(HISTORY.run)))
+        Some((11, Refusal::Overtaken(HISTORY.run)))
     );
     assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, 9)), None);
 }
@@ -83,4 +83,16 @@ fn a_cancel_is_no_repeat_of_one_that_may_have_come_before_it() {
         resumed.is_in_force()
     };
     assert_eq!([Lineage(5), Lineage(6)].map(stays_cancelled), [false, true]);
+}
+
+#[test]
+fn a_run_that_is_going_has_been_resumed_since_any_cancel_that_its_record_took() {
+    let (mut coordinator, mut cancels) = (coordinator(Outcome::Running), Cancels::default());
+    cancels.add(epoch(2).lineage, 5);
+    hear_disks(&mut coordinator, cancels);
+    assert_eq!(
+        refusal(&mut coordinator, cancel(HISTORY.run, 4)),
+        Some((11, Refusal::Overtaken(HISTORY.run)))
+    );
+    assert!(!coordinator.record.runs[0].cancels.is_in_force());
 }
