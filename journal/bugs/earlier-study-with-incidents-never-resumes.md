@@ -13,3 +13,7 @@ stops, as it does when the input is gone.
 `crates/models/traffic/assign/tests/assign/loadings.rs`. The first case was run again by hand.
 
 **Cost.** That one iteration is judged as the earlier build would have judged it.
+
+**Tried against it.** `bd93a2d` was interrupted or killed at five points of a study with a shut road, on workers and sequentially, and at two points of a
+comparison. Each was resumed to its end, and each study's `final/` passed `verify`. The study's digest depends on how many of its runs the earlier build made.
+That build's finished study was also reported on, compared with a project and mended.

@@ -13,3 +13,5 @@ shows any cancel can be heard, nothing in reach tells the late copy from a new c
 `crates/engine/protocol/src/coordinator/commands/tests.rs`, with `a_run_that_is_going_has_been_resumed_since_any_cancel_that_its_record_took`, and the kept case `late-cancel-overtakes-a-resumption`.
 
 **The cost.** In a coordinator's first second, these commands may get 503 and be tried again.
+
+**Tried against it.** The first case was run again on real agents, with four other ways of changing builds. None of about 3,700 late cancels was obeyed.

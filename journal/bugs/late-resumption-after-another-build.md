@@ -14,3 +14,5 @@
 another build in office. None broke a promise. By reading, a fresh resumption cannot be refused for ever: it is compared only with cancels under the present
 record, whose revision it has seen, and each refusal raises that revision. But a late *cancel* is still dated only against the record, so it could stop a
 resumed run until a manifest has put the cancels back there. No variant showed that, but [real agents did](late-cancel-in-mid-upgrade.md).
+
+On real agents, about 4,000 late resumptions came while hosts went to `bd93a2d` and back in five ways. None was obeyed, either before or after cancels were mended.

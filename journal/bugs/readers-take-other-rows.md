@@ -21,3 +21,6 @@ and `resume`.
 **Tried against it.** Parts were listed only just before a summary, so `follow` and `report` still took other rows from a run that was
 killed. Each part is now listed before it is named, which costs one small write that is not synced. The test is
 `so_do_the_readers_of_a_run_that_was_killed`.
+
+A second trial made 18 kinds of harm to stopped, killed, salvaged and finished folders. A changed or swapped part was always refused. But at `79c8876` `follow` and Python
+took a foreign file that had the next part's name, and joined a tail to parts that it does not follow. In a killed run's folder, nothing told of a missing last part.

@@ -10,3 +10,6 @@ From `saved` only the files that are named after a run, an epoch or a cluster go
 
 **Cost.** Each copy is read once more before it is removed. The copies that an earlier build left in an unfinished study are set aside
 and not removed.
+
+**Tried against it.** Ten files were planted in every folder of an interrupted study, which was then resumed, with and without `--recompute`. All those in
+`runs/` were kept. At `79c8876` a local study still destroyed `notes.draft`, a folder `thesis.draft` and two names with 16 digits in `saved`, and all that was in `local/register`.
