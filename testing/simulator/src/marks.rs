@@ -32,6 +32,7 @@ pub enum Mark {
     AntiMessage,
     Retreat,
     CutForMemory,
+    RowsSentAhead,
     Forwarding,
     /// A tile came before the poll that moves it.
     EarlyTile,

@@ -8,7 +8,7 @@ use tidewarp_model::{LpId, TileId, Time};
 pub struct Cut {
     /// Each tile's state, ready for [`crate::Kernel::adopt`]. There is none in the closing cut's bytes.
     pub tiles: Vec<(TileId, Vec<u8>)>,
-    /// For each table, the rows since the last cut. Each LP's are in order.
+    /// For each table, the rows since the last cut, but for those that the clock took. Each LP's are in order.
     pub rows: Vec<Vec<u64>>,
     pub sums: CutSums,
 }

@@ -61,6 +61,8 @@ impl<M: Model> Simulation for M {
 
 /// One worker's share of a simulation.
 pub trait Kernel: Send {
+    /// A call into the model that makes more than this is broken off with a fault. It must be the same on every worker.
+    fn limit_calls(&mut self, bytes: usize);
     /// Adds a tile as it is at the start of the run.
     fn create(&mut self, tile: TileId, clock: &mut dyn Clock);
     /// Adds a tile from a checkpoint, or from another worker's [`Kernel::release`].
@@ -96,7 +98,7 @@ pub trait Kernel: Send {
     /// whenever it has taken the allowance's bytes. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;
     /// Copies out the state at `time`, and hands over the rows before it. `time` must be a GVT that has not been
-    /// passed by [`Kernel::commit`]; `end + 1` closes the run.
+    /// passed by [`Kernel::commit`]; `end + 1` closes the run, and is the last cut.
     fn cut(&mut self, time: Time, clock: &mut dyn Clock) -> Cut;
     /// Lets history before `gvt` go.
     fn commit(&mut self, gvt: Time);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, QueueChange, aligned_vec};
+use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, aligned_vec};
 
 use crate::codec::{Garbled, Reader, Writer};
 use crate::history::Chain;
@@ -109,17 +109,7 @@ impl<M: Model> Lps<M> {
     pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
         let index = self.index(lp);
         self.records[index].state = state;
-        let cells = &mut self.cells[self.records[index].cells()];
-        for &(cell, before) in changes.cells.iter().rev() {
-            cells[cell as usize] = before;
-        }
-        let queues = &mut self.queues[index];
-        for &change in changes.queues.iter().rev() {
-            match change {
-                QueueChange::Pushed(queue) => _ = queues[queue as usize].pop_back(),
-                QueueChange::Popped(queue, item) => queues[queue as usize].push_front(item),
-            }
-        }
+        changes.undo(&mut self.cells[self.records[index].cells()], &mut self.queues[index]);
     }
 
     /// Returns the memory of queues that have drained, and gives the bytes still in use.

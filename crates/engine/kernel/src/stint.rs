@@ -17,6 +17,9 @@ pub trait Clock {
 
     /// This LP is about to be started or closed, or, in a wary stint, to handle an event.
     fn note_lp(&mut self, _: LpId) {}
+
+    /// While LPs are closed, it may take away each table's rows. Those that come later sort after them.
+    fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
 }
 
 impl<F: FnMut() -> Duration> Clock for F {

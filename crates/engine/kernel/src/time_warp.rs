@@ -209,6 +209,10 @@ impl<M: Model> TimeWarp<M> {
 }
 
 impl<M: Model> Kernel for TimeWarp<M> {
+    fn limit_calls(&mut self, bytes: usize) {
+        self.scratch.limit_calls(bytes);
+    }
+
     fn create(&mut self, tile: TileId, clock: &mut dyn Clock) {
         let tile = Tile::create(tile, &mut self.scratch, clock);
         self.insert(tile);
@@ -321,10 +325,12 @@ impl<M: Model> Kernel for TimeWarp<M> {
         let room = |table| Vec::with_capacity(self.tiles.iter().map(|tile| tile.row_words(table)).sum());
         let rows = (0..self.scratch.spec.tables.len()).map(room).collect();
         let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
-        for slot in 0..self.tiles.len() {
-            self.tiles[slot].cut(time, &mut self.scratch, &mut cut, clock);
-            self.measure(slot);
+        if time > self.scratch.spec.end {
+            Tile::close_all(&mut self.tiles, &mut self.scratch, &mut cut, clock);
+        } else {
+            self.tiles.iter_mut().for_each(|tile| tile.cut(time, &mut self.scratch, &mut cut));
         }
+        (0..self.tiles.len()).for_each(|slot| self.measure(slot));
         cut
     }
 

@@ -1,9 +1,10 @@
 //! An LP as its handler sees it, and the record of what the handler did.
 
 use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::hash::event_fingerprint;
+use crate::large_call::{LargeCall, STRETCH_BYTES, make_room};
 use crate::{Journal, LpId, Model, ModelSpec, QueueChange, Time};
 
 /// One LP at one moment: all that a handler may read or change.
@@ -20,7 +21,14 @@ pub struct Context<'a, M: Model> {
     queues: &'a mut Vec<VecDeque<M::Item>>,
     journal: &'a mut Journal<M>,
     effects: &'a mut Effects<M>,
+    /// The bytes that the call may make before it is next weighed.
+    stretch: isize,
+    is_large: bool,
+    take_rows: Option<RowTaker<'a>>,
 }
+
+/// It may empty each table's rows.
+type RowTaker<'a> = &'a mut dyn FnMut(&mut [Vec<u64>]);
 
 impl<M: Model> Context<'_, M> {
     /// The number of this LP.
@@ -47,6 +55,7 @@ impl<M: Model> Context<'_, M> {
         let is_usual = self.phase == Phase::Event && delay > 0 && to < self.effects.lps;
         if is_usual || self.may_send(to, delay) {
             self.effects.send(self.now, self.now.saturating_add(delay), to, event);
+            self.count(size_of::<Sent<M::Event>>());
         }
     }
 
@@ -74,7 +83,9 @@ impl<M: Model> Context<'_, M> {
         }
         self.effects.rows[table].extend_from_slice(&[self.now, self.id.into()]);
         self.effects.rows[table].extend_from_slice(values);
-        self.effects.row_bytes += (2 + values.len()) * size_of::<u64>();
+        let bytes = (2 + values.len()) * size_of::<u64>();
+        self.effects.row_bytes += bytes;
+        self.count(bytes);
     }
 
     /// Adds to a total of the spec. Only [`Model::close`] may.
@@ -100,6 +111,7 @@ impl<M: Model> Context<'_, M> {
     /// Each call saves a copy of the cell, so take it once for several changes.
     #[inline(always)]
     pub fn cell_mut(&mut self, index: usize) -> &mut M::Cell {
+        self.count(size_of::<(u32, M::Cell)>());
         let cell = &mut self.cells[index];
         push_with(&mut self.journal.cells, || (index as u32, *cell));
         cell
@@ -125,6 +137,7 @@ impl<M: Model> Context<'_, M> {
         }
         self.queues[queue].push_back(item);
         self.journal.queues.push(QueueChange::Pushed(queue as u32));
+        self.count(size_of::<QueueChange<M::Item>>());
     }
 
     /// Takes the oldest item out of a queue.
@@ -132,7 +145,42 @@ impl<M: Model> Context<'_, M> {
     pub fn pop_front(&mut self, queue: usize) -> Option<M::Item> {
         let item = self.queues.get_mut(queue)?.pop_front()?;
         self.journal.queues.push(QueueChange::Popped(queue as u32, item));
+        self.count(size_of::<QueueChange<M::Item>>());
         Some(item)
+    }
+
+    #[inline(always)]
+    fn count(&mut self, bytes: usize) {
+        self.stretch -= bytes as isize;
+        if self.stretch < 0 {
+            self.weigh();
+        }
+    }
+
+    /// Lightens a large call, and breaks it off as a panic would if it is still too much.
+    #[cold]
+    #[inline(never)]
+    fn weigh(&mut self) {
+        let Self { cells, queues, journal, effects, .. } = self;
+        let earlier = effects.large_call.take().filter(|_| self.is_large);
+        let mut call = earlier.unwrap_or_else(|| LargeCall::new(journal, effects));
+        (self.stretch, self.is_large) = (STRETCH_BYTES, true);
+        if let Some(take_rows) = &mut self.take_rows {
+            take_rows(&mut effects.rows);
+            call.forget_rows(&effects.rows);
+        }
+        call.thin(journal, cells.len());
+        match call.excess(journal, effects).filter(|_| !std::thread::panicking()) {
+            None => {
+                make_room(journal, effects);
+                effects.large_call = Some(call);
+            }
+            Some(figures) => {
+                call.take_back(cells, queues, journal, effects);
+                self.fail(&figures);
+                resume_unwind(Box::new(()))
+            }
+        }
     }
 }
 
@@ -154,7 +202,7 @@ pub struct Memory<'a, M: Model> {
     pub queues: &'a mut Vec<VecDeque<M::Item>>,
 }
 
-impl<M: Model> Memory<'_, M> {
+impl<'a, M: Model> Memory<'a, M> {
     /// Calls into the model, and turns a panic into a fault among the effects.
     #[inline(always)]
     pub fn run(
@@ -165,9 +213,49 @@ impl<M: Model> Memory<'_, M> {
         effects: &mut Effects<M>,
         call: impl FnOnce(&mut Context<M>),
     ) {
+        self.enter(phase, now, journal, effects, None, call);
+    }
+
+    /// The same for [`Model::close`]. That is never undone, so `take_rows` may take its rows away while it runs.
+    pub fn close(
+        self,
+        end: Time,
+        journal: &mut Journal<M>,
+        effects: &mut Effects<M>,
+        mut take_rows: impl FnMut(&mut [Vec<u64>]),
+        call: impl FnOnce(&mut Context<M>),
+    ) {
+        self.enter(Phase::Close, end, journal, effects, Some(&mut take_rows), call);
+        take_rows(&mut effects.rows);
+    }
+
+    #[inline(always)]
+    fn enter(
+        self,
+        phase: Phase,
+        now: Time,
+        journal: &'a mut Journal<M>,
+        effects: &'a mut Effects<M>,
+        take_rows: Option<RowTaker<'a>>,
+        call: impl FnOnce(&mut Context<M>),
+    ) {
         let Self { id, index, constants, state, cells, queues } = self;
-        let mut context =
-            Context { state, constants, id, index, now, phase, cells, queues, journal, effects };
+        let (stretch, is_large) = (STRETCH_BYTES, false);
+        let mut context = Context {
+            state,
+            constants,
+            id,
+            index,
+            now,
+            phase,
+            cells,
+            queues,
+            journal,
+            effects,
+            stretch,
+            is_large,
+            take_rows,
+        };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| call(&mut context))) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             context.fail(text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the model panicked"));
@@ -187,6 +275,9 @@ pub struct Effects<M: Model> {
     pub row_bytes: usize,
     pub totals: Vec<u64>,
     pub fault: Option<String>,
+    /// A call that makes more than this is broken off with a fault.
+    pub most_bytes: usize,
+    large_call: Option<LargeCall>,
     lps: u32,
     largest_values: Vec<Vec<u64>>,
 }
@@ -203,6 +294,8 @@ impl<M: Model> Effects<M> {
             row_bytes: 0,
             totals: vec![0; spec.totals.len()],
             fault: None,
+            most_bytes: usize::MAX,
+            large_call: None,
             lps: spec.lps,
             largest_values: spec.tables.iter().map(largest).collect(),
         }

@@ -1,5 +1,7 @@
 //! For engines: how to undo changes to cells and queues.
 
+use std::collections::VecDeque;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::Model;
@@ -31,6 +33,22 @@ pub struct Changes<'a, M: Model> {
     pub queues: &'a [QueueChange<M::Item>],
 }
 
+impl<M: Model> Changes<'_, M> {
+    /// Takes them back from the LP that made them.
+    #[inline]
+    pub fn undo(self, cells: &mut [M::Cell], queues: &mut [VecDeque<M::Item>]) {
+        for &(cell, before) in self.cells.iter().rev() {
+            cells[cell as usize] = before;
+        }
+        for &change in self.queues.iter().rev() {
+            match change {
+                QueueChange::Pushed(queue) => _ = queues[queue as usize].pop_back(),
+                QueueChange::Popped(queue, item) => queues[queue as usize].push_front(item),
+            }
+        }
+    }
+}
+
 impl<M: Model> Journal<M> {
     /// Where it ends now.
     #[inline(always)]
@@ -43,6 +61,32 @@ impl<M: Model> Journal<M> {
             cells: &self.cells[from.cells as usize..until.cells as usize],
             queues: &self.queues[from.queues as usize..until.queues as usize],
         }
+    }
+
+    pub(crate) fn since(&self, from: JournalMark) -> Changes<'_, M> {
+        self.between(from, self.mark())
+    }
+
+    /// Drops each save that repeats a cell since the mark. They must all be of one LP, which has this many cells.
+    pub(crate) fn keep_first_saves(&mut self, from: JournalMark, cells: usize) {
+        let (mut seen, mut kept) = (vec![0_u64; cells.div_ceil(64)], from.cells as usize);
+        for position in kept..self.cells.len() {
+            let cell = self.cells[position].0 as usize;
+            let (word, bit) = (&mut seen[cell / 64], 1 << (cell % 64));
+            if std::mem::replace(word, *word | bit) & bit == 0 {
+                self.cells[kept] = self.cells[position];
+                kept += 1;
+            }
+        }
+        self.cells.truncate(kept);
+    }
+
+    /// Drops what follows the mark, with its memory.
+    pub(crate) fn cut_back(&mut self, to: JournalMark) {
+        self.cells.truncate(to.cells as usize);
+        self.cells.shrink_to_fit();
+        self.queues.truncate(to.queues as usize);
+        self.queues.shrink_to_fit();
     }
 
     pub fn all(&self) -> Changes<'_, M> {

@@ -65,6 +65,7 @@
 mod context;
 pub mod hash;
 mod journal;
+mod large_call;
 mod lp_set;
 mod prefetch;
 mod scenario;

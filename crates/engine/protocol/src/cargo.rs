@@ -33,7 +33,11 @@ impl Cargo for Message {
 
 impl Cargo for Notice {
     fn parcels(&mut self) -> Vec<&mut Parcel> {
-        let Self::Cut(WorkerCut { tiles, rows, .. }) = self else { return Vec::new() };
+        let (tiles, rows) = match self {
+            Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], rows),
+            Self::Rows(rows) => (&mut [][..], rows),
+            _ => return Vec::new(),
+        };
         let states = tiles.iter_mut().map(|(_, state)| state);
         states.chain(rows.iter_mut().map(|blocks| &mut blocks.bytes)).collect()
     }
@@ -56,6 +60,12 @@ pub struct Blocks {
 impl Blocks {
     pub fn spans(&self) -> &[BlockSpan] {
         &self.spans
+    }
+
+    pub(crate) fn append(&mut self, later: Self) {
+        self.spans.extend(later.spans);
+        self.lengths.extend(later.lengths);
+        self.bytes.append(later.bytes);
     }
 
     /// Takes them into memory. Any that lack some of their bytes will be found damaged.

@@ -31,6 +31,8 @@ pub struct Stress<const WORDS: usize> {
     end: Time,
     longest_delay: Time,
     echo_rows: u64,
+    /// The echoes that each LP adds as it closes.
+    closing_rows: u64,
     /// From this time on, a withdrawal is a real fault.
     doom: Time,
     /// What each tile claims to take of the memory budget.
@@ -64,6 +66,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
                 end: number("end")?,
                 longest_delay: number("longest_delay")?,
                 echo_rows: number("echo_rows")?,
+                closing_rows: root.get("closing_rows").or(0).integer(0..=u32::MAX.into())?,
                 doom: number("doom")?,
                 tile_bytes: number("tile_bytes")? as usize,
             })
@@ -136,6 +139,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
         let waiting = unhandled.iter().map(|(time, event)| time ^ event.token);
         let balance = queued.chain(waiting).fold(lp.state[WORDS - 1], |sum, word| mix(sum ^ word));
         lp.emit(BALANCES, &[balance, (unhandled.len() as f64).to_bits()]);
+        (0..self.closing_rows).for_each(|count| lp.emit(ECHOES, &[count]));
         lp.add_to_total(0, balance);
     }
 }

@@ -1,6 +1,6 @@
 //! Worker processes, with their inboxes and the pipes to their agents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +56,8 @@ pub struct WorkerProcess {
 
 /// A worker's view of time, which runs ahead of the world's while the worker is busy.
 struct Clock {
+    /// What the worker has sent in the midst of a call.
+    sent: VecDeque<Notice>,
     now: Duration,
     woken_at: Stamp,
     position: Time,
@@ -76,6 +78,10 @@ impl WorkerProcess {
             is_asleep: still_to_come.is_zero() && now >= self.paused_until.max(self.starved_until),
             lp: None,
         }
+    }
+
+    fn poll_output(&mut self) -> Option<WorkerOutput> {
+        self.clock.sent.pop_front().map(WorkerOutput::Notice).or_else(|| self.state.as_mut()?.poll_output())
     }
 
     pub fn is_asleep(&self) -> bool {
@@ -103,6 +109,10 @@ impl Host for Clock {
 
     fn glance(&mut self) -> Duration {
         self.now
+    }
+
+    fn send_now(&mut self, notice: Notice) {
+        self.sent.push_back(notice);
     }
 
     fn stamp(&mut self) -> Stamp {
@@ -178,6 +188,7 @@ impl World<'_> {
         let port = self.relays[relay].port;
         let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
         let mut clock = Clock {
+            sent: VecDeque::new(),
             now,
             woken_at: Stamp::default(),
             position: 0,
@@ -421,7 +432,7 @@ impl World<'_> {
             self.calendar.add(due, Event::Work(pid));
         }
         let (mut tiles, mut packets) = (0, Vec::new());
-        while let Some(output) = self.workers[pid].state.as_mut().and_then(|worker| worker.poll_output()) {
+        while let Some(output) = self.workers[pid].poll_output() {
             match output {
                 WorkerOutput::Frame { to, bytes, is_urgent } => {
                     let origin = Origin { from: self.workers[pid].id, is_urgent };
@@ -468,6 +479,7 @@ impl World<'_> {
                 self.mark_times(Mark::Retreat, report.counters.retreats);
                 self.mark_times(Mark::CutForMemory, report.wants_cut.into());
             }
+            Notice::Rows(_) => self.mark(Mark::RowsSentAhead),
             Notice::Trouble(reason) => panic!("a worker failed: {reason}"),
             _ => {}
         }

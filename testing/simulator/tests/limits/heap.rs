@@ -52,3 +52,10 @@ impl Account {
         result
     }
 }
+
+/// For what another process does in the midst of a worker's call.
+pub fn free_of_charge(act: impl FnOnce()) {
+    let bytes = BYTES.get();
+    act();
+    BYTES.set(bytes);
+}

@@ -34,6 +34,7 @@ fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
 
 fn keeps_to_its_budget(trial: Trial) -> Findings {
     let findings = trial.run();
+    assert_eq!(findings.stop, None);
     assert!(PROGRAM_BYTES + findings.peak_bytes <= trial.settings.memory * 5 / 4, "{findings:?}");
     findings
 }
@@ -81,11 +82,62 @@ fn a_crowded_tile_is_run_and_saved_without_many_copies() {
     keeps_to_its_budget(trial(Heavy { tokens_each: 140_000, rows: 1, ..tokens(1, 2 * DELAY) }, &[8]));
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic = "peak_bytes"]
 fn what_one_event_makes_is_kept_to_the_budget() {
     keeps_to_its_budget(trial(Heavy { cell_writes: 3_000_000, ..tokens(1, 4 * DELAY) }, &[8]));
+}
+
+#[test]
+fn a_call_that_writes_its_cells_again_and_again_is_undone_exactly() {
+    let model = Heavy { cell_writes: 5001, roaming_ppm: 300_000, ..tokens(8, 100 * DELAY) };
+    assert!(keeps_to_its_budget(trial(model, &[1, 8])).counters.events_undone > 100);
+}
+
+/// Each would take about three times the budget.
+fn too_heavy(light: Heavy) -> [Heavy; 3] {
+    [
+        Heavy { rows: 3_000_000, ..light.clone() },
+        Heavy { messages: 2_500_000, ..light.clone() },
+        Heavy { passing_items: 6_000_000, ..light },
+    ]
+}
+
+/// A list is charged here for all the room that it has asked for, which is up to an eighth more than it has filled.
+fn is_cut_short(trial: Trial) -> Findings {
+    let findings = trial.run();
+    assert!(findings.peak_bytes < BUDGET * 5 / 4, "{findings:?}");
+    findings
+}
+
+#[test]
+fn an_event_that_cannot_fit_stops_the_run_with_the_figures() {
+    for model in too_heavy(Heavy { opens: DELAY, ..tokens(4, 4 * DELAY) }) {
+        let stop = is_cut_short(trial(model, &[8, 8])).stop.unwrap();
+        assert!(stop.contains("more than the 33554392 bytes that a worker can spare"), "{stop}");
+    }
+}
+
+#[test]
+fn an_event_that_cannot_fit_stops_nothing_if_it_is_undone() {
+    for model in too_heavy(Heavy { opens: 2 * DELAY, is_only_a_guess: true, ..tokens(2, 6 * DELAY) }) {
+        let findings = is_cut_short(trial(model, &[8, 8]));
+        assert!(findings.stop.is_none() && findings.counters.events_undone > 0, "{findings:?}");
+    }
+}
+
+#[test]
+fn the_events_of_one_tick_stop_the_run_only_if_they_cannot_fit() {
+    let model = |lps| Heavy { rows: 1000, start_together: true, ..tokens(lps, 1) };
+    keeps_to_its_budget(trial(model(250), &[8]));
+    let stop = is_cut_short(trial(model(3000), &[8])).stop.unwrap();
+    assert!(stop.contains("the events at time 0 have made over"), "{stop}");
+}
+
+#[test]
+fn the_rows_of_closing_leave_in_portions() {
+    let many_lps = Heavy { closing_rows: 50, rows: 1, dealt_tiles: 12, ..tokens(40_000, DELAY) };
+    keeps_to_its_budget(trial(many_lps, &[8, 8]));
+    keeps_to_its_budget(trial(Heavy { closing_rows: 1_000_000, rows: 1, ..tokens(2, DELAY) }, &[8]));
 }
 
 #[test]

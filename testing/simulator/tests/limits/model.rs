@@ -4,9 +4,11 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table, Time};
+use tidewarp_model::{ColumnKind, Context, LpId, Model, ModelSpec, Scenario, ScenarioError, Table, Time};
+use tidewarp_model::{TileGeometry, TileId, Tiling};
 
 pub const DELAY: Time = 100;
+const WARNING: u64 = 1;
 
 thread_local! {
     /// The workers' clock, which slow events move on.
@@ -20,6 +22,8 @@ pub struct Heavy {
     /// The LPs from this one on start with no token.
     pub holders: u32,
     pub tokens_each: u64,
+    /// Whether the first hops all come at one time.
+    pub start_together: bool,
     pub opens: Time,
     pub end: Time,
     pub roaming_ppm: u64,
@@ -30,6 +34,14 @@ pub struct Heavy {
     /// Whether they all go to LP 0.
     pub is_for_the_first: bool,
     pub takes: Duration,
+    /// Items that are put on a queue, and taken off again.
+    pub passing_items: u64,
+    /// Whether only the events that are undone do all this: those that LP 0 runs before LP 1's first has told it not to.
+    pub is_only_a_guess: bool,
+    /// What each holder emits as it closes.
+    pub closing_rows: u64,
+    /// If there are any, the LPs are dealt round this many tiles.
+    pub dealt_tiles: u32,
 }
 
 impl Model for Heavy {
@@ -46,24 +58,32 @@ impl Model for Heavy {
 
     fn spec(&self) -> ModelSpec {
         let tables = vec![Table::new("rows", &[("state", ColumnKind::U64), ("row", ColumnKind::U64)])];
-        ModelSpec { tables, ..ModelSpec::new(self.lps, 0..self.end, DELAY) }
+        let own_tiles = Some(self.dealt_tiles).filter(|&tiles| tiles > 0);
+        ModelSpec { tables, own_tiles, ..ModelSpec::new(self.lps, 0..self.end, DELAY) }
+    }
+
+    fn tiling(&self) -> Option<&impl Tiling> {
+        Some(self).filter(|_| self.dealt_tiles > 0)
     }
 
     fn cells(&self, _: &(), _: u32) -> usize {
-        1
+        2
     }
 
     fn start(&self, lp: &mut Context<Self>) {
         let tokens = if lp.id() < self.holders { self.tokens_each } else { 0 };
         for token in 0..tokens {
             let draw = mix(token << 32 | u64::from(lp.id()));
-            lp.send(lp.id(), draw % DELAY, draw << 1);
+            lp.send(lp.id(), if self.start_together { 0 } else { draw % DELAY }, draw << 1);
         }
     }
 
     fn handle(&self, lp: &mut Context<Self>, &event: &u64) {
         let (state, draw) = (mix(*lp.state ^ event), mix(event ^ lp.now()));
         *lp.state = state;
+        if event == WARNING {
+            *lp.cell_mut(1) = 1;
+        }
         if event % 2 == 1 {
             return;
         }
@@ -73,12 +93,19 @@ impl Model for Heavy {
             1 + draw % (2 * DELAY),
             draw << 1,
         );
-        if lp.now() < self.opens {
+        if self.is_only_a_guess && lp.id() == 1 {
+            return lp.send(0, 1, WARNING);
+        }
+        if lp.now() < self.opens || lp.cells()[1] == 1 {
             return;
         }
         NOW.set(NOW.get() + self.takes);
         (0..self.rows).for_each(|row| lp.emit(0, &[state, row]));
         (0..self.cell_writes).for_each(|_| *lp.cell_mut(0) ^= state);
+        for _ in 0..self.passing_items {
+            lp.push_back(0, ());
+            lp.pop_front(0);
+        }
         for draw in (0..self.messages).map(|message| mix(draw ^ message)) {
             lp.send(
                 if self.is_for_the_first { 0 } else { draw as u32 % self.lps },
@@ -86,5 +113,25 @@ impl Model for Heavy {
                 draw | 1,
             );
         }
+    }
+
+    fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, u64)]) {
+        let state = unhandled.iter().fold(*lp.state, |state, (time, event)| mix(state ^ time ^ event));
+        let rows = if lp.id() < self.holders { self.closing_rows } else { 0 };
+        (0..rows).for_each(|row| lp.emit(0, &[mix(state ^ row), row]));
+    }
+}
+
+impl Tiling for Heavy {
+    fn tile_of(&self, lp: LpId) -> TileId {
+        lp % self.dealt_tiles
+    }
+
+    fn lps_of(&self, tile: TileId) -> Vec<LpId> {
+        (tile..self.lps).step_by(self.dealt_tiles as usize).collect()
+    }
+
+    fn geometry(&self) -> TileGeometry {
+        unreachable!("the rig places the tiles itself")
     }
 }

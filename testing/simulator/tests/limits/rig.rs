@@ -1,5 +1,6 @@
 //! Real workers in one thread, with a coordinator that does no more than find GVT and grant cuts.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,10 +8,12 @@ use tidewarp_balance::{HostSample, Move};
 use tidewarp_checkpoint::{Counters, Settings};
 use tidewarp_kernel::{Catalog, CutSums};
 use tidewarp_model::{Model, Time, WorkerId};
-use tidewarp_protocol::{Assignment, Host, Notice, Pace, Poll, Report, Rest, Stamp, Worker, WorkerOutput};
+use tidewarp_protocol::{
+    Assignment, Blocks, Host, Notice, Pace, Poll, Report, Rest, Stamp, Worker, WorkerOutput,
+};
 use tidewarp_rows::{Block, BlockIndex, RowDigest, Tail};
 
-use crate::heap::Account;
+use crate::heap::{Account, free_of_charge};
 use crate::model::{Heavy, NOW};
 
 pub struct Trial {
@@ -34,6 +37,8 @@ pub struct Findings {
     pub state_bytes: u64,
     pub longest_silence: Duration,
     pub counters: Counters,
+    /// Why the run stopped, if it did.
+    pub stop: Option<String>,
 }
 
 struct Rig {
@@ -60,6 +65,9 @@ impl Trial {
             let is_moving = self.has_moves && round % 10 == 0 && cut.is_none();
             let moves = Vec::from_iter(is_moving.then_some(Move { tile: spec.tiles() - 1, to }));
             rig.poll(&Poll { round, gvt, cut, moves, measure: round % 4 == 0, pace, sent_us: 0 });
+            if rig.findings.stop.is_some() {
+                return rig.findings();
+            }
             if gvt > spec.end {
                 break;
             }
@@ -76,8 +84,7 @@ impl Trial {
         let mut merged = Tail::default();
         merged.extend(&spec.tables[0], &rig.blocks, &index.slice(0..index.rows())).unwrap();
         assert_eq!(merged.digest(), RowDigest::of_rows(spec.tables[0].width(), &rows[0]));
-        let peak_bytes = rig.workers.iter().map(|(_, heap)| heap.peak as u64).max().unwrap();
-        Findings { peak_bytes, ..rig.findings }
+        rig.findings()
     }
 
     fn start(&self, worker: WorkerId) -> (Worker, Account) {
@@ -101,12 +108,18 @@ impl Trial {
 }
 
 impl Rig {
+    fn findings(self) -> Findings {
+        let peak_bytes = self.workers.iter().map(|(_, heap)| heap.peak as u64).max().unwrap();
+        Findings { peak_bytes, ..self.findings }
+    }
+
     fn poll(&mut self, poll: &Poll) {
         (self.report, self.sums) = (Report::empty(poll.round), CutSums::default());
         for worker in 0..self.workers.len() {
             self.call(worker, |worker| worker.handle_poll(poll, &mut Clock));
         }
         assert!(self.sums.pass_audit());
+        self.findings.stop = self.findings.stop.take().or(self.sums.fault.take().map(|fault| fault.reason));
         self.findings.counters += self.report.counters;
         for measurement in &self.report.measurements {
             let bytes = measurement.load.tiles.iter().map(|tile| tile.bytes).sum();
@@ -131,14 +144,27 @@ impl Rig {
                 WorkerOutput::Notice(Notice::Report(report)) => self.report += report.clone(),
                 WorkerOutput::Notice(Notice::Cut(cut)) => {
                     self.sums += cut.sums.clone();
-                    let copy = |block: &Block| Block { span: block.span, bytes: block.bytes.to_vec().into() };
-                    self.blocks.push(cut.rows[0].clone().open().unwrap().iter().map(copy).collect());
+                    self.blocks.push(SENT_AHEAD.take().into_iter().chain(copy(&cut.rows[0])).collect());
                 }
+                WorkerOutput::Notice(Notice::NoRoom(reason)) => self.findings.stop = Some(reason.clone()),
                 WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready { .. }), "{notice:?}"),
             }
             self.workers[from].1.charge(|| drop(output));
         }
     }
+}
+
+fn copy(blocks: &Blocks) -> impl Iterator<Item = Block> {
+    blocks
+        .clone()
+        .open()
+        .unwrap()
+        .into_iter()
+        .map(|block| Block { span: block.span, bytes: block.bytes.to_vec().into() })
+}
+
+thread_local! {
+    static SENT_AHEAD: RefCell<Vec<Block>> = const { RefCell::new(Vec::new()) };
 }
 
 struct Clock;
@@ -147,6 +173,11 @@ impl Host for Clock {
     fn now(&mut self) -> Duration {
         NOW.set(NOW.get() + Duration::from_micros(2));
         NOW.get()
+    }
+
+    fn send_now(&mut self, notice: Notice) {
+        let Notice::Rows(rows) = &notice else { panic!("{notice:?}") };
+        free_of_charge(|| SENT_AHEAD.with_borrow_mut(|blocks| blocks.extend(copy(&rows[0]))));
     }
 
     fn stamp(&mut self) -> Stamp {

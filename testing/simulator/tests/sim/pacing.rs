@@ -8,7 +8,7 @@ use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::Time;
 use tidewarp_phold::Phold;
-use tidewarp_protocol::{Assignment, Frame, Host, Pace, Poll, Rest, Stamp, Worker, WorkerOutput};
+use tidewarp_protocol::{Assignment, Frame, Host, Notice, Pace, Poll, Rest, Stamp, Worker, WorkerOutput};
 use tidewarp_simulator::Subject;
 
 const STEP: Time = 100;
@@ -22,6 +22,8 @@ impl Host for SlowHost {
         self.0 += Duration::from_millis(1);
         self.0
     }
+
+    fn send_now(&mut self, _: Notice) {}
 
     fn stamp(&mut self) -> Stamp {
         Stamp { wall: self.0, cpu: self.0 }

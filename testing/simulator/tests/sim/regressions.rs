@@ -111,6 +111,25 @@ fn a_long_run_does_not_hold_up_the_repair_of_an_earlier_one() {
     }
 }
 
+#[test]
+fn rows_that_leave_a_worker_while_it_closes_are_saved_in_order() {
+    for seed in 1..=6 {
+        let subject = Subject::of::<Stress<1>>(&format!(
+            "seed = {seed}\nlps = 6\ntile_bits = 0\nstart = 0\nend = 1000\nlongest_delay = 100\necho_rows = 1\n\
+             closing_rows = 50_000\ndoom = 1000\ntile_bytes = 0"
+        ));
+        let delay = Duration::ZERO;
+        let crash = PlannedFault {
+            after: Some(Mark::RowsSentAhead),
+            delay,
+            fault: Fault::KilledWorker,
+            may_follow_finish: false,
+        };
+        let plan = Plan { subject, faults: vec![crash; seed as usize % 2], ..quiet_plan(seed) };
+        assert!(finish(plan, &mut Unscripted).marks.contains_key(&Mark::RowsSentAhead));
+    }
+}
+
 /// Three LPs of 8 KiB, each a tile that takes half of a worker's budget, and a few dozen events.
 fn large_states() -> Subject {
     Subject::of::<Stress<1024>>(

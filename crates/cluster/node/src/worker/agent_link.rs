@@ -89,6 +89,12 @@ impl AgentLink {
         })
     }
 
+    /// Blocks until the agent has taken all that is queued.
+    pub(super) fn drain(&mut self) -> io::Result<()> {
+        self.socket.set_nonblocking(false)?;
+        self.flush().and(self.stop_blocking())
+    }
+
     pub(super) fn flush(&mut self) -> io::Result<()> {
         while !self.unsent.is_empty() {
             let slices: Vec<_> =

@@ -18,7 +18,7 @@ use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{LpId, Time, WorkerId};
 use tidewarp_process::Priority;
-use tidewarp_protocol::{Assignment, Host, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
+use tidewarp_protocol::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
 use self::turns::Turns;
@@ -118,7 +118,6 @@ struct Process {
     worker: Worker,
     id: WorkerId,
     slot: usize,
-    agent: AgentLink,
     segment: Arc<Segment>,
     endpoint: Endpoint,
     host: Machine,
@@ -136,6 +135,7 @@ impl Process {
         let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
         let mut host = Machine {
+            agent,
             woken_at: Stamp::default(),
             turns: Turns::new(segment.clone(), slot),
             sampler: HostSampler::new(),
@@ -149,7 +149,6 @@ impl Process {
             host,
             id,
             slot,
-            agent,
             endpoint: Endpoint::new(segment.clone(), slot),
             segment,
         })
@@ -167,14 +166,15 @@ impl Process {
             self.endpoint
                 .receive(|packet| self.worker.handle_frame(packet.origin.from, packet.frame, &mut self.host));
             if signals.has(Signal::Orders) {
-                self.agent.receive(&mut buffer, |frame| {
-                    self.worker.handle_poll(&framing::decode(frame)?, &mut self.host);
-                    Ok(())
-                })?;
+                let mut polls = Vec::new();
+                self.host
+                    .agent
+                    .receive(&mut buffer, |frame| framing::decode(frame).map(|poll| polls.push(poll)))?;
+                polls.iter().for_each(|poll| self.worker.handle_poll(poll, &mut self.host));
                 // An answer to a poll holds up the whole round, so it does not wait for the next slice of work.
                 self.dispatch()?;
             }
-            self.host.buffered_bytes = self.endpoint.unsent_bytes() + self.agent.buffered_bytes();
+            self.host.buffered_bytes = self.endpoint.unsent_bytes() + self.host.agent.buffered_bytes();
             let rest = self.worker.work(&mut self.host);
             self.dispatch()?;
             match rest {
@@ -194,7 +194,7 @@ impl Process {
     fn dispatch(&mut self) -> io::Result<()> {
         while let Some(output) = self.worker.poll_output() {
             match output {
-                WorkerOutput::Notice(notice) => self.agent.queue(notice)?,
+                WorkerOutput::Notice(notice) => self.host.agent.queue(notice)?,
                 WorkerOutput::Frame { to, bytes, is_urgent } => {
                     let packet = Packet { origin: Origin { from: self.id, is_urgent }, to, frame: &bytes };
                     self.endpoint.queue(self.segment.layout.endpoint_of(to), packet);
@@ -204,11 +204,11 @@ impl Process {
         if self.endpoint.flush() {
             Batching(&self.segment).note_posted(self.slot);
         }
-        self.agent.flush()
+        self.host.agent.flush()
     }
 
     fn wait_for_signal(&self, timeout: Option<Duration>) {
-        let retry = (self.endpoint.is_blocked() || self.agent.is_blocked()).then_some(RETRY);
+        let retry = (self.endpoint.is_blocked() || self.host.agent.is_blocked()).then_some(RETRY);
         self.segment.bell(self.slot).sleep(timeout.into_iter().chain(retry).min());
     }
 
@@ -234,6 +234,7 @@ impl Process {
 }
 
 struct Machine {
+    agent: AgentLink,
     woken_at: Stamp,
     turns: Turns,
     sampler: HostSampler,
@@ -249,6 +250,12 @@ impl Host for Machine {
 
     fn note_lp(&mut self, lp: Option<LpId>) {
         self.segment.running_lp(self.slot).store(lp.map_or(0, |lp| lp + 1), Relaxed);
+    }
+
+    fn send_now(&mut self, notice: Notice) {
+        self.agent.queue(notice).expect("a worker's parcels are all in its memory");
+        // What could not be sent stays queued, and the next flush meets the same error.
+        self.agent.drain().ok();
     }
 
     fn stamp(&mut self) -> Stamp {

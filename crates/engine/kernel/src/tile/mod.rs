@@ -1,5 +1,6 @@
 //! A tile: a few neighbouring LPs with everything that they need, so that it can be run, saved or moved alone.
 
+mod closing;
 mod execution;
 mod prefetch;
 mod revoked_rows;
@@ -112,6 +113,10 @@ impl<M: Model> Scratch<M> {
         }
     }
 
+    pub fn limit_calls(&mut self, bytes: usize) {
+        self.effects.most_bytes = bytes;
+    }
+
     /// Returns the memory that a burst of events has left.
     pub fn shrink(&mut self) {
         self.effects.sent.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
@@ -136,8 +141,8 @@ impl<M: Model> Tile<M> {
                 tile.pending.push(event.into());
             }
             tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
+            spare_journal.clear();
         }
-        spare_journal.clear();
         effects.sent_sum = 0;
         tile
     }

@@ -1,10 +1,9 @@
 //! How a tile leaves a worker: as it was at a cut, or whole, to run on elsewhere.
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{Model, Phase, TileId, Time};
+use tidewarp_model::{Model, ModelSpec, TileId, Time};
 
 use super::{Scratch, Sums, Tile};
-use crate::Clock;
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
 use crate::envelope::{Envelope, annihilate};
@@ -29,19 +28,35 @@ impl<M: Model> Tile<M> {
     }
 
     /// Adds the tile to a cut, and runs on undisturbed.
-    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
-        let mut past = self.look_back(time, &scratch.history);
+    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
+        let past = self.look_back(time, &scratch.history);
+        self.hand_over(time, past.sums, &past.events, &scratch.spec, cut);
+        encode_core(self.id, &past.sums, &past.lps, &past.events, &mut scratch.writer);
+        scratch.writer.value(&SAVED);
+        drop(past);
+        cut.tiles.push((self.id, scratch.writer.finish()));
+    }
+
+    /// Adds to a cut all but the state. The sums and the pending events are as of its time.
+    pub(super) fn hand_over(
+        &mut self,
+        time: Time,
+        sums: Sums,
+        events: &[Envelope<M::Event>],
+        spec: &ModelSpec,
+        cut: &mut Cut,
+    ) {
         let signed = |event: &Envelope<M::Event>| match event.is_anti() {
             // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
-            _ if event.time < time.min(scratch.spec.end) => mix(event.fingerprint()),
+            _ if event.time < time.min(spec.end) => mix(event.fingerprint()),
             true => event.fingerprint().wrapping_neg(),
             false => event.fingerprint(),
         };
         cut.sums += CutSums {
-            events: past.sums.events,
-            event_digest: past.sums.event_fingerprints,
-            sent: past.sums.sent_fingerprints,
-            pending: past.events.iter().map(signed).fold(0, u64::wrapping_add),
+            events: sums.events,
+            event_digest: sums.event_fingerprints,
+            sent: sums.sent_fingerprints,
+            pending: events.iter().map(signed).fold(0, u64::wrapping_add),
             totals: Vec::new(),
             fault: self
                 .faults
@@ -50,17 +65,9 @@ impl<M: Model> Tile<M> {
                 .min_by_key(|fault| fault.place())
                 .cloned(),
         };
-        for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&scratch.spec.tables) {
+        for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&spec.tables) {
             take_rows_before(time, table.width(), rows, taken);
         }
-        if time > scratch.spec.end {
-            self.close(&mut past, scratch, cut, clock);
-        } else {
-            encode_core(self.id, &past.sums, &past.lps, &past.events, &mut scratch.writer);
-            scratch.writer.value(&SAVED);
-        }
-        drop(past);
-        cut.tiles.push((self.id, scratch.writer.finish()));
     }
 
     fn look_back(&self, time: Time, history: &History<M>) -> Past<M> {
@@ -77,27 +84,6 @@ impl<M: Model> Tile<M> {
         });
         annihilate(&mut past.events);
         past
-    }
-
-    fn close(&self, past: &mut Past<M>, scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
-        let Scratch { model, spec, effects, spare_journal, .. } = scratch;
-        past.events.sort_unstable_by_key(|&event| (event.lp, event));
-        for lp in past.lps.ids.iter() {
-            clock.note_lp(lp);
-            let from_own = &past.events[past.events.partition_point(|event| event.lp < lp)..];
-            let own = from_own.iter().take_while(|event| event.lp == lp);
-            let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
-            let memory = past.lps.memory(lp, &self.constants);
-            memory.run(Phase::Close, spec.end, spare_journal, effects, |context| {
-                model.close(context, &unhandled)
-            });
-            let fault = effects.fault.take().map(|reason| Fault { time: spec.end, lp, reason });
-            cut.sums += CutSums { fault, ..CutSums::default() };
-        }
-        spare_journal.clear();
-        let totals = std::mem::replace(&mut effects.totals, vec![0; spec.totals.len()]);
-        cut.sums += CutSums { totals, ..CutSums::default() };
-        cut.rows.iter_mut().zip(&mut effects.rows).for_each(|(taken, rows)| taken.append(rows));
     }
 
     /// Everything but the constants, which the new owner builds for itself.

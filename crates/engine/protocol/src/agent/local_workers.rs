@@ -15,7 +15,7 @@ use crate::task::Task;
 use crate::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use crate::tree::Tree;
 use crate::validation::{Verdict, require};
-use crate::{AgentOutput, Assignment, Measurement, Poll, ToAgent, Work, WorkerCut};
+use crate::{AgentOutput, Assignment, Blocks, Measurement, Poll, ToAgent, Work, WorkerCut};
 
 pub struct LocalWorkers {
     epoch: EpochId,
@@ -29,6 +29,8 @@ pub struct LocalWorkers {
     /// Each is taken once every worker has added to it.
     ports: Option<BTreeMap<WorkerId, u16>>,
     cuts: Option<BTreeMap<WorkerId, WorkerCut>>,
+    /// By table, the rows that a worker has sent ahead of its cut.
+    early_rows: BTreeMap<WorkerId, Vec<Blocks>>,
     silent: BTreeSet<WorkerId>,
     asked_at: Duration,
     deadline: Duration,
@@ -79,6 +81,7 @@ impl LocalWorkers {
             tiles_awaited,
             ports: Some(BTreeMap::new()),
             cuts: None,
+            early_rows: BTreeMap::new(),
             silent: BTreeSet::new(),
             asked_at: now,
             deadline: now,
@@ -224,7 +227,15 @@ impl LocalWorkers {
         self.ports.as_mut().map(|ports| ports.insert(worker, port));
     }
 
-    pub fn take_cut(&mut self, worker: WorkerId, cut: WorkerCut) {
+    pub fn take_rows(&mut self, worker: WorkerId, rows: Vec<Blocks>) {
+        let earlier = self.early_rows.entry(worker).or_default();
+        earlier.resize(earlier.len().max(rows.len()), Blocks::default());
+        earlier.iter_mut().zip(rows).for_each(|(earlier, blocks)| earlier.append(blocks));
+    }
+
+    pub fn take_cut(&mut self, worker: WorkerId, mut cut: WorkerCut) {
+        self.take_rows(worker, cut.rows);
+        cut.rows = self.early_rows.remove(&worker).unwrap_or_default();
         self.cuts.as_mut().map(|cuts| cuts.insert(worker, cut));
     }
 

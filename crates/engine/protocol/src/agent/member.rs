@@ -193,6 +193,7 @@ impl Member {
                     tally.add(report);
                 }
             }
+            Notice::Rows(rows) => local_workers.take_rows(worker, rows),
             Notice::Cut(cut) => local_workers.take_cut(worker, cut),
             Notice::Trouble(reason) | Notice::RelayFailed(RelayFailure::Other(reason)) => {
                 self.complain(format!("worker {worker} failed: {reason}"))
@@ -201,6 +202,7 @@ impl Member {
                 TroubleSource::Memory,
                 format!("the system killed worker {worker} for want of memory"),
             ),
+            Notice::NoRoom(reason) => self.blame(TroubleSource::Budget, reason),
             Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
             Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
                 let reason = format!("the channel to {peer} broke");

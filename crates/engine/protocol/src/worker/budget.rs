@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
-use tidewarp_kernel::{Allowance, Footprint, Kernel};
+use tidewarp_kernel::{Allowance, Footprint, Kernel, Sweep};
 use tidewarp_model::{Scenario, Time, WorkerId};
 
 use super::Host;
@@ -34,6 +34,9 @@ const DOUBTFUL_PERCENT: usize = 55;
 const LONGEST_RETREAT: Duration = Duration::from_millis(100);
 /// A tile takes its speculation with it, to a worker that has its own. If either has more than this, it is undone first.
 const MOVABLE_PERCENT: usize = 15;
+/// Neither a call into the model nor the events of one tick can wait for room. They stop the run only if what they make would
+/// by itself take the worker past this.
+const HIGHEST_PEAK_PERCENT: usize = 125;
 const TRIM_PERCENT: usize = 90;
 /// The process is weighed this often, and whenever this much has been allocated.
 const TRIM_STEP_PERCENT: usize = 5;
@@ -52,6 +55,9 @@ pub struct Budget {
     /// How far past GVT the worker has found that it can afford to run.
     reach: Time,
     remedy: Remedy,
+    /// While it does nothing but work at GVT: that time, and the least charge since.
+    bare_tick: Option<(Time, usize)>,
+    most_at_once: usize,
     /// Whether it has already done what it can since the last poll, and whether it has had room to spare.
     squeezed: bool,
     comfortable: bool,
@@ -90,6 +96,8 @@ impl Budget {
             workers,
             reach: Time::MAX,
             remedy: Remedy::None,
+            bare_tick: None,
+            most_at_once: Self::most_at_once(settings),
             squeezed: false,
             comfortable: true,
             is_untried: false,
@@ -100,6 +108,14 @@ impl Budget {
             risen: 0,
             has_been_large: false,
             is_wary,
+        }
+    }
+
+    /// It depends on the settings alone, since a call that is run again on another worker must come to the same.
+    pub fn most_at_once(settings: &Settings) -> usize {
+        match settings.pacing {
+            Pacing::Off => usize::MAX,
+            _ => (settings.memory as usize / 100).saturating_mul(HIGHEST_PEAK_PERCENT) - PROCESS_BYTES,
         }
     }
 
@@ -201,6 +217,22 @@ impl Budget {
             Remedy::None | Remedy::RestOfRetreat => 1,
             Remedy::Cut => 0,
         })
+    }
+
+    /// Work at GVT will commit, and nothing of it can go until all of it is done. Gives the figures if there is no room for more.
+    pub fn admit(&mut self, sweep: Sweep, gvt: Time, kernel: &dyn Kernel) -> Result<(), String> {
+        let now = charge(kernel.footprint());
+        let least = self.bare_tick.filter(|&(time, _)| time == gvt).map_or(now, |(_, least)| least.min(now));
+        self.bare_tick = (sweep.horizon <= gvt + 1).then_some((gvt, least));
+        let made = now - least;
+        if self.bare_tick.is_none() || made <= self.most_at_once || kernel.next_time() > gvt {
+            return Ok(());
+        }
+        Err(format!(
+            "the events at time {gvt} have made over {made} bytes in a budget of {}, and there are more; \
+             add workers or raise --memory",
+            self.memory
+        ))
     }
 
     pub fn allowance(&self, kernel: &dyn Kernel, deadline: Duration) -> Allowance {

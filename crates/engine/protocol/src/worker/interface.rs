@@ -7,9 +7,12 @@ use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, EpochId, Parcel, Settings};
 use tidewarp_kernel::{Clock, CutSums};
-use tidewarp_model::{LpId, Scenario, TileId, Time, WorkerId};
+use tidewarp_model::{LpId, Scenario, Table, TileId, Time, WorkerId};
 
 use crate::{Blocks, Report};
+
+/// The rows of `close` leave the worker whenever there are this many.
+const PORTION_BYTES: usize = 1 << 20;
 
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +57,10 @@ pub enum Notice {
     InputGone(String),
     /// The system has killed the worker for want of memory.
     OutOfMemory,
+    /// What the events of one tick make does not fit its budget.
+    NoRoom(String),
+    /// By table, some of the rows of the cut that is to follow.
+    Rows(Vec<Blocks>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +111,8 @@ pub trait Host {
     }
     /// Lets the agent see whose handler is running, in case it never returns.
     fn note_lp(&mut self, _: Option<LpId>) {}
+    /// Sends a notice to the agent now, and returns when it no longer takes any of the worker's memory.
+    fn send_now(&mut self, notice: Notice);
     fn stamp(&mut self) -> Stamp;
     /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
     fn woken_at(&mut self) -> Stamp;
@@ -139,4 +148,33 @@ impl<H: Host> Clock for HostClock<'_, H> {
     fn note_lp(&mut self, lp: LpId) {
         self.0.note_lp(Some(lp));
     }
+}
+
+/// The same for a cut, whose rows it can send ahead.
+pub(super) struct CutClock<'a, H: Host> {
+    pub host: HostClock<'a, H>,
+    pub tables: &'a [Table],
+}
+
+impl<H: Host> Clock for CutClock<'_, H> {
+    fn now(&mut self) -> Duration {
+        self.host.now()
+    }
+
+    fn note_lp(&mut self, lp: LpId) {
+        self.host.note_lp(lp);
+    }
+
+    fn take_rows(&mut self, rows: &mut [Vec<u64>]) {
+        if rows.iter().map(|rows| size_of_val(&**rows)).sum::<usize>() >= PORTION_BYTES {
+            self.host.0.send_now(Notice::Rows(pack(rows.iter_mut().map(std::mem::take), self.tables)));
+        }
+    }
+}
+
+pub(super) fn pack(rows: impl IntoIterator<Item = Vec<u64>>, tables: &[Table]) -> Vec<Blocks> {
+    rows.into_iter()
+        .zip(tables)
+        .map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows).into())
+        .collect()
 }

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use budget::Budget;
-use interface::HostClock;
 pub use interface::{Assignment, Host, Notice, Rest, Stamp, WorkerCut, WorkerOutput};
+use interface::{CutClock, HostClock, pack};
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
@@ -68,6 +68,7 @@ impl Worker {
         let own: Vec<_> =
             (0..).zip(&owners).filter(|(_, owner)| **owner == id).map(|(tile, _)| tile).collect();
         let mut kernel = simulation.kernel(id, owners);
+        kernel.limit_calls(Budget::most_at_once(&settings));
         match saved_tiles {
             None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
             Some(tiles) => {
@@ -132,7 +133,7 @@ impl Worker {
             result = self.take_in(from, &bytes, host);
         }
         if let Err(reason) = result {
-            self.fail(format!("a frame from worker {from} {reason}"));
+            self.fail(Notice::Trouble(format!("a frame from worker {from} {reason}")));
         }
     }
 
@@ -167,6 +168,10 @@ impl Worker {
         if !host.take_turn(self.position()) && self.position() > self.pacer.gvt {
             self.sweep = Some(sweep);
             return Rest::UntilTurn;
+        }
+        if let Err(figures) = self.budget.admit(sweep, self.pacer.gvt, &*self.kernel) {
+            self.fail(Notice::NoRoom(format!("no room: on worker {}, {figures}", self.id)));
+            return Rest::UntilInput;
         }
         let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
         let finished = if is_correction {
@@ -267,14 +272,11 @@ impl Worker {
 
     fn cut(&mut self, time: Time, host: &mut impl Host) {
         let began = host.now();
-        let cut = self.kernel.cut(time, &mut HostClock(host));
+        let cut = self.kernel.cut(time, &mut CutClock { host: HostClock(host), tables: &self.spec.tables });
         let took = host.now() - began;
-        let tables = cut.rows.into_iter().zip(&self.spec.tables);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
             tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
-            rows: tables
-                .map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows).into())
-                .collect(),
+            rows: pack(cut.rows, &self.spec.tables),
             sums: cut.sums,
             took,
         })));
@@ -359,9 +361,9 @@ impl Worker {
         } += nanoseconds(now - since);
     }
 
-    fn fail(&mut self, reason: String) {
+    fn fail(&mut self, notice: Notice) {
         if !std::mem::replace(&mut self.failed, true) {
-            self.outputs.push_back(WorkerOutput::Notice(Notice::Trouble(reason)));
+            self.outputs.push_back(WorkerOutput::Notice(notice));
         }
     }
 }

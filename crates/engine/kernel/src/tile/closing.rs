@@ -1,0 +1,73 @@
+//! The last cut, which closes every LP where it lies.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
+use tidewarp_model::{LpId, Model};
+
+use super::{Scratch, Tile};
+use crate::Clock;
+use crate::cut::{Cut, CutSums, Fault};
+use crate::envelope::{Envelope, annihilate};
+use crate::pending::Pending;
+
+impl<M: Model> Tile<M> {
+    /// Takes the LPs in order, whatever their tiles, so that their rows come sorted and can leave as they come.
+    pub fn close_all(tiles: &mut [Self], scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
+        let mut unhandled: Vec<_> = tiles.iter_mut().map(|tile| tile.end(scratch, cut)).collect();
+        let mut lps: Vec<_> = tiles.iter().map(Self::lps_in_order).collect();
+        let firsts = lps.iter_mut().enumerate().filter_map(|(slot, lps)| Some(Reverse((lps.next()?, slot))));
+        let mut turns: BinaryHeap<_> = firsts.collect();
+        std::mem::swap(&mut cut.rows, &mut scratch.effects.rows);
+        while let Some(mut turn) = turns.peek_mut() {
+            let Reverse((lp, slot)) = *turn;
+            let fault = tiles[slot].close(lp, &mut unhandled[slot], scratch, clock);
+            cut.sums += CutSums { fault, ..CutSums::default() };
+            match lps[slot].next() {
+                Some(next) => *turn = Reverse((next, slot)),
+                None => _ = PeekMut::pop(turn),
+            }
+        }
+        std::mem::swap(&mut cut.rows, &mut scratch.effects.rows);
+        cut.sums += CutSums { totals: scratch.effects.totals.clone(), ..CutSums::default() };
+    }
+
+    fn lps_in_order(&self) -> std::vec::IntoIter<LpId> {
+        let mut lps = Vec::from_iter(self.lps.ids.iter());
+        lps.sort_unstable();
+        lps.into_iter()
+    }
+
+    /// Adds the tile's sums and rows to the cut, and gives up its events, the last LP's first.
+    fn end(&mut self, scratch: &mut Scratch<M>, cut: &mut Cut) -> Vec<Envelope<M::Event>> {
+        let mut events = Vec::with_capacity(self.pending.count());
+        events.extend(
+            std::mem::replace(&mut self.pending, Pending::new()).iter().chain(self.orphans.drain(..)),
+        );
+        annihilate(&mut events);
+        events.sort_unstable_by_key(|&event| Reverse((event.lp, event)));
+        self.hand_over(scratch.spec.end + 1, self.sums, &events, &scratch.spec, cut);
+        self.rows.fill(Vec::new());
+        cut.tiles.push((self.id, scratch.writer.finish()));
+        events
+    }
+
+    fn close(
+        &mut self,
+        lp: LpId,
+        events: &mut Vec<Envelope<M::Event>>,
+        scratch: &mut Scratch<M>,
+        clock: &mut dyn Clock,
+    ) -> Option<Fault> {
+        let Scratch { model, spec, effects, spare_journal, .. } = scratch;
+        clock.note_lp(lp);
+        let own = std::iter::from_fn(|| events.pop_if(|event| { event.lp } == lp));
+        let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
+        let (memory, take_rows) =
+            (self.lps.memory(lp, &self.constants), |rows: &mut _| clock.take_rows(rows));
+        memory.close(spec.end, spare_journal, effects, take_rows, |context| model.close(context, &unhandled));
+        spare_journal.clear();
+        effects.fault.take().map(|reason| Fault { time: spec.end, lp, reason })
+    }
+}
