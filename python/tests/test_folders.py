@@ -81,3 +81,46 @@ def test_a_killed_run_has_the_warnings_of_its_scenario(town):
         run = tidewarp.run(town, out="out", sequential=True, set={"network.sample": 0.5})
     Path("out/summary.json").unlink()
     assert any("50% sample" in warning for warning in run.warnings)
+
+
+@pytest.fixture
+def stopped(town):
+    """A folder as a stop leaves it, with the run's last part for its tail."""
+    run = tidewarp.run(town, out="out", sequential=True)
+    *parts, last = sorted(Path("out/link_stats").iterdir())
+    listing = Path("out/.tidewarp-checksums")
+    line = next(line for line in listing.read_text().splitlines() if line.endswith(f"link_stats/{last.name}"))
+    of_tail = line.replace(last.name, "tail.parquet")
+    listing.write_text(listing.read_text().replace(line, f"{of_tail}\n{of_tail} after {len(parts)}"))
+    last.rename(last.with_name("tail.parquet"))
+    Path("out/summary.json").unlink()
+    assert run.table("link_stats").num_rows > 0
+    return run, parts, last
+
+
+def test_a_tail_is_not_joined_to_parts_that_it_does_not_follow(stopped):
+    run, parts, _ = stopped
+    listing = Path("out/.tidewarp-checksums")
+    listing.write_text(listing.read_text().replace(f"after {len(parts)}", f"after {len(parts) - 1}"))
+    with pytest.raises(tidewarp.TidewarpError, match="that of an earlier stop"):
+        run.table("link_stats")
+    for part in parts[-2:]:
+        part.unlink()
+    with pytest.raises(tidewarp.TidewarpError, match=f"{parts[-2].name} is missing"):
+        run.table("link_stats")
+
+
+def test_a_part_that_was_never_written_is_refused(stopped):
+    run, parts, following = stopped
+    Path("out/link_stats/tail.parquet").unlink()
+    shutil.copy(parts[0], following)
+    with pytest.raises(tidewarp.TidewarpError, match=following.name):
+        run.table("link_stats")
+
+
+def test_a_killed_run_warns_of_a_last_file_that_is_gone(stopped):
+    run, parts, _ = stopped
+    for file in [Path("out/link_stats/tail.parquet"), parts[-1]]:
+        file.unlink()
+        with pytest.warns(tidewarp.ResultWarning, match=f"{file.name} is missing"):
+            run.table("link_stats")

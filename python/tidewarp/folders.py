@@ -138,6 +138,8 @@ class Results:
             warnings.warn(f"{flaw}, so only the rows before it are given", ResultWarning, stacklevel=3)
         elif flaw:
             raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
+        elif not (self.path / self.RECORD).exists() and (file := parts.lacking(self.path / name, files)):
+            warnings.warn(f"{file} is missing, so only the rows before it are given", ResultWarning, stacklevel=3)
         self._check_digest(name, files)
         return files
 

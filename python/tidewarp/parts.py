@@ -1,5 +1,6 @@
 """A table's Parquet files, held to what its folder's record says of them."""
 
+import fcntl
 import os
 import re
 import zlib
@@ -38,15 +39,23 @@ def checked(folder: Path, rows: int | None, is_finished: bool) -> tuple[list[Pat
             found += pyarrow.parquet.read_metadata(file).num_rows
         except (OSError, pa.ArrowException) as error:
             return files[:index], f"{file} cannot be read ({error})"
-    if changed := first_changed(folder.parent, files):
+    # The parts of a finished run can be held to its digest instead.
+    if changed := first_changed(folder.parent, files, lists_all=not is_finished):
         return files[: files.index(changed)], f"{changed} is not as it was written"
+    before = parts_before(files[-1]) if files and files[-1].name == TAIL else None
+    if before is not None and before != len(files) - 1:
+        if listed(folder) != files:
+            return checked(folder, rows, is_finished)
+        is_stale = before < len(files) - 1
+        flaw = f"{files[-1]} is that of an earlier stop" if is_stale else f"{folder / part_name(len(files) - 1)} is missing"
+        return files[:-1], flaw
     if rows is not None and (found < rows or (is_finished and found > rows)):
         # A tail that does not follow the last part must not be joined to it.
         return [file for file in files if file.name != TAIL], f"{folder} has {found:,} rows, and not {rows:,}"
     return files, None
 
 
-def first_changed(results: Path, files: list[Path]) -> Path | None:
+def first_changed(results: Path, files: list[Path], lists_all: bool = False) -> Path | None:
     """The first file whose checksum is none of those that were listed for it. Earlier builds listed none."""
     has_marks = (results / ".made").exists()
     if not has_marks and not (results / CHECKSUMS).is_file():
@@ -55,10 +64,37 @@ def first_changed(results: Path, files: list[Path]) -> Path | None:
     found = {file: checksum(file) for file in files}
     written = checksums(results)
     for file, sums in found.items():
-        # A tail is never there without its line.
-        if sums and (file in written or (file.name == TAIL and has_marks)) and sums not in written.get(file, ()):
+        # Each is listed before it is named.
+        needs_line = has_marks and (file.name == TAIL or (lists_all and bool(written)))
+        if sums and (file in written or needs_line) and sums not in written.get(file, ()):
             return file
     return None
+
+
+def parts_before(tail: Path) -> int | None:
+    """How many parts a tail was written to follow. Earlier builds did not say."""
+    sums = checksum(tail)
+    lines = (file for file, known in checksums(tail.parent.parent).items() if file.parent == tail.parent and sums in known)
+    return next((int(found[1]) for file in lines if (found := re.fullmatch(rf"{TAIL} after (\d+)", file.name))), None)
+
+
+def lacking(folder: Path, files: list[Path]) -> Path | None:
+    """The file that was saved after these, if the folder's command has been killed and the file is not there."""
+    written, parts = checksums(folder.parent), sum(file.name != TAIL for file in files)
+    part, tail = folder / part_name(parts), folder / TAIL
+    saved = part if part in written else tail if folder / f"{TAIL} after {parts}" in written else None
+    return saved if saved and not is_in_use(folder.parent) and not saved.exists() else None
+
+
+def is_in_use(results: Path) -> bool:
+    handle = os.open(results, os.O_RDONLY)
+    try:
+        fcntl.flock(handle, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    finally:
+        os.close(handle)
+    return False
 
 
 def checksums(results: Path) -> dict[Path, set[str]]:

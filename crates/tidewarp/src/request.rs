@@ -74,6 +74,10 @@ impl Engine {
         needs
     }
 
+    pub fn copies(&self) -> Option<u32> {
+        self.job().map(|job| job.settings.copies)
+    }
+
     pub fn job(&self) -> Option<&Job> {
         match self {
             Self::Local { job, .. } | Self::Cluster { job, .. } => Some(job),

@@ -1,6 +1,7 @@
 //! A local run's processes: listed, restarted, and never left behind.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -24,13 +25,20 @@ fn no_process_outlives_a_finished_run() {
 fn no_process_outlives_a_signal_not_even_a_paused_one() {
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
         let rig = Rig::new();
-        let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --set phold.end=1000000000000 --out out"));
+        // Under `nohup` the command would inherit the tests' deafness to a hangup.
+        let mut command = Command::new("env");
+        command.args(["--default-signal=HUP", env!("CARGO_BIN_EXE_tidewarp")]);
+        let mut run =
+            rig.start_as(command, &format!("run {PHOLD} {SLOWLY} --set phold.end=1000000000000 --out out"));
         let cluster = rig.wait_for_workers(&mut run, "out", 2);
         let processes = [cluster.agents(), cluster.workers()].concat();
+        // An id may pass to another process as soon as its own has gone.
+        let births = Vec::from_iter(processes.iter().map(|process| process.birth()));
         cluster.workers()[0].signal(Signal::STOP);
         cluster.agents()[1].signal(Signal::STOP);
         run.process().signal(signal);
-        let are_gone = || !processes.iter().any(|process| process.is_alive());
+        let are_gone =
+            || !processes.iter().zip(&births).any(|(it, birth)| it.is_alive() && it.birth() == *birth);
         match run.wait().code {
             Some(code) => assert_eq!((code, are_gone()), (3, true), "after {signal:?}"),
             None => {

@@ -278,6 +278,12 @@ impl Process {
         self.status("State:").is_some_and(|state| state != "Z")
     }
 
+    /// When it was started, in the system's ticks.
+    pub fn birth(self) -> Option<u64> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.0)).ok()?;
+        stat.rsplit(')').next()?.split_whitespace().nth(19)?.parse().ok()
+    }
+
     pub fn peak_resident_bytes(self) -> u64 {
         self.peak_so_far().expect("the process is alive")
     }

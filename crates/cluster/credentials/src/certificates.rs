@@ -25,6 +25,12 @@ pub(crate) fn new_authority() -> Result<Identity, Error> {
     Ok(Identity { certificate: authority_params().self_signed(&key)?.pem(), key: key.serialize_pem() })
 }
 
+/// Follows the authority's certificate with a new one for the same name and key.
+pub(crate) fn restate(authority: &Identity) -> Result<Identity, Error> {
+    let again = authority_params().self_signed(&KeyPair::from_pem(&authority.key)?)?.pem();
+    Ok(Identity { certificate: format!("{}\n{again}", authority.certificate), key: authority.key.clone() })
+}
+
 /// A certificate for both ends of a connection, valid for `hosts` and for loopback.
 pub(crate) fn issue(authority: &Identity, hosts: &[impl AsRef<str>]) -> Result<Identity, Error> {
     let mut names = Vec::from([NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from));

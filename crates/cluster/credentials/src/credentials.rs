@@ -46,6 +46,11 @@ impl Credentials {
         )
     }
 
+    /// The same for a member of etcd, which also checks the dates of the authority. Earlier builds began those in 1975.
+    pub fn for_etcd(&self, hosts: &[impl AsRef<str>]) -> Result<Self, Error> {
+        Self { authority: certificates::restate(&self.authority)?, ..self.clone() }.for_hosts(hosts)
+    }
+
     pub fn load(path: &Path) -> Result<Self, Error> {
         let read = |name| folder::read(path, name);
         let authority = Identity { certificate: read(AUTHORITY_FILE)?, key: read(AUTHORITY_KEY_FILE)? };

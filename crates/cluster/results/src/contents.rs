@@ -11,8 +11,8 @@ use crate::{Error, Folder, State, Summary, hex, part_name};
 const MOST_PARTS: usize = 1_000_000;
 
 impl Folder {
-    /// The parts and tails that the folder lacks, of those that a summary counts or that lie before a later part. Only
-    /// the files' footers are read.
+    /// The parts and tails that the folder lacks, of those that a summary counts or that lie before a later part or
+    /// the tail. Only the parts' footers are read.
     pub fn lacks(&self, spec: &ModelSpec, summary: Option<&Summary>) -> Result<Vec<String>, Error> {
         let mut missing = Vec::new();
         for table in &spec.tables {
@@ -21,6 +21,10 @@ impl Folder {
             let is_complete = summary.is_some_and(|summary| summary.is_complete(spec));
             // A listing may miss a part that is added meanwhile, so each is looked for by name.
             let parts = self.part_numbers(&table.name)?.last().map_or(0, |last| last.saturating_add(1));
+            let tail = folder.join(Self::TAIL);
+            let before_tail =
+                self.read(&tail).ok().flatten().map(|bytes| self.parts_before_tail(&tail, &bytes));
+            let parts = parts.max(before_tail.transpose()?.flatten().unwrap_or(0));
             for index in 0..MOST_PARTS {
                 let name = folder.join(part_name(index));
                 let rows = self.rows_in(&name)?;
@@ -31,7 +35,6 @@ impl Folder {
                 }
                 left = left.saturating_sub(rows.unwrap_or(sizes.rows_in(index)));
             }
-            let tail = folder.join(Self::TAIL);
             missing.extend((left > 0 && self.rows_in(&tail)? < Some(left)).then_some(tail));
         }
         Ok(missing.iter().map(|name| name.display().to_string()).collect())
@@ -46,9 +49,7 @@ impl Folder {
         for (table, &saved) in summary.iter().filter(|it| it.state == State::Finished).flat_map(|it| &it.rows)
         {
             if spec.tables.iter().any(|known| known.name == *table) {
-                let names = self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]);
-                let rows = names.map(|name| Ok(self.rows_in(&Path::new(table).join(name))?.unwrap_or(0)));
-                let rows = rows.sum::<Result<u64, Error>>()?;
+                let rows = self.rows_of(table)?;
                 flaw = flaw.or((rows != saved).then(|| format!("{table} has {rows} rows, and not {saved}")));
             }
         }
@@ -58,6 +59,16 @@ impl Folder {
             Some(flaw) => Err(Error::Flawed { folder: self.path().into(), flaw }),
             None => Ok(()),
         }
+    }
+
+    /// By the footers of the files that it has.
+    pub fn rows_held(&self, spec: &ModelSpec) -> Result<u64, Error> {
+        spec.tables.iter().map(|table| self.rows_of(&table.name)).sum()
+    }
+
+    fn rows_of(&self, table: &str) -> Result<u64, Error> {
+        let names = self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]);
+        names.map(|name| Ok(self.rows_in(&Path::new(table).join(name))?.unwrap_or(0))).sum()
     }
 
     /// Reads every part, and refuses one that has been changed. Those of a finished folder must make up its digest.
@@ -87,11 +98,13 @@ impl Folder {
     }
 
     fn check_checksums(&self, table: &str) -> Result<(), Error> {
-        for name in self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]) {
-            let name = Path::new(table).join(name);
+        let parts = self.part_numbers(table)?;
+        for name in parts.iter().map(|&index| Path::new(table).join(part_name(index))) {
             self.read(&name)?.map(|bytes| self.check_as_written(&name, &bytes)).transpose()?;
         }
-        Ok(())
+        // Read after the listing, since a resumed run removes the tail before it adds a part.
+        let tail = self.read(Path::new(table).join(Self::TAIL))?;
+        tail.map_or(Ok(()), |tail| self.check_tail(table, parts.len(), &tail))
     }
 
     /// Whether a part's bytes are those that its rows give. Damage to a footer leaves the rows as they are, and yet

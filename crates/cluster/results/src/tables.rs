@@ -84,13 +84,13 @@ impl Writer {
         let index = self.parts_appended(table);
         let (name, mut stamp) = (Path::new(table).join(part_name(index)), Some(part.stamp));
         if let Some(draft) = part.draft {
+            self.vouch(&[part.checksum.line(&name)])?;
             if self.has(&name)? {
                 self.set_aside(&name)?;
             } else if self.has(tail_of(table))? && self.part_numbers(table)?.last() < Some(&index) {
                 // This part begins with the tail's rows, which must never be there twice.
                 self.make_way_for(table, &fs::read(draft.path()).map_err(self.failed(&name))?)?;
             }
-            self.add_lines(&part.checksum.line(&name))?;
             self.publish(draft, &name)?;
             stamp = self.stamp(&name)?.filter(|now| now.lasting == part.stamp.lasting);
         }
@@ -126,6 +126,7 @@ impl Writer {
         if self.has(tail_of(table))? && !self.has_tail_of(table, &tail.parquet) {
             self.set_aside(&tail_of(table))?;
         }
+        self.vouch(&[Checksum::of(&tail.parquet).line_of_tail(&tail_of(table), self.parts_appended(table))])?;
         self.write(tail_of(table), &tail.parquet)
     }
 

@@ -43,10 +43,12 @@ impl<'a> Verifier<'a> {
             Some(summary) if summary.missing.is_empty() => summary.gvt().unwrap_or(0),
             _ => 0,
         };
-        // With no summary the run may be going on, and a part may take the tail's place at any moment.
-        let saved = |table| SavedTable::new(folder, table, summary.is_some());
+        // While the run goes on, a part may take the tail's place at any moment.
+        let is_still = || Ok::<_, Error>(summary.is_some() || !folder.is_in_use()?);
+        let with_tails = is_still()?;
+        let saved = |table| SavedTable::new(folder, table, with_tails);
         let tables = spec.tables.iter().map(saved).collect::<Result<_, Error>>()?;
-        if summary.is_some() && folder.summary()? != summary {
+        if with_tails && (folder.summary()? != summary || !is_still()?) {
             // It has been resumed meanwhile.
             return Self::new(folder, spec);
         }

@@ -70,7 +70,7 @@ impl<M: Model> Journal<M> {
     /// Drops each save that repeats a cell since the mark. They must all be of one LP, which has this many cells.
     pub(crate) fn keep_first_saves(&mut self, from: JournalMark, cells: usize) {
         let (mut seen, mut kept) = (vec![0_u64; cells.div_ceil(64)], from.cells as usize);
-        for position in kept..self.cells.len() {
+        for position in from.cells as usize..self.cells.len() {
             let cell = self.cells[position].0 as usize;
             let (word, bit) = (&mut seen[cell / 64], 1 << (cell % 64));
             if std::mem::replace(word, *word | bit) & bit == 0 {

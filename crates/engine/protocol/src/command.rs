@@ -17,7 +17,7 @@ pub enum Command {
         /// for new only if every host has been heard.
         first_tried_under: Option<Lineage>,
     },
-    /// Carries on a run that is stopped, or changes the settings of one that is running.
+    /// Carries on a run that is stopped, or changes the settings of one that is running, or the copies of one that has finished.
     Resume {
         run: RunId,
         /// `None` keeps those of the last checkpoint.

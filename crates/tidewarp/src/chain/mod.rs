@@ -15,6 +15,7 @@ pub use record::ChainedRun;
 use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario, Table};
 use tidewarp_results::{Folder, Needs, Writer, part_name};
 
@@ -22,7 +23,7 @@ use crate::Models;
 use crate::commands::report::AfterRun;
 use crate::distributed::{Cluster, local_files};
 use crate::earlier_runs::{attachment_key, earlier_runs};
-use crate::exit::Exit;
+use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, tell_of_moves};
 use crate::interrupt::Interrupt;
 use crate::options::Access;
@@ -57,11 +58,16 @@ pub struct Chain<'a> {
 pub(crate) struct Resumption {
     pub recompute: bool,
     pub dead: Vec<String>,
+    pub has_new_copies: bool,
 }
 
 impl<'a> Chain<'a> {
     pub(crate) fn is_in(folder: &Folder) -> bool {
         folder.place(Folder::CHAIN).exists()
+    }
+
+    pub(crate) fn has_finished_in(folder: &Folder) -> anyhow::Result<bool> {
+        Ok(Record::load(folder)?.has_finished)
     }
 
     pub(crate) fn create(
@@ -75,9 +81,16 @@ impl<'a> Chain<'a> {
     ) -> anyhow::Result<Self> {
         let needs = needs(outputs, &request.engine, &report);
         let folder = Writer::create_for(out, &[], &needs).map_err(Exit::BadInput.mark())?;
-        let record =
-            Record { purpose, nonce: fresh_nonce(), wall_s: 0.0, runs: Vec::new(), forgotten: Vec::new() };
+        let record = Record {
+            purpose,
+            nonce: fresh_nonce(),
+            wall_s: 0.0,
+            runs: Vec::new(),
+            forgotten: Vec::new(),
+            has_finished: false,
+        };
         folder.write_json(RECORD, &record)?;
+        request.save_as(&folder, Folder::CHAIN, Vec::new())?;
         Self::open(folder, request, record, access, report, models)
     }
 
@@ -102,9 +115,25 @@ impl<'a> Chain<'a> {
             // No run may be left to pass the word on.
             chain.cluster()?.look_after(false, &resumption.dead, &chain.interrupt)?;
         }
+        if resumption.has_new_copies {
+            chain.set_copies()?;
+        }
+        chain.request.save_as(&chain.folder, Folder::CHAIN, Vec::new())?;
         (chain.is_new, chain.is_record_held_back) = (false, resumption.recompute);
         chain.resumption = Some(resumption);
         Ok(chain)
+    }
+
+    /// For the finished runs that the agents still keep.
+    fn set_copies(&self) -> anyhow::Result<()> {
+        for entry in self.record.runs.iter().filter(|entry| entry.place.is_with_agents()) {
+            match self.cluster()?.set_copies(entry.run.id.parse()?, &self.interrupt) {
+                // The folder has its tables.
+                Err(Error::NotFound(_) | Error::Refused(_)) if entry.place != Place::Agents => {}
+                done => done.map_err(from_client)?,
+            }
+        }
+        Ok(())
     }
 
     fn open(
@@ -115,7 +144,6 @@ impl<'a> Chain<'a> {
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        request.save_as(&folder, Folder::CHAIN, Vec::new())?;
         let (interrupt, stopwatch) = (Interrupt::watch()?, Stopwatch::after_seconds(record.wall_s));
         Ok(Self {
             cluster: OnceCell::new(),
@@ -191,7 +219,7 @@ impl<'a> Chain<'a> {
     /// Frees a run's tables, both in the folder and on the agents. No later run may read it.
     pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
-        if matches!(self.record.runs[position].place, Place::Agents | Place::AgentsAndFolder(_))
+        if self.record.runs[position].place.is_with_agents()
             && let Err(error) = self.cluster()?.delete(id.parse()?, &self.interrupt)
         {
             note(format_args!("warning: run {id} is no longer needed, but could not be deleted: {error}"));
@@ -210,6 +238,7 @@ impl<'a> Chain<'a> {
         warnings: &[String],
     ) -> anyhow::Result<()> {
         self.begin_work()?;
+        self.record.has_finished = true;
         self.save()?;
         self.cluster.take();
         if matches!(self.request.engine, Engine::Local { .. }) {

@@ -51,6 +51,9 @@ pub struct Record {
     /// The ids that runs had before `--recompute`, by which the chain still knows the results folders that it began.
     #[serde(default)]
     pub forgotten: Vec<String>,
+    /// Whether a command has come to its end.
+    #[serde(default)]
+    pub has_finished: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,6 +76,12 @@ pub enum Place {
     Discarded,
 }
 
+impl Place {
+    pub fn is_with_agents(&self) -> bool {
+        matches!(self, Self::Agents | Self::AgentsAndFolder(_))
+    }
+}
+
 /// The parts of a run's tables, under their keys as a scenario's files.
 pub type Attachments = BTreeMap<String, Bytes>;
 
@@ -92,7 +101,7 @@ impl Record {
     pub fn start_again(&mut self, nonce: u64, chain: &Folder) {
         let is_lost = |entry: &mut Entry| !entry.name.starts_with(ADOPTED) || entry.read(chain).is_err();
         self.forgotten.extend(self.runs.extract_if(.., is_lost).map(|entry| entry.run.id));
-        self.nonce = nonce;
+        (self.nonce, self.has_finished) = (nonce, false);
     }
 
     pub fn position(&self, id: &str) -> anyhow::Result<usize> {

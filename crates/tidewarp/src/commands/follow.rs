@@ -5,14 +5,15 @@ use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use tidewarp_checkpoint::PieceKind;
-use tidewarp_client::{Run, SavedRows, Watch};
+use tidewarp_client::{Error as ClientError, Run, SavedRows, Watch};
 use tidewarp_model::{ModelSpec, Table};
 use tidewarp_results::{Error, Folder, State, part_name};
 use tidewarp_rows::{Tail, count_rows, read_batches, schema};
 
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
-use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target};
+use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target, folder_knows_more};
+use crate::progress::note;
 use crate::request::{Engine, Request};
 use crate::{Models, interrupt};
 
@@ -45,11 +46,12 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
             && let engine = Request::load(&folder)?.engine
             && !matches!(engine, Engine::Cluster { .. })
             && !options.target.names_another_run(&engine)
+            && !options.target.names_a_cluster()
         {
             return follow_folder(&folder, options, models);
         }
         match options.target.find(Doubt::Tell).await? {
-            Place::Agents(run) => follow_run(&run, options).await,
+            Place::Agents(run) => follow_run(&run, options, models).await,
             Place::Folder(folder) => follow_folder(&folder, options, models),
         }
     });
@@ -58,8 +60,18 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
     result.or_else(|error| if error.downcast_ref().is_some_and(is_closed_pipe) { Ok(()) } else { Err(error) })
 }
 
-async fn follow_run(run: &Run, options: &Options) -> anyhow::Result<()> {
-    let watch = Watch::start(run).await.map_err(from_client)?;
+async fn follow_run(run: &Run, options: &Options, models: &Models) -> anyhow::Result<()> {
+    let watch = Watch::start(run).await;
+    if let Some(folder) = options.target.idle_folder_of(run)? {
+        if let Err(failure @ (ClientError::Stopped(_) | ClientError::Unanswered(_))) = &watch {
+            note(format_args!("Going by the folder, though more may have been saved: {failure}"));
+            return follow_folder(&folder, options, models);
+        }
+        if folder_knows_more(&folder, watch.as_ref().map(Watch::manifest).as_deref().map_err(|it| *it))? {
+            return follow_folder(&folder, options, models);
+        }
+    }
+    let watch = watch.map_err(from_client)?;
     let manifest = watch.manifest();
     let table = options.table_in(&manifest.spec)?;
     let columns = &manifest.spec.tables[table];
@@ -84,18 +96,23 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
     let spec = models.build(&Request::load(folder)?.scenario)?.spec();
     let table = &spec.tables[options.table_in(&spec)?];
     let (mut printer, mut index, mut has_checked_digest) = (Printer::new(table, options)?, 0, false);
-    let is_proved = |name: &str, bytes: &[u8]| {
-        folder.check_as_written(&Path::new(&table.name).join(name), bytes).map_err(stop_if_flawed)
-    };
+    let surplus =
+        || Exit::Stopped.because(format!("the folder has rows of {} that are not the run's", table.name));
     loop {
         // Looked at before the parts are, so that the last of them are not missed.
         let is_in_use = folder.is_in_use()?;
         let summary = folder.summary()?;
         let has_stopped = summary.as_ref().map_or(!is_in_use, |summary| summary.reason.is_some());
         let is_finished = summary.as_ref().is_some_and(|summary| summary.state == State::Finished);
+        let all_rows =
+            summary.as_ref().filter(|_| is_finished).and_then(|it| it.rows.get(&table.name).copied());
         while let Some(part) = folder.read_part(&table.name, index)? {
+            if index > 0 && all_rows.is_some_and(|rows| printer.position >= rows) {
+                return Err(surplus());
+            }
+            let name = Path::new(&table.name).join(part_name(index));
             // With no checksums, only the digest of all the tables can tell. Rows that it lacks are told of below.
-            if !is_proved(&part_name(index), &part)?
+            if !folder.check_as_written(&name, &part).map_err(stop_if_flawed)?
                 && is_finished
                 && !std::mem::replace(&mut has_checked_digest, true)
                 && folder.check_rows(&spec).is_ok()
@@ -105,8 +122,15 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
             printer.take(part.into())?;
             index += 1;
         }
-        if has_stopped && let Some(tail) = folder.read_tail_after(&table.name, index)? {
-            is_proved(Folder::TAIL, &tail)?;
+        if has_stopped
+            && let Some(tail) = folder.read_tail_after(&table.name, index)?
+            && !folder.lacks(&spec, summary.as_ref())?.contains(&format!(
+                "{}/{}",
+                table.name,
+                part_name(index)
+            ))
+        {
+            folder.check_tail(&table.name, index, &tail).map_err(stop_if_flawed)?;
             printer.take(tail.into())?;
         }
         match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
@@ -116,10 +140,7 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
             Some((Some(_), rows)) if rows > Some(printer.position) && folder.summary()?.is_none() => {}
             Some((Some(reason), _)) => return Err(stop(&reason, folder, &spec, table)?),
             Some((None, rows)) if rows == Some(printer.position) => return printer.finish(),
-            Some((None, rows)) if rows < Some(printer.position) => {
-                return Err(Exit::Stopped
-                    .because(format!("the folder has rows of {} that are not the run's", table.name)));
-            }
+            Some((None, rows)) if rows < Some(printer.position) => return Err(surplus()),
             Some(_) => {
                 return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name)));
             }
@@ -133,7 +154,8 @@ fn stop_if_flawed(error: Error) -> anyhow::Error {
 
 /// A stop's reason alone would say that every saved row has been printed.
 fn stop(reason: &str, folder: &Folder, spec: &ModelSpec, table: &Table) -> anyhow::Result<anyhow::Error> {
-    let lacks = folder.lacks(spec, folder.summary()?.as_ref())?;
+    let mut lacks = folder.lacks(spec, folder.summary()?.as_ref())?;
+    lacks.extend(folder.lacks_by_its_list(spec)?);
     Ok(Exit::Stopped.because(match lacks.iter().find(|name| Path::new(name).starts_with(&table.name)) {
         Some(name) => format!("{reason}; and {name} is missing, so not every saved row was printed"),
         None => reason.into(),

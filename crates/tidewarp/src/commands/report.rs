@@ -38,7 +38,8 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
     let open_run = |folder: &Folder| {
         let run = models.open_run(folder)?;
         folder.check_digest(&run.spec)?;
-        let missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
+        let mut missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
+        missing.extend(folder.lacks_by_its_list(&run.spec)?);
         missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
         anyhow::Ok(run)
     };
@@ -92,7 +93,8 @@ fn warnings(run: &Run, models: &Models) -> anyhow::Result<Vec<String>> {
         State::Finished => summary.warnings,
         State::Stopped => models.hooks(&run.scenario).caveats(&run.scenario),
     };
-    warnings.extend(summary.missing.first().map(|name| lacking(&run.folder, name)));
+    let missing = [summary.missing, run.folder.lacks_by_its_list(&run.spec)?].concat();
+    warnings.extend(missing.first().map(|name| lacking(&run.folder, name)));
     Ok(warnings)
 }
 

@@ -7,13 +7,15 @@ use tidewarp_web::report::Run;
 use super::report::AfterRun;
 use crate::chain::Resumption;
 use crate::distributed::{self, Cluster, Start, local_files};
-use crate::exit::Exit;
+use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, finish, tell_of_set_aside};
 use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
 use crate::{Chain, Commands, Models, sequential};
+
+const SALVAGED: &str = "salvaged results cannot be resumed; resume the run's own folder";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -41,10 +43,15 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
         let mut request = Request::load_from(&folder, Folder::CHAIN)?;
+        if Chain::has_finished_in(&folder)? && !options.recompute {
+            options.check_finished(&request.engine)?;
+        }
+        let copies = request.engine.copies();
         options.amend(&mut request.engine, &folder)?;
+        let has_new_copies = request.engine.copies() != copies;
         let (outputs, Options { recompute, dead, access, report, .. }) =
             (C::chain_outputs(&folder)?, options);
-        let resumption = Resumption { recompute, dead };
+        let resumption = Resumption { recompute, dead, has_new_copies };
         let chain = Chain::reopen(folder, outputs, request, resumption, access, report, models)?;
         let folder = Folder::clone(chain.folder());
         return C::resume_chain(chain).inspect_err(|_| tell_of_set_aside(&folder));
@@ -64,7 +71,11 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         )));
     }
     let is_on_cluster = matches!(request.engine, Engine::Cluster { .. });
-    let has_errand = !options.dead.is_empty() || options.recompute && is_on_cluster;
+    if whole.is_some() {
+        options.check_finished(&request.engine)?;
+    }
+    let has_new_copies = options.engine.copies.is_some_and(|copies| Some(copies) != request.engine.copies());
+    let has_errand = !options.dead.is_empty() || (options.recompute || has_new_copies) && is_on_cluster;
     // A folder that is whole needs no agents, and may be far from them by now.
     if whole.is_none() || has_errand || !options.access.cluster.is_empty() {
         options.amend(&mut request.engine, &folder)?;
@@ -77,7 +88,8 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
     let reviewer = Reviewer { models, scenario: &run.scenario };
     if let Some(summary) = whole {
-        if !options.access.cluster.is_empty() {
+        // New copies are recorded only once they are made, or a second try would take them for the run's own.
+        if !options.access.cluster.is_empty() && !has_new_copies {
             request.save(&folder, models)?;
         }
         if !folder.has(Folder::SUMMARY)? && !folder.has(Folder::TIMELINE)? {
@@ -86,11 +98,15 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         }
         options.report.wait_for(&run, models, || finish(&folder, &spec, reviewer.add_warnings(summary)))?;
         if has_errand {
-            Cluster::reach(&request.engine, &folder, &options.access)?.look_after(
-                options.recompute,
-                &options.dead,
-                &Interrupt::watch()?,
-            )?;
+            let (cluster, interrupt) =
+                (Cluster::reach(&request.engine, &folder, &options.access)?, Interrupt::watch()?);
+            if options.recompute || !options.dead.is_empty() {
+                cluster.look_after(options.recompute, &options.dead, &interrupt)?;
+            }
+            if has_new_copies {
+                cluster.set_copies(cluster.job.run, &interrupt).map_err(from_client)?;
+                request.save(&folder, models)?;
+            }
         }
         return Ok(());
     }
@@ -117,14 +133,23 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
 }
 
 impl Options {
+    fn check_finished(&self, engine: &Engine) -> anyhow::Result<()> {
+        match engine.job() {
+            Some(job) => {
+                self.engine.settings(&job.settings)?;
+                self.engine.check_finished(&job.settings, matches!(engine, Engine::Cluster { .. }))
+            }
+            None if matches!(engine, Engine::Salvaged) => {
+                self.engine.check_sequential().map_err(|_| Exit::BadInput.because(SALVAGED))
+            }
+            None => self.engine.check_sequential(),
+        }
+    }
+
     fn amend(&self, engine: &mut Engine, folder: &Folder) -> anyhow::Result<()> {
         let access = &self.access;
         match engine {
-            Engine::Salvaged => {
-                return Err(
-                    Exit::BadInput.because("salvaged results cannot be resumed; resume the run's own folder")
-                );
-            }
+            Engine::Salvaged => return Err(Exit::BadInput.because(SALVAGED)),
             Engine::Sequential | Engine::Local { .. } if !access.cluster.is_empty() => {
                 return Err(Exit::BadInput.because("--cluster: this run's checkpoints are not on a cluster"));
             }

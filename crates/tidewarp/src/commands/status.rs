@@ -8,7 +8,7 @@ use crate::Models;
 use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::finish::closing_report;
-use crate::options::{Doubt, Place, Target};
+use crate::options::{Doubt, Place, Target, folder_knows_more};
 use crate::progress::{Sample, note, say, share_done};
 use crate::request::Request;
 
@@ -23,14 +23,20 @@ pub struct Options {
 
 pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (text, json) = block_on(options.target.ask(Doubt::Tell, async |place| match place {
-        Place::Agents(run) => of_run(&run).await,
+        Place::Agents(run) => of_run(&run, &options.target, models).await,
         Place::Folder(folder) => of_folder(&folder, models),
     }))?;
     say(if options.json { format!("{json:#}") } else { text })
 }
 
-async fn of_run(run: &Run) -> anyhow::Result<(String, serde_json::Value)> {
-    let manifest = match run.manifest().await {
+async fn of_run(run: &Run, target: &Target, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {
+    let offer = run.manifest().await;
+    if let Some(folder) = target.idle_folder_of(run)?
+        && folder_knows_more(&folder, offer.as_ref())?
+    {
+        return of_folder(&folder, models);
+    }
+    let manifest = match offer {
         Err(Error::Stopped(_)) => return without_manifest(run.status().await.map_err(from_client)?),
         manifest => manifest.map_err(from_client)?,
     };

@@ -100,6 +100,12 @@ impl Cluster {
         self.run_errand(errand, interrupt).map_err(from_client)
     }
 
+    /// Gives a finished run as many copies as the job's settings ask for.
+    pub fn set_copies(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
+        let run = Run { agents: self.agents.clone(), id };
+        self.run_errand(run.resume(&self.job.settings, false, &[]), interrupt)
+    }
+
     pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         self.run_errand(Run { agents: self.agents.clone(), id }.delete(), interrupt)
     }

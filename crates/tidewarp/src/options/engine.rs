@@ -45,7 +45,7 @@ pub struct EngineOptions {
     memory: Option<bytesize::ByteSize>,
     /// Machines that hold each checkpoint, 2 or more [default: 2]
     #[arg(long, value_name = "N")]
-    copies: Option<u32>,
+    pub copies: Option<u32>,
     /// From one checkpoint to the next [default: 1s, or longer if they are costly]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     checkpoint_interval: Option<Duration>,
@@ -100,6 +100,14 @@ impl EngineOptions {
             trace: self.trace || base.trace,
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
+        let lead_is_void = match settings.pacing {
+            Pacing::Adaptive => false,
+            Pacing::LockStep => self.lead > Some(1),
+            Pacing::Off => self.lead.is_some(),
+        };
+        if lead_is_void {
+            return Err(Exit::BadInput.because("--lead: only --pacing adaptive has a lead to set"));
+        }
         Ok(settings)
     }
 
@@ -126,6 +134,18 @@ impl EngineOptions {
         ];
         let refusal = wishes.into_iter().find_map(|(is_asked, why)| is_asked.then_some(why));
         refusal.map_or(Ok(()), |why| Err(Exit::BadInput.because(why)))
+    }
+
+    /// Refuses what comes too late for work that has finished. Most options cannot matter to that.
+    pub fn check_finished(&self, settings: &Settings, is_on_cluster: bool) -> anyhow::Result<()> {
+        if self.trace && !settings.trace {
+            Err(Exit::BadInput.because("--trace: the run has finished, so there is nothing left to trace"))
+        } else if self.copies.is_some_and(|copies| copies != settings.copies) && !is_on_cluster {
+            Err(Exit::BadInput
+                .because("--copies: the run has finished, and no agents keep its copies any more"))
+        } else {
+            Ok(())
+        }
     }
 
     /// For a new run on this machine, whose defaults suit the machine and the model.

@@ -7,7 +7,8 @@ mod target;
 pub use access::Access;
 pub use engine::EngineOptions;
 pub use target::{
-    AgentsOptions, Doubt, FOLDER_INTERVAL, Place, Target, again_if_agents_end, run_in_url, why_incomplete,
+    AgentsOptions, Doubt, FOLDER_INTERVAL, Place, Target, again_if_agents_end, folder_knows_more, run_in_url,
+    why_incomplete,
 };
 
 use std::time::Duration;

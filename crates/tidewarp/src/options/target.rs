@@ -3,8 +3,8 @@
 use std::ffi::{OsStr, OsString};
 use std::time::Duration;
 
-use tidewarp_checkpoint::RunId;
-use tidewarp_client::{Agents, Run, RunList};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId};
+use tidewarp_client::{Agents, Error, Run, RunList};
 use tidewarp_results::Folder;
 use tokio::time::sleep;
 
@@ -69,6 +69,9 @@ impl AgentsOptions {
                 let urls = [&self.access.cluster[..], urls].concat();
                 self.access.cluster_agents(&urls, &self.access.credentials(Some(credentials))?).map(Some)
             }
+            _ if !self.access.cluster.is_empty() => {
+                Err(Exit::BadInput.because("--cluster: this folder's run is not on a cluster"))
+            }
             Engine::Local { .. } if folder.is_in_use()? => LocalCluster::agents_in(folder, &self.access),
             _ => Ok(None),
         }
@@ -111,6 +114,18 @@ impl Target {
         }
     }
 
+    /// Whether `--cluster` is given.
+    pub fn names_a_cluster(&self) -> bool {
+        !self.agents.access.cluster.is_empty()
+    }
+
+    /// The target's folder, if its run is this one and no command is at work on it.
+    pub fn idle_folder_of(&self, run: &Run) -> anyhow::Result<Option<Folder>> {
+        let Some(folder) = self.folder() else { return Ok(None) };
+        let is_its = Request::load(&folder)?.engine.job().is_some_and(|job| job.run == run.id);
+        Ok((is_its && !folder.is_in_use()?).then_some(folder))
+    }
+
     pub fn folder(&self) -> Option<Folder> {
         folder_in(self.target.as_deref())
     }
@@ -132,14 +147,35 @@ impl Target {
     async fn find_by_url(&self, doubt: Doubt) -> anyhow::Result<Run> {
         let (agents, urls) =
             (self.agents.reach(self.target.as_deref())?, self.agents.urls(self.target.as_deref()));
-        let in_url = urls.iter().find_map(|url| run_in_url(url).transpose());
-        let id = match (self.run, in_url) {
-            (Some(id), _) => id,
-            (None, Some(id)) => id?,
-            (None, None) => likeliest_run(&agents, doubt).await?,
+        let in_urls = urls.iter().filter_map(|url| run_in_url(url).transpose());
+        let mut named = in_urls.chain(self.run.map(Ok)).collect::<anyhow::Result<Vec<_>>>()?;
+        named.dedup();
+        let id = match named[..] {
+            [] => likeliest_run(&agents, doubt).await?,
+            [id] => id,
+            [one, other, ..] => {
+                return Err(Exit::BadInput.because(format!("both run {one} and run {other} are named")));
+            }
         };
         Ok(Run { agents, id })
     }
+}
+
+/// Whether a folder has more of a run than its cluster will offer, which has answered thus for the run's manifest.
+pub fn folder_knows_more(folder: &Folder, offer: Result<&Manifest, &Error>) -> anyhow::Result<bool> {
+    let why = match offer {
+        Ok(manifest) if matches!(manifest.outcome, Outcome::Stopped { .. }) => {
+            let offered: u64 = manifest.digests().into_iter().map(|digest| digest.rows).sum();
+            if offered >= folder.rows_held(&manifest.spec)? {
+                return Ok(false);
+            }
+            "the cluster now offers fewer rows"
+        }
+        Err(Error::NotFound(why)) => why,
+        _ => return Ok(false),
+    };
+    note(format_args!("Going by the folder, since {why}."));
+    Ok(true)
 }
 
 /// Starts the work again if the target is the folder of a local run, and its agents end meanwhile.

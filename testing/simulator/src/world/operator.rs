@@ -284,10 +284,7 @@ impl World<'_> {
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
                     self.operator.has_given_one_up = false;
-                    // A run that has finished is not resumed, and so takes no new settings.
-                    if let Command::Resume { settings: Some(settings), .. } = &command
-                        && self.is_running()
-                    {
+                    if let Command::Resume { settings: Some(settings), .. } = &command {
                         self.operator.copies_confirmed = Some(settings.copies);
                     }
                     let is_of_run =

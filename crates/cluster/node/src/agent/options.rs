@@ -53,7 +53,7 @@ pub struct AgentOptions {
     #[arg(long, requires = "etcd_cert", value_name = "FILE")]
     pub etcd_key: Option<PathBuf>,
     /// Clusters that share the operator's etcd need different names
-    #[arg(long, default_value = "default", value_name = "NAME")]
+    #[arg(long, default_value = "default", requires = "etcd", value_name = "NAME")]
     pub etcd_name: String,
     /// Compact the operator's etcd, which discards the history of its other users too
     #[arg(long, requires = "etcd")]
@@ -199,5 +199,6 @@ mod tests {
         assert!(refusal("--hosts 127.0.0.1,127.0.0.2").contains("--address"));
         assert!(refusal("--hosts 127.0.0.1,127.0.0.1:7400").contains("twice"));
         assert!(refusal("--hosts 192.0.2.200,localhost --local file").contains("loopback"));
+        assert!(refusal("--hosts localhost --etcd-name night").contains("--etcd <"));
     }
 }

@@ -191,3 +191,24 @@ impl Storage for Bucket {
         self.checked().get(&self.path(name)).copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    /// So it needs no room.
+    #[test]
+    fn a_store_in_a_folder_moves_a_file_without_copying_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let bucket = Bucket::open(&format!("file://{}", folder.path().display())).unwrap();
+        let inode = |name| folder.path().join(name).metadata().unwrap().ino();
+        bucket.put("old", b"contents").unwrap();
+        bucket.put("new", b"replaced").unwrap();
+        let before = inode("old");
+        bucket.move_file("old", "new").unwrap();
+        assert_eq!((bucket.list().unwrap(), inode("new")), (vec!["new".into()], before));
+        assert_eq!(bucket.get("new").unwrap(), b"contents"[..]);
+    }
+}

@@ -185,6 +185,9 @@ impl Splitter {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll};
+
     use super::*;
 
     fn split(stream: &[u8], portion: usize, limit: usize) -> io::Result<Vec<Vec<u8>>> {
@@ -208,6 +211,32 @@ mod tests {
             assert_eq!(send(&mut stream, value.clone()).await.unwrap(), stream.len());
             assert!(stream == encode(&value));
         }
+    }
+
+    #[tokio::test]
+    async fn a_huge_frame_is_never_in_memory_whole() {
+        struct LongestWrite(usize);
+        impl AsyncWrite for LongestWrite {
+            fn poll_write(
+                mut self: Pin<&mut Self>,
+                _: &mut Context,
+                bytes: &[u8],
+            ) -> Poll<io::Result<usize>> {
+                self.0 = self.0.max(bytes.len());
+                Poll::Ready(Ok(bytes.len()))
+            }
+
+            fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+                Poll::Ready(Ok(()))
+            }
+
+            fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+                Poll::Ready(Ok(()))
+            }
+        }
+        let mut stream = LongestWrite(0);
+        send(&mut stream, "x".repeat(HUGE_BYTES + 9)).await.unwrap();
+        assert!(stream.0 <= PORTION_BYTES, "{} bytes were written at once", stream.0);
     }
 
     #[test]

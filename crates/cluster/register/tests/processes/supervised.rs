@@ -191,3 +191,17 @@ fn etcd_refuses_a_second_member_on_one_host() {
     let answer = rig.curl(0, "etcdserverpb.Cluster/MemberAdd", &arguments);
     assert!(answer.contains("Peer URLs already exists"), "{answer}");
 }
+
+/// So it is with an earlier build's credentials, on a machine whose clock has started in 1970.
+#[test]
+fn an_authority_that_is_dated_in_the_future_shuts_no_member_out() {
+    let rig = Rig::on_loopback(3);
+    let folder = rig.disk(0).with_file_name("credentials");
+    let key = rcgen::KeyPair::from_pem(&fs::read_to_string(folder.join("ca.key")).unwrap()).unwrap();
+    let mut authority = rcgen::CertificateParams::default();
+    authority.distinguished_name.push(rcgen::DnType::CommonName, "Tidewarp cluster authority");
+    authority.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    authority.not_before = rcgen::date_time_ymd(3000, 1, 1);
+    fs::write(folder.join("ca.crt"), authority.self_signed(&key).unwrap().pem()).unwrap();
+    formed(rig, THREE);
+}

@@ -70,7 +70,7 @@ impl SupervisionSettings {
 
     /// With a certificate that names this host, since etcd checks the name that it dials.
     fn member_credentials(&self) -> Result<Credentials> {
-        Ok(self.credentials.for_hosts(&Vec::from_iter(self.me.map(|me| &self.hosts[me].name)))?)
+        Ok(self.credentials.for_etcd(&Vec::from_iter(self.me.map(|me| &self.hosts[me].name)))?)
     }
 
     fn prepare_private_folder(&self) -> Result<File> {

@@ -75,6 +75,7 @@ pub fn plan_epoch(
     findings: &Findings,
     base: Base,
     launch: Option<Launch>,
+    resumed_with: Option<&Settings>,
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
     let members: Vec<&Machine> = findings.members().collect();
@@ -109,11 +110,12 @@ pub fn plan_epoch(
             manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(working as u32);
         }
         (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
-    } else if let Some(settings) = findings.settings(context.record.entry(manifest.run())) {
+    } else if let Some(settings) =
+        resumed_with.cloned().or_else(|| findings.settings(context.record.entry(manifest.run())))
+    {
         match manifest.outcome {
             Outcome::Running => manifest.settings = settings,
-            Outcome::Stopped { .. } => manifest.settings.copies = settings.copies,
-            Outcome::Finished => {}
+            Outcome::Stopped { .. } | Outcome::Finished => manifest.settings.copies = settings.copies,
         }
     }
     let (present, copies) = (members.len() as u32, manifest.settings.copies);

@@ -1,0 +1,107 @@
+//! The readers of a folder whose run has not finished give the start of its rows, and say what they lack.
+
+use std::fs;
+use std::path::PathBuf;
+
+use tidewarp_results::{Folder, part_name};
+
+use crate::cluster::Machines;
+use crate::rig::{PHOLD, Rig, SLOWLY};
+
+const ENDLESS: &str = "--set phold.end=1000000000000";
+
+/// Leaves `out` stopped, with at least so many parts and with a tail.
+fn stop(rig: &Rig, line: &str, least_parts: usize) {
+    let mut run = rig.start(line);
+    rig.wait_for_parts(&mut run, "out", least_parts);
+    run.interrupt();
+    if !tail(rig, "out").exists() {
+        stop(rig, "resume out", parts(rig, "out") + 2);
+    }
+}
+
+fn tail(rig: &Rig, out: &str) -> PathBuf {
+    rig.path(out).join("events").join(Folder::TAIL)
+}
+
+fn part(rig: &Rig, out: &str, index: usize) -> PathBuf {
+    rig.path(out).join("events").join(part_name(index))
+}
+
+fn parts(rig: &Rig, out: &str) -> usize {
+    (0..).take_while(|&index| part(rig, out, index).exists()).count()
+}
+
+#[test]
+fn no_file_is_joined_to_rows_that_it_does_not_follow() {
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
+    fs::copy(tail(&rig, "out"), rig.path("earlier-tail")).unwrap();
+    stop(&rig, "resume out", parts(&rig, "out") + 2);
+    let (rows, last) = (rig.start("follow out").exits_with(3).stdout, parts(&rig, "out") - 1);
+    // Each file is removed, or is given the contents of another.
+    let harms = [
+        (part_name(last), None),
+        (part_name(last + 1), Some(part(&rig, "out", last))),
+        (Folder::TAIL.into(), Some(rig.path("earlier-tail"))),
+    ];
+    for has_summary in [true, false] {
+        for (file, source) in &harms {
+            let out = &format!("{has_summary}-{file}");
+            rig.copy("out", out);
+            let path = rig.path(out).join("events").join(file);
+            source
+                .as_ref()
+                .map_or_else(|| fs::remove_file(&path), |it| fs::copy(it, &path).map(drop))
+                .unwrap();
+            if !has_summary {
+                fs::remove_file(rig.path(out).join(Folder::SUMMARY)).unwrap();
+            }
+            assert!(rows.starts_with(&rig.start(&format!("follow {out}")).exits_with(3).says(file).stdout));
+            rig.start(&format!("report {out}")).exits_with(1).says(file);
+            rig.start(&format!("verify {out}")).exits_with(4);
+        }
+    }
+}
+
+#[test]
+fn a_killed_run_is_known_to_lack_its_last_file() {
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    for file in [tail(&rig, "out"), part(&rig, "out", parts(&rig, "out") - 1)] {
+        fs::remove_file(&file).unwrap();
+        let name = file.file_name().unwrap().to_str().unwrap();
+        rig.start("follow out").exits_with(3).says(&format!("{name} is missing"));
+        rig.start("report out").exits_with(0).says(name);
+    }
+}
+
+#[test]
+fn follow_prints_no_row_past_the_end_of_a_finished_table() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out out"));
+    let rows = rig.ok("follow out");
+    fs::copy(part(&rig, "out", 0), part(&rig, "out", parts(&rig, "out"))).unwrap();
+    assert!(rig.start("follow out").exits_with(3).says("not the run's").stdout == rows);
+}
+
+#[test]
+fn a_stopped_folder_is_read_though_its_cluster_has_less() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} {} --out out", machines.through(0)), 2);
+    let rows = rig.start("follow out").exits_with(3).stdout;
+
+    // As if the cluster had come back with older disks.
+    rig.copy("out", "further");
+    fs::copy(part(&rig, "out", 0), part(&rig, "further", parts(&rig, "out"))).unwrap();
+    rig.start("status further").exits_with(0).says("the cluster now offers fewer rows");
+    rig.start("follow further").exits_with(3).says("the cluster now offers fewer rows");
+
+    rig.ok("delete out");
+    assert!(rig.start("follow out").exits_with(3).stdout == rows);
+    assert_eq!(rig.status("out")["state"], "stopped");
+    drop(machines);
+    assert!(rig.start("follow out --wait 1s").exits_with(3).stdout == rows);
+}
