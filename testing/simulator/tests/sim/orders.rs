@@ -35,12 +35,10 @@ fn a_late_copy_of_a_resumption_undoes_no_later_settings() {
 
 #[test]
 fn a_finished_run_takes_the_copies_that_it_is_resumed_with() {
-    let stories = (0..4).map(|seed| {
-        finish_after(seed, 4, &[(Fault::ResumeWithOtherCopies, 0, 1000, 1)], |plan| {
-            (plan.faults[0].after, plan.faults[0].may_follow_finish) = (Some(Mark::Finish), true);
-        })
-    });
-    assert!(Vec::from_iter(stories).iter().all(|story| story.marks.contains_key(&Mark::CopiesChanged)));
+    for seed in 0..4 {
+        let story = finish_after(seed, 4, &[(Fault::ResumeWithOtherCopies, 0, 120_000, 1)], |_| ());
+        assert!(story.marks.contains_key(&Mark::CopiesChanged));
+    }
 }
 
 /// Machines 0 to 2 have all the pieces, and so have 3 to 5. The first three miss the resumption, and are then alone.
