@@ -9,4 +9,4 @@
 **The test.** `a_saved_run_does_not_wait_for_a_builder_that_is_frozen`, in `crates/cli/tests/cluster/scenarios.rs`. The fix cost nothing.
 
 **Tried against it.** A builder that a debugger had attached to was not seen to be frozen, and the run stood for the 20 s that it was watched. It now
-goes on after 5 s. The test is `a_builder_that_a_debugger_holds_is_frozen`. Control groups were not tried.
+goes on after 5 s. The test is `a_builder_that_a_debugger_holds_is_frozen`, which was seen to fail with that undone. Control groups were not tried.

@@ -1,10 +1,27 @@
-# What one call makes escapes the memory budget
+# What one call made escaped the memory budget
 
-**This is open.** One event that writes to a cell three million times takes a worker with 32 MiB to 72. Ten million rows from `close` took two workers with 64 MiB to 191.
+**How it showed.** One event that wrote to a cell three million times took a worker with 32 MiB to 72. Ten million rows from `close` took two workers with
+64 MiB to 191. Three thousand events of one tick, with a thousand rows each, took one with 32 MiB to 186.
 
-A worker looks at its memory between calls of the model, and cannot break one off. It closes all its LPs in one cut, and holds their rows until it has done.
+**The cause.** A worker looked at its memory only between calls of the model. It closed all its LPs in one cut, and held their rows until it had done. And
+work at GVT was always allowed, though none of it can be freed until the whole tick is done.
 
-The copies that outlived such a call [are now freed at once](crowded-tile-is-copied-many-times.md), which brought a broadcast to a million LPs from 1.22 of the budget to 1.01. To bound the call itself, its messages, rows
-and changes would have to spill to disk. That has not been tried.
+**The fix.** A call is weighed each time that it has made 16 KiB (`model/src/large_call.rs`).
 
-`what_one_event_makes_is_kept_to_the_budget` in `testing/simulator/tests/limits` is expected to fail.
+- Only the first save of each cell is kept, so writes take no more than the cells do.
+- LPs are closed where they lie, in the order of their numbers, and their rows go to the agent a megabyte at a time, even from within one call.
+- A call whose messages, rows and changes would alone take the worker past 1.25 of its budget is broken off, and what it made is freed. That is a fault
+  like a panic: it stops the run, with the figures, only if the event commits. Only the call's own steps decide it, so running it again to undo it gives the same.
+- If the events at GVT itself make that much and there are more of them, the run stops for want of room, with the figures. They are certain to commit.
+
+`resume` with more `--memory` carries on from either stop.
+
+**The tests.** In `testing/simulator/tests/limits`, `what_one_event_makes_is_kept_to_the_budget`, `the_rows_of_closing_leave_in_portions`, the two that begin
+`an_event_that_cannot_fit`, and `the_events_of_one_tick_stop_the_run_only_if_they_cannot_fit`. With the fix undone they peak at 64 to 256 MiB.
+`rows_that_leave_a_worker_while_it_closes_are_saved_in_order` takes the portions through agents, with and without a crash.
+
+**The cost.** Each message, row and change now costs a subtraction and a branch. A run that used to finish by taking far more than its budgets now stops, and
+asks for more. That may be a large study, since all its trips are replanned in one tick. A sequential run, and one with `--pacing off`, has no such limit.
+
+**What is left.** The limit must be the same on every worker, so it takes no account of what the worker holds already. A call or a tick that just fits
+beside a full worker can take that to about twice its budget. Messages that have gone to other workers are state there, and are judged at the next cut.

@@ -9,3 +9,8 @@
 **The test.** `it_is_not_an_older_run_that_was_repaired_since`, in `crates/cli/tests/cluster/salvaging.rs`. It now reads one manifest of each run.
 
 **Tried against it.** The change was only read, and nothing was found. Among the disks of several clusters, epochs do not say which run was last, so use `--run` there.
+
+**Tried again.** A new record that formed without the disk with the highest epoch used lower numbers, and its run lost to an older one. Numbers are now compared
+only within one record. One record follows another if a disk or a run went from that to it (`crates/tidewarp/src/succession.rs`), and where the disks do not show
+that, `salvage` exits with 2 and asks for `--run`. The test is `it_is_not_an_older_run_whose_epoch_had_a_higher_number`. The cost is that it also asks among
+the disks of several clusters.

@@ -16,7 +16,9 @@ each message that carried the scenario was another copy, and a run's job held it
 The three then peaked at 497 and 542 MiB with text, and at 415 and 447 with a file. The eight left the coordinator at 62 MiB.
 
 **The tests.** `the_coordinator_does_not_hold_the_scenarios_of_runs_at_work` and `long_names_and_overrides_are_refused`, in
-`crates/cli/tests/cluster/greed.rs`. No test holds the peak, which depends on how the submissions overlap.
+`crates/cli/tests/cluster/greed.rs`. No test holds the peak, which depends on how the submissions overlap. `a_frame_of_any_size_arrives_as_it_was_sent`
+passes with the portions undone, and fails only if they are wrong, as when their header is left out. So `a_huge_frame_is_never_in_memory_whole` was added, which was
+seen to fail without them.
 
 **The cost.** That limit. A large submission gets 503 if the coordinator changes after it was decoded, where it was passed on. A message of over 128
 KiB on a bulk lane is measured before it is encoded.

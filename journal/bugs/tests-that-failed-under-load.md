@@ -7,8 +7,11 @@
 **`every_agent_answers_every_question_and_only_with_the_token`** demanded two URLs for each part. A [starved machine](tests-blame-a-starved-machine.md) had been left
 out and had joined again, so some parts had three. It now allows one more for each machine that has logged starvation.
 
-**`no_process_outlives_a_signal_not_even_a_paused_one`** failed once after SIGHUP, and that is unexplained. Either the exit code was not 3, or a process was still there, or
-its id had passed to another. It passed 80 times more under load. Its demand is unchanged, and its message now says which half failed.
+**`no_process_outlives_a_signal_not_even_a_paused_one`** failed once after SIGHUP, with an exit code, though that signal kills the command outright. Under `nohup` it
+does not: the command inherits the deafness, and stops 30 s later for want of its paused agent. The paused worker has been replaced by then, and on a busy machine
+its id has passed to another process, which the test took for a survivor. Under `nohup`, and with the ids made to come round, it fails in just that way. It now gives
+the command the signal's default, so that a hangup is really tried, and knows a process by its time of starting as well. It passes under the same conditions.
+Reading found no race in how the processes are ended.
 
-**Tried against it.** By reading only. A second reader [found both old demands wrong](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs), and the new ones
+**Tried against it.** By reading only. A second reader [found the first two old demands wrong](../replaced-tests.md#changed-with-the-fixes-of-listed-bugs), and the new ones
 as strict unless the disks were ahead or a log shows starvation.

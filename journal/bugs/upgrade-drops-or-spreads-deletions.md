@@ -17,6 +17,7 @@ starts without them, and offers them as if it had. A store in a folder renames i
 **The tests.** `a_host_that_is_upgraded_late_brings_what_was_deleted_meanwhile` and `a_stray_among_the_first_hosts_in_an_upgrade_deletes_nothing`,
 in `crates/cli/tests/cluster/two_clusters.rs`, and `an_earlier_builds_disk_that_cannot_set_its_tombstones_aside_starts_without_them`, in
 `crates/cluster/node/src/agent/moved_disk.rs`. All but the third way were also run before and after on disks that `bd93a2d` had written.
+The second has `a_store_in_a_folder_moves_a_file_without_copying_it`, in `crates/cluster/node/src/os/bucket.rs`, which was seen to fail without the renaming.
 
 **The cost.** A disk that was away while the record was made anew looks like a stray. If most of the first hosts' disks differ in that way, their
 deletions are not inherited, and a run that one of them still has [comes back](deleted-run-returns-if-no-host-knows.md). And two clusters that

@@ -124,3 +124,11 @@ def test_a_killed_run_warns_of_a_last_file_that_is_gone(stopped):
         file.unlink()
         with pytest.warns(tidewarp.ResultWarning, match=f"{file.name} is missing"):
             run.table("link_stats")
+
+
+def test_another_runs_folder_is_not_taken_for_a_studys_own(town):
+    study = tidewarp.assign(town, out="study", gap=0.9, sequential=True)
+    shutil.rmtree("study/final")
+    tidewarp.run(town, out="study/final", sequential=True, set={"seed": 2})
+    with pytest.raises(tidewarp.TidewarpError, match="another run's results"):
+        study.links()

@@ -262,7 +262,7 @@ class Study(Results):
     @property
     def final(self) -> Run:
         """The last loading."""
-        return Run(self.path / "final")
+        return chained_run(self.path, "final")
 
     def links(self) -> pd.DataFrame:
         return self.final.links()
@@ -305,12 +305,12 @@ class Comparison(Results):
     @property
     def base(self) -> Run:
         """The last loading without the project, under the first seed."""
-        return Run(self.path / "base")
+        return chained_run(self.path, "base")
 
     @property
     def project(self) -> Run:
         """The last loading with it."""
-        return Run(self.path / "project")
+        return chained_run(self.path, "project")
 
     def _outcome(self) -> str:
         mean, low, high = self.vehicle_hours_saved
@@ -330,6 +330,16 @@ def open(folder: StrPath) -> Run | Study | Comparison:
         purpose = json.loads((path / "chain-record.json").read_bytes())["purpose"]
         return Study(path) if "study" in purpose else Comparison(path)
     raise BadInput(f"{path} holds no run, study or comparison")
+
+
+def chained_run(chain: Path, name: str) -> Run:
+    """A results folder in that of a study or a comparison, held to its record."""
+    run, record = Run(chain / name), chain / "chain-record.json"
+    entries = json.loads(record.read_bytes())["runs"] if record.exists() else []
+    digest = {entry["name"]: entry["digest"] for entry in entries}.get(name)
+    if digest and run.finished and run.summary["digest"] != digest:
+        raise TidewarpError(f"{run.path} holds another run's results; move them away, and tidewarp.resume mends it")
+    return run
 
 
 def read_links(folder: Path) -> pd.DataFrame:

@@ -26,6 +26,7 @@ mod options;
 mod progress;
 mod request;
 mod sequential;
+mod succession;
 
 use std::process::ExitCode;
 

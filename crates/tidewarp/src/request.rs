@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{RunId, Settings};
+use serde_json::{Map, Value};
+use tidewarp_checkpoint::{Address, RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer};
 
@@ -15,6 +16,8 @@ use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
 pub const FILES: &str = "scenario-files.bin";
+/// Any one of them leads to the rest.
+const MOST_HOSTS_KEPT: usize = 5;
 
 #[derive(Deserialize)]
 pub struct Request {
@@ -109,6 +112,22 @@ impl Request {
             anyhow::Ok(request)
         };
         read().map_err(Exit::BadInput.mark())
+    }
+
+    /// Adds to the URLs of a folder's cluster, so that later commands do not depend on the machine that was named.
+    pub fn add_hosts(folder: &Writer, hosts: &[Address]) -> anyhow::Result<()> {
+        let name = if Chain::is_in(folder) { Folder::CHAIN } else { Folder::REQUEST };
+        let mut saved: Map<String, Value> = folder.read_json(name)?.unwrap_or_default();
+        let urls = saved.get_mut("engine").and_then(|it| it.pointer_mut("/cluster/urls")?.as_array_mut());
+        let Some(urls) = urls else { return Ok(()) };
+        let all = hosts.iter().take(MOST_HOSTS_KEPT).map(|host| Value::from(format!("https://{host}")));
+        let new = Vec::from_iter(all.filter(|url| !urls.contains(url)));
+        if !new.is_empty() {
+            urls.extend(new);
+            saved.remove("format");
+            folder.write_json(name, &saved)?;
+        }
+        Ok(())
     }
 
     /// What its results folder will hold, besides the tables and what the agents keep.

@@ -64,3 +64,30 @@ fn it_is_not_a_deleted_run_after_the_hosts_have_changed() {
     }
     assert_salvages(after.booted(), &kept);
 }
+
+/// The disk that knows the highest epoch is away while a new record takes the last run.
+#[test]
+fn it_is_not_an_older_run_whose_epoch_had_a_higher_number() {
+    let mut cluster = Cluster::start(3);
+    (0..5).for_each(|seed| drop(finished(&cluster, &[&format!("seed={seed}")])));
+    (0..3).for_each(|machine| cluster.kill(machine));
+    (1..3).for_each(|machine| fs::remove_dir_all(cluster.data(machine)).unwrap());
+    (1..3).for_each(|machine| cluster.boot(machine));
+    let last = finished(&cluster, &["seed=6"]);
+    let disks = (0..3).map(|machine| cluster.data(machine));
+    let salvage =
+        cluster.command("salvage").args(disks).arg("--out").arg(cluster.path("early")).output().unwrap();
+    assert!(
+        salvage.status.code() == Some(2) && String::from_utf8_lossy(&salvage.stderr).contains(&last),
+        "{salvage:?}"
+    );
+
+    cluster.boot(0);
+    let manifests = || {
+        let files =
+            fs::read_dir(cluster.data(1).join("saved")).unwrap().map(|file| file.unwrap().file_name());
+        Vec::from_iter(files.filter_map(|name| Some(name.to_str()?.strip_suffix(".manifest")?.to_owned())))
+    };
+    eventually("a repair", || manifests().into_iter().find(|name| !name.starts_with(&last)));
+    assert_salvages(cluster, &last);
+}

@@ -96,3 +96,12 @@ fn clients_of_a_lost_cluster_stop_and_name_its_machines() {
     hosts.iter().for_each(|host| _ = ended.says(host));
     rig.ok("verify out");
 }
+
+#[test]
+fn a_folder_leads_to_its_cluster_without_the_machine_that_was_named() {
+    let rig = Rig::new();
+    let mut machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
+    drop(machines.agents.remove(0));
+    assert!(rig.ok("runs out").contains("finished"));
+}

@@ -324,3 +324,25 @@ fn a_run_that_is_killed_after_its_last_part_still_gets_a_timeline() {
     rig.ok("resume out");
     assert!(rig.path("out/timeline.parquet").exists());
 }
+
+#[test]
+fn a_study_is_not_reported_on_from_another_studys_folder() {
+    let rig = town_with_study();
+    rig.ok(&format!("{STUDY} --set seed=2 --sequential --out other"));
+    fs::remove_dir_all(rig.path("study/final")).unwrap();
+    rig.copy("other/final", "study/final");
+    rig.start("report study").exits_with(1).says("another run's results");
+    fs::remove_dir_all(rig.path("study/final")).unwrap();
+    rig.ok("resume study");
+    rig.ok("report study");
+}
+
+#[test]
+fn a_run_in_a_local_study_is_not_resumed_alone() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok(&format!("{STUDY} --workers 2 --out study"));
+    fs::remove_file(&rig.parts("study/final", "link_stats")[1]).unwrap();
+    rig.refuses("resume study/final", "part of a chain");
+    rig.ok("resume study");
+}

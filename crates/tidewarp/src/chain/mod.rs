@@ -11,13 +11,14 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use anyhow::ensure;
 pub use record::ChainedRun;
 use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario, Table};
-use tidewarp_results::{Folder, Needs, Writer, part_name};
+use tidewarp_results::{Folder, Needs, State, Writer, part_name};
 
 use crate::Models;
 use crate::commands::report::AfterRun;
@@ -68,6 +69,18 @@ impl<'a> Chain<'a> {
 
     pub(crate) fn has_finished_in(folder: &Folder) -> anyhow::Result<bool> {
         Ok(Record::load(folder)?.has_finished)
+    }
+
+    /// Refuses a finished results folder in the chain's own, if that holds other rows than the run of its name had.
+    pub(crate) fn check_results_in(folder: &Folder, name: &str) -> anyhow::Result<()> {
+        let finished = folder.within(name).summary()?.filter(|summary| summary.state == State::Finished);
+        let recorded = Record::load(folder)?.runs.into_iter().rfind(|entry| entry.name == name);
+        ensure!(
+            finished.zip(recorded).is_none_or(|(summary, entry)| summary.digest == entry.run.digest),
+            "{} holds another run's results; move them away, and `tidewarp resume` makes the right ones again",
+            folder.path().join(name).display()
+        );
+        Ok(())
     }
 
     pub(crate) fn create(

@@ -47,8 +47,12 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         if options.geometry {
             return Err(Exit::BadInput.because("--geometry: name one of the results folders in this one"));
         }
-        let outputs = C::chain_outputs(folder)?.into_iter().map(|name| folder.within(name));
-        outputs.filter(|it| it.place(Folder::REQUEST).exists()).try_for_each(|it| open_run(&it).map(drop))?;
+        for name in C::chain_outputs(folder)? {
+            if folder.within(&name).place(Folder::REQUEST).exists() {
+                open_run(&folder.within(&name))?;
+                Chain::check_results_in(folder, &name)?;
+            }
+        }
         return say(C::report_chain(folder, models)?.display());
     }
     loop {

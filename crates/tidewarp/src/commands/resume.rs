@@ -70,6 +70,18 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
             options.dir.display()
         )));
     }
+    let is_local = matches!(request.engine, Engine::Local { .. });
+    if whole.is_none()
+        && is_local
+        && Chain::is_in(&folder.within(".."))
+        && !folder.has(local_files::MACHINES)?
+    {
+        let path = options.dir.join("..");
+        return Err(Exit::BadInput.because(format!(
+            "this run is part of a chain, which has its checkpoints; resume {}",
+            path.display()
+        )));
+    }
     let is_on_cluster = matches!(request.engine, Engine::Cluster { .. });
     if whole.is_some() {
         options.check_finished(&request.engine)?;

@@ -21,6 +21,7 @@ use crate::finish::{closing_report, tell_of_moves};
 use crate::hooks::Reviewer;
 use crate::progress::{note, say};
 use crate::request::{Engine, Request};
+use crate::succession::Succession;
 
 /// Where parts go that follow a missing one, so that a table's own folder never has a gap.
 const AFTER_GAPS: &str = "after-gaps";
@@ -197,7 +198,7 @@ impl Disks {
     fn manifests(&self, run: Option<RunId>) -> anyhow::Result<Vec<Manifest>> {
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
         let listed: BTreeSet<_> = listed.collect();
-        let run = run.or_else(|| self.latest_run(&listed));
+        let run = if run.is_some() { run } else { self.latest_run(&listed)? };
         self.refuse_other_formats(run)?;
         let others: BTreeSet<_> = listed
             .iter()
@@ -243,16 +244,35 @@ impl Disks {
 
     /// The one that was submitted last. The epoch in a manifest's name does not tell, since a repair takes a new one. It
     /// stands in only for a run with no intact manifest, so that an older run cannot pass for that one.
-    fn latest_run(&self, listed: &BTreeSet<(CheckpointId, RunId)>) -> Option<RunId> {
+    fn latest_run(&self, listed: &BTreeSet<(CheckpointId, RunId)>) -> anyhow::Result<Option<RunId>> {
         let (mut submitted, mut first_listed) = (BTreeMap::new(), BTreeMap::new());
+        let mut succession = Succession::default();
+        for (_, contents) in &self.0 {
+            // A disk takes part in no epoch that is lower than its last.
+            let epochs = contents.manifests.iter().map(|(_, id)| id.epoch).chain([contents.epoch]);
+            succession.note(BTreeSet::from_iter(epochs));
+        }
         for &(id, run) in listed {
             first_listed.entry(run).or_insert(id.epoch);
             if !submitted.contains_key(&run) {
                 submitted.extend(self.manifest(run, id).map(|manifest| (run, manifest.submitted_in)));
             }
+            succession.note(submitted.get(&run).copied().into_iter().chain([id.epoch]));
         }
         first_listed.extend(submitted);
-        first_listed.into_iter().max_by_key(|&(_, epoch)| epoch).map(|(run, _)| run)
+        let by_number = BTreeSet::from_iter(first_listed.into_iter().map(|(run, epoch)| (epoch, run)));
+        let mut last_of_each = Vec::from_iter(
+            BTreeMap::from_iter(by_number.into_iter().map(|it| (it.0.lineage, it))).into_values(),
+        );
+        let epochs = Vec::from_iter(last_of_each.iter().map(|&(epoch, _)| epoch));
+        last_of_each.retain(|&(epoch, _)| !epochs.iter().any(|&other| succession.is_before(epoch, other)));
+        match last_of_each[..] {
+            [(_, one), (_, other), ..] => Err(Exit::BadInput.because(format!(
+                "these disks do not show whether run {one} or run {other} is the later, since they were submitted under \
+                 different records; name one with --run"
+            ))),
+            _ => Ok(last_of_each.first().map(|&(_, run)| run)),
+        }
     }
 
     fn parquet(&self, table: &Table, part: &Part) -> anyhow::Result<Option<tidewarp_rows::Part>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewarp_checkpoint::RunId;
+use tidewarp_checkpoint::{Address, RunId};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
 use tidewarp_credentials::TOKEN_FILE;
 use tidewarp_results::{Summary, Writer};
@@ -16,7 +16,7 @@ use super::{ClusterFile, Runtime, live_page};
 use crate::exit::{Exit, from_client};
 use crate::interrupt::{self, Interrupt};
 use crate::options::Access;
-use crate::request::{Engine, Job};
+use crate::request::{Engine, Job, Request};
 
 /// How long after Ctrl-C a request that is on its way is waited for.
 const ERRAND_LIMIT: Duration = Duration::from_secs(2);
@@ -28,6 +28,8 @@ pub struct Cluster {
     runtime: Runtime,
     agents: Agents,
     access: Access,
+    /// The command's own.
+    folder: Arc<Writer>,
     /// They last as long as this does.
     local: Option<LocalCluster>,
     token_file: PathBuf,
@@ -54,7 +56,8 @@ impl Cluster {
             }
             Engine::Sequential | Engine::Salvaged => unreachable!("they have no job"),
         };
-        Ok(Self { job, runtime: Runtime::new()?, agents, access: access.clone(), local, token_file, advice })
+        let (access, folder) = (access.clone(), folder.clone());
+        Ok(Self { job, runtime: Runtime::new()?, agents, access, folder, local, token_file, advice })
     }
 
     /// Tells the user where to watch a run.
@@ -71,7 +74,9 @@ impl Cluster {
     pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
         let (settings, is_on_cluster) = (&self.job.settings, self.local.is_none());
-        let follower = RunFollower { run, settings, order, advice: &self.advice, is_on_cluster };
+        // If the disk is full, the run itself says so.
+        let note_hosts = &|hosts: &[Address]| drop(Request::add_hosts(&self.folder, hosts));
+        let follower = RunFollower { run, settings, order, advice: &self.advice, is_on_cluster, note_hosts };
         self.work_on(id, follower.attend())
     }
 

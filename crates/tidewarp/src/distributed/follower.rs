@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Outcome, Settings};
+use tidewarp_checkpoint::{Address, Outcome, Settings};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
@@ -25,7 +25,7 @@ const STOPPING_LIMIT: Duration = Duration::from_millis(8500);
 /// For each last question.
 const QUESTION_LIMIT: Duration = Duration::from_secs(5);
 const UNCONFIRMED: &str = "interrupted, but the cluster could not be told, so the run may still be going on; \
-                           `tidewarp cancel` stops it, and `tidewarp resume` attends to it again";
+                           `tidewarp cancel --cluster URL` stops it, and `tidewarp resume` attends to it again";
 /// How long the end of a run waits for the timeline's last rows, which are not worth more.
 const TIMELINE_LIMIT: Duration = Duration::from_millis(500);
 
@@ -66,6 +66,8 @@ pub struct RunFollower<'a> {
     pub advice: &'a str,
     /// Whether the run would go on without this command.
     pub is_on_cluster: bool,
+    /// Is told the cluster's hosts, before anything is asked of them.
+    pub note_hosts: &'a dyn Fn(&[Address]),
 }
 
 impl RunFollower<'_> {
@@ -103,7 +105,7 @@ impl RunFollower<'_> {
     async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
         let Self { run, settings, order: Order { scenario, .. }, .. } = self;
         // Learns of the other agents first, in case the one that was named is lost.
-        run.agents.agent().await?;
+        (self.note_hosts)(&run.agents.agent().await?.hosts);
         has_asked.set(true);
         match &self.order.start {
             Start::Submit => run.submit(scenario, settings).await?,
