@@ -103,5 +103,6 @@ fn a_folder_leads_to_its_cluster_without_the_machine_that_was_named() {
     let mut machines = Machines::start(&rig);
     rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
     drop(machines.agents.remove(0));
-    assert!(rig.ok("runs out").contains("finished"));
+    let run = rig.json("out/run.json")["engine"]["cluster"]["job"]["run"].clone();
+    assert!(rig.start("runs out").wait().stdout.contains(run.as_str().unwrap()));
 }

@@ -25,11 +25,11 @@ fn parts_on_disks(rig: &Rig, machines: &Machines) -> Vec<String> {
 fn a_finished_run_on_a_cluster_is_given_more_copies() {
     let rig = Rig::new();
     let machines = Machines::start(&rig);
-    rig.ok(&format!("run {PHOLD} --workers 2 --patience 5s {} --out out", machines.through(0)));
+    rig.ok(&format!("run {PHOLD} --workers 2 {} --out out", machines.through(0)));
     for _ in 0..2 {
-        rig.start("resume out --copies 4").exits_with(3).says("4 copies are needed");
+        rig.start("resume out --copies 4 --patience 1s").exits_with(3).says("4 copies are needed");
     }
-    rig.ok("resume out --copies 3 --patience 60s");
+    rig.ok("resume out --copies 3");
     let parts = parts_on_disks(&rig, &machines);
     assert!(!parts.is_empty() && parts.iter().all(|part| holders(&rig, &machines, part) == 3));
     drop(machines);
