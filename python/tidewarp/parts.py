@@ -46,9 +46,9 @@ def checked(folder: Path, rows: int | None, is_finished: bool) -> tuple[list[Pat
     if before is not None and before != len(files) - 1:
         if listed(folder) != files:
             return checked(folder, rows, is_finished)
-        is_stale = before < len(files) - 1
-        flaw = f"{files[-1]} is that of an earlier stop" if is_stale else f"{folder / part_name(len(files) - 1)} is missing"
-        return files[:-1], flaw
+        if before < len(files) - 1:
+            return files[:-1], f"{files[-1]} is that of an earlier stop"
+        return files[:-1], f"{folder / part_name(len(files) - 1)} is missing"
     if rows is not None and (found < rows or (is_finished and found > rows)):
         # A tail that does not follow the last part must not be joined to it.
         return [file for file in files if file.name != TAIL], f"{folder} has {found:,} rows, and not {rows:,}"
@@ -74,8 +74,10 @@ def first_changed(results: Path, files: list[Path], lists_all: bool = False) -> 
 def parts_before(tail: Path) -> int | None:
     """How many parts a tail was written to follow. Earlier builds did not say."""
     sums = checksum(tail)
-    lines = (file for file, known in checksums(tail.parent.parent).items() if file.parent == tail.parent and sums in known)
-    return next((int(found[1]) for file in lines if (found := re.fullmatch(rf"{TAIL} after (\d+)", file.name))), None)
+    for file, known in checksums(tail.parent.parent).items():
+        if sums in known and (found := re.fullmatch(rf"{re.escape(str(tail))} after (\d+)", str(file))):
+            return int(found[1])
+    return None
 
 
 def lacking(folder: Path, files: list[Path]) -> Path | None:
