@@ -103,6 +103,6 @@ fn a_folder_leads_to_its_cluster_without_the_machine_that_was_named() {
     let mut machines = Machines::start(&rig);
     rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
     drop(machines.agents.remove(0));
-    let run = rig.json("out/run.json")["engine"]["cluster"]["job"]["run"].clone();
-    assert!(rig.start("runs out").wait().stdout.contains(run.as_str().unwrap()));
+    let run = rig.json("out/run.json")["engine"]["cluster"]["job"]["run"].as_u64().unwrap();
+    assert!(rig.start("runs out").wait().stdout.contains(&format!("{run:016x}")));
 }
