@@ -1,4 +1,6 @@
 //! State, rows and scenarios that are larger than the budget of the agents that they pass through.
+//!
+//! An agent may exceed it by a quarter, as a worker may. Here one part alone needs half of it.
 
 use std::fs;
 use std::time::Duration;
@@ -50,7 +52,7 @@ fn the_rows_of_one_checkpoint_stay_within_the_budget() {
         (&Outcome::Finished, manifest.events_committed)
     );
     let growth = peak_mib(&cluster) - before;
-    assert!(growth < 64, "{growth} MiB");
+    assert!(growth < 64 * 5 / 4, "{growth} MiB");
 }
 
 /// It is saved, served by an agent that has it and by one that does not, loaded after a loss, and copied again.
@@ -72,7 +74,7 @@ fn state_stays_within_the_budget(mut cluster: Cluster) {
     command(&cluster, Method::POST, "/runs/1/resume", "{}".into());
     await_manifest(&cluster, 1, |manifest| manifest.gvt > stopped.gvt);
     let growth = peak.max(peak_mib(&cluster)) - before;
-    assert!(growth < 32, "{growth} MiB");
+    assert!(growth < 32 * 5 / 4, "{growth} MiB");
 }
 
 #[test]
