@@ -21,3 +21,5 @@ so agents could wait for each other for ever. Asking for cuts sooner was tried e
 What overflows is written and read once more, though seldom as far as the disk. With the usual budget, only two to four large parts are made at once on a machine,
 so a local run gives its agents 64 MiB for each core.
 An object store gets pieces of over 5 MiB in parts. Messages between agents, and to and from workers, are framed differently. Nothing that is saved has changed.
+
+**What is open.** [The index of the rows](index-of-rows-escapes-the-budget.md) is still held whole.
