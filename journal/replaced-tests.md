@@ -371,3 +371,12 @@ These two changes came with the [last stuck seeds](bugs/seeds-that-still-fail.md
 |---|---|
 | The simulator's operator | It [brings a host back](bugs/half-saved-run-waits-for-a-host.md) for a half-saved run too, once all are destroyed and the coordinator has said so. The run must still be listed |
 | The judge's `saved_rows_outlive_any_one_disk` | It only adds a demand, for the [rows that a harm spared](bugs/judge-demands-destroyed-rows.md), of which `rows_made_again` asks nothing |
+
+## The tests of imports and studies
+
+| test | was it wrong? | verdict |
+|---|---|---|
+| `loadings.rs` of the studies, and `scenarios.rs` of the importer and of the cluster, from `bd93a2d` to `79c8876` | No | As strict. Tests and imports were added, a helper became public and another was split in two. No demand changed |
+| `signals_are_kept_at_slanted_crossings_and_on_split_ways`, in the importer's `osm.rs` | No. Its map must allow a split before the signal | Stricter. The first three layouts have the same nodes and ways, and two more are held to the same counts |
+| The fuzzer's `scenarios.rs` | No. It follows the kernel's interface | As strict. The sweep is still unlimited, with the same horizon and assertion |
+| `a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others` | Its 15% allowed [a bug](bugs/sample-understates-a-benefit.md) | Back at 8%. Only its author has read this change |

@@ -1,22 +1,28 @@
-# A sample understates the benefit of ending a queue that blocks others (open)
+# A sample understates the benefit of ending a queue that blocks others (partly open)
 
-**How it shows.** Widening a bottleneck whose queue blocks a junction saves 658 vehicle-hours on all the trips, and 566 on a tenth. The
-comparison warns, and its interval covers the 658.
+**How it showed.** Widening a bottleneck whose queue blocks a junction saves 658 vehicle-hours on all the trips, and saved 566 on a tenth. The
+comparison warned, and its interval covered the 658.
 
-**Cause.** Lest chance make queues, [a sample's link](../samples.md) saves up two headways and has some places to spare. A real queue gets
-both too, so it is shorter and blocks the junction later. With neither, the tenth finds 649.
+**Cause.** Lest chance make queues, [a sample's link](../samples.md) saves up two headways and has some places to spare. A real queue got
+both too, so it was shorter and blocked the junction later. With neither, the tenth finds 649, but Kelheim's gap stays at 15%.
 
-**What was tried.** Each rule ran on this case, on Kelheim, and on four networks at 10% and 2%.
+**Fix.** Chance fills a link for a moment, and a real queue keeps it full. So after four refusals a link gives back a place at each further one,
+until it is half empty again: its spare ones, and two for the saved headways. Doing so only on long links mended this case, and no shorter one.
 
-| rule | the tenth finds | Kelheim's gap | Lima x3 at 2% (whole: 11,197 hours) |
-|---|---|---|---|
-| As it is | 566 | 0.9% | 11,475 |
-| No headways saved, and no places to spare | 649 | 15.4% | 14,394 |
-| A long link gives its spare places back once it has overflowed | 605 | 0.9% | 11,475 |
-| … and saves up only one headway | 625 | 2.4% | 12,294 |
+| the bottleneck | all the trips | 25%, before and after | 10% | 5% |
+|---|---|---|---|---|
+| 300 m | 841 | 808, 826 | 762, 782 | 700, 720 |
+| 1 km | 787 | 749, 773 | 705, 751 | 646, 698 |
+| 2 km | 718 | 677, 708 | 628, 681 | 553, 613 |
+| 3 km | 658 | 614, 642 | 566, 612 | 505, 558 |
+| 5 km | 567 | 533, 553 | 493, 520 | 442, 454 |
 
-The rules that come within 8% keep a real sample from converging. The third halves the error and did no harm, but is still outside 8%. It
-would change the rules under saved runs of samples, and has not been tried on projects, so it was not taken. It is the best start for
-another attempt.
+**Test.** `a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others`, in `crates/cli/tests/end_to_end/verdicts.rs`, has its 8% back.
 
-**Test.** `testing/known-bugs/traffic/sample-understates-a-benefit` demands 8%, and is expected to fail.
+**Cost.** Runs of samples in which a link stays full have other digests, so `verify` finds that such a run of an earlier build differs. Their studies can take longer. On
+four networks at 10% and 2%, six studies took 1 to 12 more iterations, and Lima at 2% still does not converge. Anaheim at 2% now ends at a gap of 1.3%,
+where it converged. Their hours moved by 2% at most. Kelheim's study takes the same iterations to the same hours.
+
+**What is left.** The saved headways still let a real queue out early, which grows as the sample shrinks. Saving up only one took Kelheim's gap to 2.4%, and
+Lima's hours at 2% to a tenth over the whole's. Having a real queue pay them back was not tried: a link's last exit can lie only 90 s ahead, and a small sample's
+headways are longer. `testing/known-bugs/traffic/small-sample-understates-a-benefit` demands 8% of a twentieth, and is expected to fail.

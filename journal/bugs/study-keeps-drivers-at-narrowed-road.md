@@ -17,4 +17,4 @@ steadier.
 
 **Tried against it.** Studies of 24 random forks, half of them with an incident, were run before this fix and after it and [the
 next](study-converges-behind-a-short-bottleneck.md). Seventeen ended just as before, and none ceased to converge. One fell from 324
-vehicle-hours to 239, and five moved by 6% or less. One became worse, and is kept with that next bug.
+vehicle-hours to 239, and five moved by 6% or less. One became worse, and [has since been mended](study-converges-while-its-queue-shrinks.md).

@@ -21,9 +21,7 @@ So `import` now writes `output.delays = true` into its scenario, and that test c
 and so another digest. On Lima, Anaheim and Chicago the tables grew by 8% at most, and no run was measurably slower. Whoever adds keys
 of `[output]` to that file must put them in the section that is there. A network that was imported earlier needs the key set by hand.
 
-**What is left.** The synthetic city's runs still leave the waits out unless they are asked for, and say so. The main job's digests cover
-all its tables, and those hold neither a trip's first link nor its wait. That is
-`testing/known-bugs/traffic/city-report-leaves-out-origin-waits`, which is expected to fail.
-
 The imported scenario was then run with and without `delays`, with other tables and none, with another bin, an early end and a shut road. Workers and the
 sequential engine agreed each time. The key changed neither `trips` nor `link_stats`, nor the figures of a study or a comparison, and `--against` took a run without it.
+
+The synthetic city's runs [are a case of their own](city-report-leaves-out-origin-waits.md).

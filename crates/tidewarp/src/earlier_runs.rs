@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Outcome, Part};
 use tidewarp_client::{Agents, Error, Run, Trust};
 use tidewarp_credentials::ClientCredentials;
-use tidewarp_model::EarlierRuns;
+use tidewarp_model::{EarlierRuns, Scenario};
 use tidewarp_rows::{PartReader, PartStore};
 use tokio::runtime::{Builder, Runtime};
 
@@ -25,6 +25,11 @@ pub fn attachment_key(run: &str, table: &str, part: usize) -> String {
 
 pub fn earlier_runs(files: BTreeMap<String, Bytes>, agent: Option<OwnAgent>) -> EarlierRuns {
     EarlierRuns(Some(Arc::new(PartReader::new(Parts { files, agent, connection: None }))))
+}
+
+/// Lets a model be run from the scenario of a results folder, which holds all that it reads.
+pub fn with_attached_runs(scenario: Scenario) -> Scenario {
+    Scenario { earlier_runs: earlier_runs(scenario.files.clone(), None), ..scenario }
 }
 
 /// How a worker reaches the agent that started it.

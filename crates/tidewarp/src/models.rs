@@ -11,7 +11,7 @@ use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
 
 use crate::commands::CommandLine;
-use crate::earlier_runs::{OwnAgent, earlier_runs};
+use crate::earlier_runs::{OwnAgent, earlier_runs, with_attached_runs};
 use crate::exit::{self, Exit};
 use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
 use crate::request::Request;
@@ -59,7 +59,7 @@ impl Models {
         let scenario = Request::load(folder)?.scenario;
         let spec = self.build(&scenario)?.spec();
         folder.check_rows(&spec)?;
-        Ok(Run { spec, folder: folder.clone(), scenario })
+        Ok(Run { spec, folder: folder.clone(), scenario: with_attached_runs(scenario) })
     }
 
     pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {

@@ -1,6 +1,7 @@
 //! Studies of roads that an incident, the import or a project shuts or slows.
 
 use crate::fork::{fork, hours};
+use crate::rig::Rig;
 
 fn incident(extent: &str, from: &str, to: &str, capacity: f64) -> String {
     format!("--set end=12:00 --set incident=[{{{extent},from='{from}',to='{to}',capacity={capacity}}}]")
@@ -49,6 +50,61 @@ fn so_they_do_if_it_was_built_narrow_or_a_project_narrows_it() {
     rig.import("");
     let built = hours(&rig.assign("", "study"));
     assert!(built < 1.25 * all_go_round, "{built}");
+}
+
+/// The fork with other roads: the metres and the vehicles an hour of `main`, and of the whole detour.
+fn narrow_fork([main_m, main]: [u32; 2], [detour_m, detour]: [u32; 2], trips: u32) -> Rig {
+    let (rig, half) = (fork(main_m, trips), detour_m / 2);
+    rig.write("files/node.csv", "node_id\n1\n2\n3\n4\n5\n6\n");
+    let links = format!(
+        "in,1,2,2000,1800\nmain,2,3,{main_m},{main}\nd1,2,5,{half},{detour}\nd2,5,3,{half},{detour}\n\
+         out,3,4,1000,1800\nside,2,6,1000,1800\n"
+    );
+    let heading = "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed";
+    rig.write("files/link.csv", &format!("{heading}\n{}", links.replace('\n', ",1,60\n")));
+    rig
+}
+
+/// Once it is full, `main` takes from 0 to 6 s longer than the detour.
+#[test]
+fn drivers_learn_to_go_round_a_full_link_that_is_hardly_slower() {
+    for (main, detour_m, trips) in [([100, 450], 1300, 1500), ([60, 450], 860, 1500), ([100, 700], 764, 1750)]
+    {
+        let rig = narrow_fork(main, [detour_m, 1800], trips);
+        rig.import("--accept demand");
+        let (study, all_go_round) =
+            (rig.assign("", "study"), f64::from(trips * (3000 + detour_m)) / 60_000.0);
+        assert!(hours(&study) < 1.25 * all_go_round, "{main:?}: {}", hours(&study));
+    }
+}
+
+#[test]
+fn they_stay_in_the_queue_if_the_full_link_is_still_the_faster() {
+    let rig = narrow_fork([100, 450], [2000, 1800], 1500);
+    rig.import("--accept demand");
+    let study = rig.assign("", "study");
+    assert!(study["converged"] == true && study["iterations"] == 1, "{study}");
+}
+
+#[test]
+fn they_share_themselves_out_between_a_halved_link_and_a_detour_as_narrow() {
+    let rig = narrow_fork([300, 1800], [360, 900], 1750);
+    rig.import("--accept demand");
+    let study = rig.assign(&incident("links=['main']", "07:10", "07:50", 0.5), "study");
+    let all_go_round = 1750.0 * 3360.0 / 60_000.0;
+    assert!(study["converged"] == true && hours(&study) < 1.25 * all_go_round, "{}", hours(&study));
+}
+
+/// They are gone in ten minutes, but the road is too busy for their queue to clear.
+#[test]
+fn a_few_drivers_go_round_whose_queue_holds_up_others_for_an_hour() {
+    let rig = narrow_fork([60, 200], [1300, 1800], 290);
+    rig.write("files/later.csv", "o_node_id,d_node_id,volume\n1,6,1750\n");
+    let table = |file, period| format!("[[table]]\nfile = '{file}.csv'\nperiod = '{period}'\n");
+    rig.write("files/both.toml", &(table("demand", "07:00-07:10") + &table("later", "07:10-08:10")));
+    rig.import("--accept demand --demand both.toml");
+    let (study, all_go_round) = (rig.assign("", "study"), (290.0 * 4300.0 + 1750.0 * 3000.0) / 60_000.0);
+    assert!(hours(&study) < 1.25 * all_go_round, "{}", hours(&study));
 }
 
 #[test]

@@ -110,6 +110,28 @@ fn recorded_waits_at_an_origin_are_charged_to_their_link() {
 }
 
 #[test]
+fn so_are_those_that_were_not_recorded() {
+    let rig = Rig::new();
+    rig.write("city.toml", include_str!("../../../../scenarios/small.toml"));
+    rig.write("project.toml", "[[change]]\nlinks = ['840']\nspeed_factor = 2");
+    let worst = |name: &str, options: &str| {
+        let city = format!("city.toml --set city.intersections=400 --set demand.trips=30000 {options}");
+        rig.ok(&format!("run {city} --workers 2 --out {name}/run"));
+        rig.ok(&format!("assign {city} --iterations 1 --sequential --out {name}/study"));
+        rig.ok(&format!(
+            "compare {name}/study --project project.toml --seeds 2 --iterations 1 --sequential --out {name}/comparison"
+        ));
+        ["run", "study/final", "comparison", "comparison/base"].map(|out| {
+            let morning = &rig.page(&format!("{name}/{out}"))["traffic"]["mornings"][0];
+            assert_eq!(morning["has_origin_waits"], true, "{name}/{out}");
+            morning["bottlenecks"].clone()
+        })
+    };
+    assert_eq!(worst("plain", ""), worst("recorded", "--set output.delays=true"));
+    assert!(rig.summary("recorded/run").rows["origin_waits"] > 100);
+}
+
+#[test]
 fn a_path_that_leads_to_two_files_is_a_guess() {
     let rig = fork(3000, 100);
     rig.write("demand.csv", "o_node_id,d_node_id,volume\n1,4,777\n");

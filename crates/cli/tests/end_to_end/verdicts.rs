@@ -111,8 +111,7 @@ fn a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others() {
         Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", "--iterations 4")
     };
     let (whole, sample) = (widen(""), widen("--sample 0.1"));
-    // A tenth finds 14% too little under any seed, which is a known fault of samples.
-    sample.assert_near(whole.saved("mean"), 0.15);
+    sample.assert_near(whole.saved("mean"), 0.08);
     widen("--sample 0.5").assert_near(whole.saved("mean"), 0.08);
     sample.assert_covers(whole.saved("mean"));
     assert!(sample.warns("A sample can misjudge") && !whole.warns("sample"));

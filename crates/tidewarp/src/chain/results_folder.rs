@@ -9,6 +9,7 @@ use tidewarp_web::report::Run;
 use super::record::{Entry, Place};
 use super::{Chain, ChainedRun};
 use crate::distributed::Tables;
+use crate::earlier_runs::with_attached_runs;
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, complete, unless_stopped};
 use crate::hooks::Reviewer;
@@ -66,7 +67,7 @@ impl Chain<'_> {
         let summary = reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary });
         let summary = unless_stopped(complete(&folder, &spec, summary)?)?;
         self.report.write_quietly(
-            &Run { folder: Folder::clone(&folder), scenario: request.scenario, spec },
+            &Run { folder: Folder::clone(&folder), scenario: with_attached_runs(request.scenario), spec },
             self.models,
         );
         let run = ChainedRun::of(id.to_string(), summary);

@@ -7,6 +7,7 @@ use tidewarp_web::report::Run;
 use super::report::AfterRun;
 use crate::chain::Resumption;
 use crate::distributed::{self, Cluster, Start, local_files};
+use crate::earlier_runs::with_attached_runs;
 use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, finish, tell_of_set_aside};
 use crate::hooks::Reviewer;
@@ -97,7 +98,11 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     folder.reserve(&spec.tables, &needs).map_err(Exit::BadInput.mark())?;
     drop(needs);
     let folder = Arc::new(folder);
-    let run = Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
+    let run = Run {
+        folder: Folder::clone(&folder),
+        scenario: with_attached_runs(request.scenario.clone()),
+        spec: spec.clone(),
+    };
     let reviewer = Reviewer { models, scenario: &run.scenario };
     if let Some(summary) = whole {
         // New copies are recorded only once they are made, or a second try would take them for the run's own.

@@ -4,7 +4,7 @@
 //! driver at its head could have turned off, and then so could the next. So these trips are judged as if each had been
 //! at the head. `journal/bugs/study-keeps-drivers-at-closed-road.md` has the reasons.
 //!
-//! Where there is no incident, `needless_hold_ms` finds such queues by the loading's times alone.
+//! [`crate::spillback`] finds such queues by the loading's times alone, and moves their drivers a few at a time.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -43,24 +43,6 @@ pub struct Driver<'a> {
     pub ends: [LpId; 2],
     pub depart: Time,
     pub route: &'a [ArcId],
-}
-
-/// How long a driver was held before turning off for this other route, if that is long, and the other is faster and flows
-/// freely. It needs no incident, but nor does it show that the driver's turn is what holds the queue up.
-pub fn needless_hold_ms(router: &Router, depart: Time, own: &[ArcId], other: &[ArcId]) -> Option<u32> {
-    let delay_on = |arcs: &[ArcId], counts: &dyn Fn(&ArcId) -> bool| {
-        let add = |(elapsed_ms, delay_ms): (u32, u32), arc: &ArcId| {
-            let left_ms = router.after(*arc, depart, elapsed_ms);
-            let own_ms = (left_ms - elapsed_ms).saturating_sub(router.graph.arc(*arc).empty_ms);
-            (left_ms, delay_ms + if counts(arc) { own_ms } else { 0 })
-        };
-        arcs.iter().fold((0, 0), add)
-    };
-    let shared = own.iter().zip(other).take_while(|(one, other)| one == other).count();
-    let (_, held_ms) = delay_on(&own[..shared], &|_| true);
-    let (other_ms, delay_ms) = delay_on(other, &|arc| !own.contains(arc));
-    let saving_ms = router.route_ms(depart, own.iter().copied())?.saturating_sub(other_ms);
-    (held_ms > LONG_HOLD_MS && saving_ms > SLIGHT_MS && delay_ms <= SLIGHT_MS).then_some(held_ms)
 }
 
 impl Blockages {

@@ -19,9 +19,10 @@ const SAMPLED_TRIPS: u64 = 20_000;
 /// than that share of its traversals were forced.
 const MOST_UNFINISHED: f64 = 0.01;
 const MOST_FORCED: f64 = 0.001;
-/// A loading has stalled if its gap is small, although this share of its time is spent held before a free way round.
-const MOST_HELD: f64 = 0.1;
-const SMALL_GAP: f64 = 0.05;
+/// The share of a loading's time that may be spent in queues for full links that drivers could go round; or this many
+/// times the gap, if that is more. On published networks it falls with the gap, and is under one and a half times that.
+const MOST_HELD: f64 = 0.02;
+const MOST_HELD_GAPS: f64 = 3.0;
 
 /// Carries out the runs of a study.
 pub trait Runner {
@@ -78,10 +79,15 @@ impl Iteration {
     }
 
     /// A queue that blocks a fork holds up both its ways alike. What each driver could save there is then too small a share
-    /// of the trip for the gap to show, or for the usual rule to move anyone. The rule for incidents goes first.
-    fn has_stalled(&self) -> bool {
+    /// of the trip for the gap to show, or for the usual rule to move anyone.
+    pub(crate) fn has_stalled(&self) -> bool {
+        self.held() > MOST_HELD.max(MOST_HELD_GAPS * self.gap)
+    }
+
+    /// The share of the sample's time that such queues take.
+    pub(crate) fn held(&self) -> f64 {
         let [held_ms, own_ms] = ["held_ms", "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0));
-        self.gap < SMALL_GAP && self.diverted() == 0 && held_ms as f64 > MOST_HELD * own_ms as f64
+        held_ms as f64 / own_ms.max(1) as f64
     }
 
     /// The trips that queued for an incident, although there was a faster way round.
@@ -282,8 +288,8 @@ impl Equilibrium {
             format!("draw={}", u64::from(self.seed) << 32 | self.iterations.len() as u64),
             format!("sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1)),
         ];
-        let has_stalled = step > 0 && self.iterations.last().is_some_and(Iteration::has_stalled);
-        let keys = keys.into_iter().chain(has_stalled.then(|| "frees_the_held=true".into()));
+        let frees_the_held = step > 0 && schedule::frees_the_held(&self.iterations);
+        let keys = keys.into_iter().chain(frees_the_held.then(|| "frees_the_held=true".into()));
         runner.run(
             name,
             self.in_overtime(with(&self.scenario, keys.map(|key| format!("replanning.{key}")))),

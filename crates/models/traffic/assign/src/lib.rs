@@ -18,6 +18,7 @@ mod roads;
 mod route;
 mod router;
 mod schedule;
+mod spillback;
 mod switching;
 
 pub use equilibrium::{CutOff, Equilibrium, FinishedRun, Iteration, Runner};

@@ -15,16 +15,19 @@ use tidewarp_model::{
 };
 use tidewarp_traffic::{Settings, incident_waits_table};
 
-use crate::blockages::{Blockages, Driver, needless_hold_ms};
+use crate::blockages::{Blockages, Driver};
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, emit_route, planning_spec};
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::{Graph, Landmarks, NEVER, Router, Search, TravelTimes};
+use crate::spillback::{self, WayRound};
 use crate::switching::{Rule, WHOLE_STEP};
 
 /// A worker can attend to its agent only between events.
 const TRIPS_IN_AN_EVENT: usize = 256;
 const GAP_SAMPLE: usize = 2;
+/// Drivers leave a full link this much more readily than they come back, since one too many on it holds up all the rest.
+const HELD_STEPS: u32 = 2;
 
 /// The trips on which the gap is measured, with the times of their own routes and of the fastest.
 pub fn gap_sample_table() -> Table {
@@ -37,7 +40,7 @@ pub struct Replanning<N> {
     plans: EarlierRun,
     loading: EarlierRun,
     has_incidents: bool,
-    /// Whether all who were held needlessly switch.
+    /// Whether the queue before a full link counts towards the saving of those who could go round it.
     frees_the_held: bool,
     rule: Rule,
     step: u32,
@@ -63,7 +66,7 @@ pub struct Tally {
     cut_off: u64,
     /// Those that switched because they had queued for an incident.
     diverted: u64,
-    /// Over the sample: the time in queues before a free and faster way round.
+    /// Over the sample: the time in queues for full links that drivers could go round.
     held_ms: u64,
 }
 
@@ -169,19 +172,21 @@ impl<N: BaseNetwork> Replanning<N> {
         let (origin, destination, trip) = (lp.id(), plan.route.destination, u64::from(plan.trip));
         let (ends, own_route) = ([origin, destination], || router.graph.follow(origin, plan, plans));
         let own_ms = router.route_ms(plan.time, own_route());
-        let least_saving = self.rule.least_saving(self.step, mix(self.draw ^ trip) as u32);
-        let to_beat_ms = match (own_ms, least_saving) {
+        let to_beat_at = |step| match (own_ms, self.rule.least_saving(step, mix(self.draw ^ trip) as u32)) {
             (None, _) => NEVER,
             (Some(own_ms), Some(share)) => own_ms - ((u64::from(own_ms) * u64::from(share)) >> 32) as u32,
             (Some(_), None) => 0,
         };
+        let to_beat_ms = to_beat_at(self.step);
         let sampled_ms = own_ms.filter(|_| mix(trip).is_multiple_of(self.sample_one_in));
         let journey = router.journey(search, ends, plan.time, own_route());
         let after = |arc, elapsed_ms| router.after(arc, plan.time, elapsed_ms);
-        let judged_ms = sampled_ms.or(own_ms.filter(|_| self.frees_the_held));
-        let best_ms = router.fastest_for(search, landmarks, journey, judged_ms.unwrap_or(to_beat_ms), after);
-        let held_ms = judged_ms.and(best_ms).and_then(|_| {
-            needless_hold_ms(router, plan.time, &Vec::from_iter(own_route()), &journey.route(search))
+        let best_ms = router.fastest_for(search, landmarks, journey, sampled_ms.unwrap_or(to_beat_ms), after);
+        let faster = best_ms.filter(|&best_ms| best_ms < to_beat_ms).map(|_| journey.route(search));
+        let round_full_link = sampled_ms.or(own_ms.filter(|_| self.frees_the_held)).and_then(|_| {
+            let driver =
+                Driver { trip: plan.trip, ends, depart: plan.time, route: &Vec::from_iter(own_route()) };
+            spillback::way_round(&driver, router, landmarks, search)
         });
 
         lp.state.expected_ms += own_ms.map_or(0, u64::from);
@@ -189,12 +194,14 @@ impl<N: BaseNetwork> Replanning<N> {
             let [own_ms, best_ms] = [own_ms, best_ms.unwrap_or(own_ms)].map(u64::from);
             lp.state.own_ms += own_ms;
             lp.state.best_ms += best_ms;
-            lp.state.held_ms += held_ms.map_or(0, u64::from);
+            lp.state.held_ms += round_full_link.as_ref().map_or(0, |way| way.held_ms.into());
             lp.emit(GAP_SAMPLE, &[trip, plan.time, own_ms, best_ms]);
         }
-        let is_freed = self.frees_the_held && held_ms.is_some();
-        let faster =
-            best_ms.filter(|&best_ms| best_ms < to_beat_ms || is_freed).map(|_| journey.route(search));
+        let is_freed = |WayRound { saving_ms, held_ms, .. }: &WayRound| {
+            let left_ms = own_ms.unwrap_or(0).saturating_sub(saving_ms.saturating_add(*held_ms));
+            self.frees_the_held && left_ms < to_beat_at(HELD_STEPS * self.step)
+        };
+        let faster = faster.or(round_full_link.filter(is_freed).map(|way| way.route));
         let way_round = (!blockages.is_empty()).then(|| {
             let driver =
                 Driver { trip: plan.trip, ends, depart: plan.time, route: &Vec::from_iter(own_route()) };

@@ -7,10 +7,12 @@ use crate::switching::{Rule, WHOLE_STEP};
 const FIRST_STEP: u32 = WHOLE_STEP * 35 / 100;
 const LEAST_STEP: u32 = WHOLE_STEP / 32;
 const GREATEST_STEP: u32 = WHOLE_STEP * 3 / 2;
+/// Once a full link has blocked a fork. It is far faster when empty, so a bold step sends back many more than it can take.
+const GREATEST_HELD_STEP: u32 = FIRST_STEP;
 /// Of two searches side by side. Noise in either's gap cuts the step, and with a smaller one both would seem to settle
 /// only because they had all but stopped.
 const LEAST_JOINT_STEP: u32 = WHOLE_STEP / 4;
-/// That floor is lifted for this many iterations after one that locked up.
+/// That floor is lifted for this many iterations after one that locked up, and for good once a fork was blocked.
 const WARY_ITERATIONS: usize = 10;
 /// A gap that grows by more than this factor shows an overshoot, and not just noise.
 const OVERSHOOT: f64 = 1.02;
@@ -32,18 +34,27 @@ pub struct Damping {
     pub(crate) storage_percent: u32,
 }
 
+/// Whether drivers are charged with the queues that they cause at forks. Once that was needed it stays, or the queues
+/// would creep back.
+pub fn frees_the_held(earlier: &[Iteration]) -> bool {
+    earlier.iter().any(Iteration::has_stalled)
+}
+
 pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
-    match (rule, earlier) {
+    let counts_held = frees_the_held(earlier);
+    let gap = |iteration: &Iteration| iteration.gap + if counts_held { iteration.held() } else { 0.0 };
+    let step = match (rule, earlier) {
         (Rule::Msa, _) => WHOLE_STEP / (earlier.len() as u32 + 2),
-        (Rule::Saving, [.., before, last]) if last.gap < before.gap => {
+        (Rule::Saving, [.., before, last]) if gap(last) < gap(before) => {
             (last.step * 6 / 5).min(greatest_step(earlier))
         }
-        (Rule::Saving, [.., before, last]) if last.gap > before.gap * OVERSHOOT => {
+        (Rule::Saving, [.., before, last]) if gap(last) > gap(before) * OVERSHOOT => {
             (last.step * 3 / 5).max(LEAST_STEP)
         }
         (Rule::Saving, [.., last]) => last.step,
         (Rule::Saving, []) => FIRST_STEP,
-    }
+    };
+    if counts_held && rule == Rule::Saving { step.min(GREATEST_HELD_STEP) } else { step }
 }
 
 /// A step that suits both of two searches that are to move alike. One in which nobody switches holds no other back.
@@ -53,7 +64,9 @@ pub fn joint_step(rule: Rule, searches: [&[Iteration]; 2]) -> u32 {
         |earlier: &[Iteration]| earlier.iter().rev().take(WARY_ITERATIONS).any(Iteration::is_locked_up);
     let [one, other] = searches.map(|earlier| (is_at_rest(earlier), step(rule, earlier)));
     let (_, step) = one.min(other);
-    if rule == Rule::Msa || searches.into_iter().any(has_locked_up) {
+    if rule == Rule::Msa
+        || searches.into_iter().any(|earlier| has_locked_up(earlier) || frees_the_held(earlier))
+    {
         step
     } else {
         step.max(LEAST_JOINT_STEP)

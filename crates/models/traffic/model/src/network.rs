@@ -145,17 +145,25 @@ impl Link {
     /// The headway that the model uses. A sample's can be longer than a red light, which would then cost no
     /// capacity at all, so it is the mean over the signal's cycle.
     pub fn headway_for(&self, sample: Option<Sample>) -> u32 {
+        if sample.is_some() { self.mean_headway_ms() } else { self.headway_ms.max(1) }
+    }
+
+    /// Over its signal's cycle.
+    pub fn mean_headway_ms(&self) -> u32 {
         let over_cycle = |Signal { cycle_s, green_s, .. }| {
             self.headway_ms.saturating_mul(cycle_s.into()) / u32::from(green_s)
         };
-        sample.and(self.signal).map_or(self.headway_ms, over_cycle).max(1)
+        self.signal.map_or(self.headway_ms, over_cycle).max(1)
     }
 
     /// Its storage, raised where that is too little for vehicles to follow each other at its headway: a place
     /// is away for the drive down the link and for the wave back up it.
     pub fn places(&self) -> u32 {
-        let in_motion = self.free_flow_ms.saturating_add(self.wave_ms).div_ceil(self.headway_ms.max(1));
-        self.storage.max(in_motion.saturating_add(1)).min(i32::MAX as u32 / 2)
+        self.storage.max(self.fewest_places()).min(i32::MAX as u32 / 2)
+    }
+
+    pub(crate) fn fewest_places(&self) -> u32 {
+        self.free_flow_ms.saturating_add(self.wave_ms).div_ceil(self.headway_ms.max(1)).saturating_add(1)
     }
 
     /// The usual backward wave, of 18 km/h.

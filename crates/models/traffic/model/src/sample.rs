@@ -4,8 +4,13 @@
 //! does many, so a sample would queue, fill links and be forced into them where the real traffic flows.
 //! `journal/samples.md` has the trials behind each figure.
 
+use crate::Link;
+
 /// How many headways of unused capacity a link saves up in a very small sample.
 const SAVED_HEADWAYS: f64 = 2.0;
+/// How many vehicles a link may refuse by chance, and the share of its places that it may give back after those.
+const CHANCE_REFUSALS: u8 = 4;
+const MOST_GIVEN_BACK: f64 = 0.4;
 /// Times in cells have 32 bits, so none may be very long.
 const LONGEST_MS: f64 = 10.0 * 24.0 * 3_600_000.0;
 
@@ -31,9 +36,28 @@ impl Sample {
         places + (f64::from(places) * (1.0 - self.share)).sqrt().round() as u32
     }
 
+    /// The places that a link can give back to a real queue: those that [`Self::places`] added, and one for each vehicle
+    /// that saved-up capacity let out early. It keeps what it needs to flow at capacity.
+    pub(crate) fn spare_places(self, link: &Link) -> u8 {
+        let (places, early) =
+            (self.places(link.places()), (SAVED_HEADWAYS * (1.0 - self.share)).round() as u32);
+        let kept = link.places().saturating_sub(early).max(link.fewest_places());
+        f64::from(places.saturating_sub(kept)).min(MOST_GIVEN_BACK * f64::from(places)) as u8
+    }
+
+    /// Chance fills a link for a moment, and a real queue keeps it full. So each refusal after the first few costs it a place.
+    pub(crate) fn places_given_back(spare_places: u8, refusals: u8) -> i32 {
+        spare_places.min(refusals.saturating_sub(CHANCE_REFUSALS)).into()
+    }
+
     /// The time between two of its vehicles, given that between two real ones.
     pub(crate) fn headway_ms(self, real_ms: u32) -> u32 {
         (f64::from(real_ms) / self.share) as u32
+    }
+
+    /// The reverse.
+    pub fn real_headway_ms(self, headway_ms: u32) -> u32 {
+        (f64::from(headway_ms) * self.share) as u32
     }
 
     /// A queue that moves frees a place only once in a long headway, which must not be taken for gridlock.

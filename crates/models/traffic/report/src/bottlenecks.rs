@@ -33,9 +33,10 @@ impl<T: Ord> Greatest<T> {
     }
 }
 
-/// A link is charged with the wait for it at its origin too, if the run recorded that.
+/// A link is charged with the wait for it at its origin too, if that is known.
 pub fn worst(morning: &Morning, map: &Map) -> Vec<Value> {
-    let (mut worst, waits) = (Greatest::new(WORST_LISTED), morning.waits.by_link(&morning.roads));
+    let mut worst = Greatest::new(WORST_LISTED);
+    let waits = morning.waits().map(|waits| waits.by_link(&morning.roads)).unwrap_or_default();
     morning.links.for_each_delayed(|link, totals| {
         if !waits.contains_key(&link) {
             worst.offer((totals.delay_ms, link));

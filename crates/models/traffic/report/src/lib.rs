@@ -46,7 +46,7 @@ impl Summed {
     /// For a run whose waits at origins are known from elsewhere: the milliseconds for each link.
     pub fn with_origin_waits(mut self, waits: &HashMap<u32, u64>) -> Self {
         let subject = &mut self.0.subject;
-        (subject.waits, subject.has_waits) = (OriginWaits::of_links(waits, &subject.roads), true);
+        subject.waits = Some(OriginWaits::of_links(waits, &subject.roads)).into();
         self
     }
 

@@ -1,4 +1,6 @@
-//! Sums `origin_waits`, if the run wrote it: the time for which trips stood off the road, by the link that they waited for.
+//! Sums `origin_waits`: the time for which trips stood off the road, by the link that they waited for.
+//!
+//! No other table shows these waits. So a run that did not write this one is driven again, if that is quick.
 
 use std::collections::HashMap;
 
@@ -6,10 +8,19 @@ use anyhow::Result;
 use arrow_array::RecordBatch;
 use arrow_array::types::UInt32Type;
 use parking_lot::Mutex;
-use tidewarp_model::LpId;
+use tidewarp_assign::{BaseNetwork, Loading};
+use tidewarp_import::Imported;
+use tidewarp_model::{LpId, Model, Scenario};
+use tidewarp_results::{State, Summary, hex};
+use tidewarp_sequential::{Oracle, Sequential};
+use tidewarp_traffic::{City, Traffic};
 
 use crate::parts::column;
 use crate::roads::Roads;
+
+/// A few seconds' work.
+const MOST_REPLAYED_EVENTS: u64 = 50_000_000;
+const EVENTS_AT_A_TIME: u64 = 100_000;
 
 /// By origin and exit.
 #[derive(Default)]
@@ -28,6 +39,39 @@ impl OriginWaits {
             *sums.entry((origin, exit)).or_default() += u64::from(wait_ms);
         }
         Ok(())
+    }
+
+    /// `None` if the run is too large, or does not come out the same, as when it was stopped or another build made it.
+    pub fn replayed(scenario: &Scenario, summary: &Summary) -> Option<Self> {
+        let mut scenario = scenario.clone();
+        scenario.overrides.push("output.delays=true".into());
+        let replay = || {
+            Self::replayed_on::<City>(&scenario, summary)
+                .or_else(|| Self::replayed_on::<Imported>(&scenario, summary))
+        };
+        (summary.state == State::Finished && summary.events_committed <= MOST_REPLAYED_EVENTS).then(replay)?
+    }
+
+    fn replayed_on<N: BaseNetwork>(scenario: &Scenario, summary: &Summary) -> Option<Self> {
+        if Loading::<N>::accepts(scenario) {
+            Self::replayed_by::<Loading<N>>(scenario, summary)
+        } else {
+            Self::replayed_by::<Traffic<N>>(scenario, summary)
+        }
+    }
+
+    fn replayed_by<M: Model>(scenario: &Scenario, summary: &Summary) -> Option<Self> {
+        let model = M::accepts(scenario).then(|| M::from_scenario(scenario))?.ok()?;
+        let table = model.spec().tables.iter().position(|table| table.name == Self::TABLE)?;
+        let (mut run, mut sums, mut goes_on) = (Oracle::new(&model).ok()?, HashMap::new(), true);
+        while goes_on {
+            goes_on = run.advance(EVENTS_AT_A_TIME).ok()?;
+            for &[_, origin, exit, wait_ms] in run.rows()[table].as_chunks().0 {
+                *sums.entry((origin as LpId, exit as u32)).or_default() += wait_ms;
+            }
+            run.rows().iter_mut().for_each(Vec::clear);
+        }
+        (hex(run.outcome().event_digest) == summary.event_digest).then(|| Self(sums.into()))
     }
 
     /// From milliseconds of simulated vehicles, by link.

@@ -1,10 +1,12 @@
 //! Everything that is summed from a traffic run's tables, and from those of the run that it is set against.
 
+use std::sync::OnceLock;
 use std::thread;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tidewarp_traffic::link_stats_table;
 use tidewarp_web::report::{Run, join};
 
 use crate::bottlenecks;
@@ -28,8 +30,10 @@ pub struct Tallies {
 pub struct Morning {
     pub roads: Roads,
     pub links: LinkTally,
-    pub waits: OriginWaits,
-    pub has_waits: bool,
+    run: Run,
+    /// Empty if the run wrote none, until they are found otherwise.
+    pub waits: OnceLock<Option<OriginWaits>>,
+    writes_waits: bool,
     trips: Mutex<TripTally>,
     wait_parts: Parts,
     link_parts: Parts,
@@ -70,11 +74,13 @@ impl Tallies {
 
 impl Morning {
     fn new(run: &Run, roads: Roads, map: &Map) -> Self {
+        let writes_waits = run.spec.tables.iter().any(|table| table.name == OriginWaits::TABLE);
         Self {
             links: LinkTally::new(&roads, map),
             trips: TripTally::new(&roads).into(),
-            waits: OriginWaits::default(),
-            has_waits: run.spec.tables.iter().any(|table| table.name == OriginWaits::TABLE),
+            run: Run { folder: run.folder.clone(), scenario: run.scenario.clone(), spec: run.spec.clone() },
+            waits: if writes_waits { Some(OriginWaits::default()).into() } else { OnceLock::new() },
+            writes_waits,
             wait_parts: Parts::new(&run.folder, OriginWaits::TABLE, OriginWaits::COLUMNS),
             link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
             trip_parts: Parts::new(&run.folder, "trips", TripTally::COLUMNS),
@@ -82,9 +88,18 @@ impl Morning {
         }
     }
 
+    pub fn waits(&self) -> Option<&OriginWaits> {
+        let Run { folder, scenario, spec } = &self.run;
+        let has_bottlenecks = spec.tables.contains(&link_stats_table());
+        let replay =
+            || OriginWaits::replayed(scenario, &folder.summary().ok().flatten().filter(|_| has_bottlenecks)?);
+        self.waits.get_or_init(replay).as_ref()
+    }
+
     /// Sums parts until none is left, or `goes_on` says to stop.
     pub fn read_while(&self, threads: usize, goes_on: &(dyn Fn() -> bool + Sync)) -> Result<()> {
-        let has_wait_parts = self.has_waits && self.wait_parts.has_next();
+        let waits = self.writes_waits.then(|| self.waits()).flatten();
+        let has_wait_parts = waits.is_some() && self.wait_parts.has_next();
         if !self.link_parts.has_next() && !self.trip_parts.has_next() && !has_wait_parts {
             return Ok(());
         }
@@ -92,7 +107,10 @@ impl Morning {
             let mut trips = TripTally::new(&self.roads);
             while goes_on() && self.link_parts.read_next(|batch| self.links.add(batch))? {}
             while goes_on() && self.trip_parts.read_next(|batch| trips.add(batch))? {}
-            while self.has_waits && goes_on() && self.wait_parts.read_next(|batch| self.waits.add(batch))? {}
+            while let Some(waits) = waits
+                && goes_on()
+                && self.wait_parts.read_next(|batch| waits.add(batch))?
+            {}
             self.trips.lock().absorb(trips);
             Ok(())
         };
@@ -106,7 +124,7 @@ impl Morning {
     fn to_json(&self, map: &Map) -> Value {
         let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
         json["expansion"] = self.roads.expansion().into();
-        json["has_origin_waits"] = self.has_waits.into();
+        json["has_origin_waits"] = self.waits().is_some().into();
         let mut worst = Vec::new();
         thread::scope(|scope| {
             scope.spawn(|| worst = bottlenecks::worst(self, map));

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Time};
+use tidewarp_traffic::Sample;
 
 use crate::plans::{Plan, Plans};
 use crate::roads::{BaseNetwork, Roads};
@@ -19,6 +20,9 @@ pub struct Graph {
     /// Where each intersection's arcs begin, and then where the last one's end.
     starts: Vec<ArcId>,
     arcs: Vec<Arc>,
+    /// By arc. Searches have no use for them.
+    places: Vec<Places>,
+    sample: Option<Sample>,
     /// When incidents shut a link. Most have no entry.
     pub(super) closures: HashMap<ArcId, Vec<Range<Time>>>,
 }
@@ -32,6 +36,14 @@ pub struct Arc {
     pub enters_centroid: bool,
 }
 
+/// Each of a link's places is away for the drive down it and for the wave back up.
+#[derive(Clone, Copy, Default)]
+struct Places {
+    count: u32,
+    wave_ms: u32,
+    headway_ms: u32,
+}
+
 impl Graph {
     pub fn new<N: BaseNetwork>(roads: &Roads<N>) -> Self {
         let mut starts = vec![0; roads.base.intersections() as usize + 1];
@@ -42,15 +54,23 @@ impl Graph {
             let empty_ms = if roads.is_closed(&link) { NEVER } else { link.empty_ms().min(NEVER - 1) };
             let enters_centroid = roads.base.is_centroid(link.to);
             closures.extend(roads.closures(&link).map(|closure| (link.from, link.exit, closure)));
-            links.push((link.from, link.exit, Arc { to: link.to, empty_ms, straight_on, enters_centroid }));
+            let places =
+                Places { count: link.places(), wave_ms: link.wave_ms, headway_ms: link.mean_headway_ms() };
+            links.push((
+                link.from,
+                link.exit,
+                Arc { to: link.to, empty_ms, straight_on, enters_centroid },
+                places,
+            ));
         }
         (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
         let gap = Arc { to: 0, empty_ms: NEVER, straight_on: 0, enters_centroid: false };
-        let mut graph =
-            Self { arcs: vec![gap; starts[starts.len() - 1] as usize], starts, closures: HashMap::new() };
-        for (from, exit, arc) in links {
-            let id = graph.arc_id(from, exit);
-            graph.arcs[id as usize] = arc;
+        let (count, sample) = (starts[starts.len() - 1] as usize, roads.base.sample());
+        let (arcs, places) = (vec![gap; count], vec![Places::default(); count]);
+        let mut graph = Self { starts, arcs, places, sample, closures: HashMap::new() };
+        for (from, exit, arc, places) in links {
+            let id = graph.arc_id(from, exit) as usize;
+            (graph.arcs[id], graph.places[id]) = (arc, places);
         }
         for (from, exit, closure) in closures {
             graph.closures.entry(graph.arc_id(from, exit)).or_default().push(closure);
@@ -74,6 +94,19 @@ impl Graph {
     #[inline]
     pub fn arc(&self, id: ArcId) -> &Arc {
         &self.arcs[id as usize]
+    }
+
+    /// The least time that a link takes when it is full.
+    pub(crate) fn full_ms(&self, id: ArcId) -> u32 {
+        let Places { count, wave_ms, headway_ms } = self.places[id as usize];
+        count.saturating_mul(headway_ms).saturating_sub(wave_ms)
+    }
+
+    /// How often a full link that takes so long frees a place for a real vehicle.
+    pub(crate) fn turn_ms(&self, id: ArcId, travel_ms: u32) -> u32 {
+        let Places { count, wave_ms, .. } = self.places[id as usize];
+        let headway_ms = travel_ms.saturating_add(wave_ms) / count;
+        self.sample.map_or(headway_ms, |sample| sample.real_headway_ms(headway_ms))
     }
 
     #[inline]

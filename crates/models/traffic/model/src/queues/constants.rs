@@ -53,6 +53,8 @@ pub struct TileConstants<Guide> {
     pub spans: Vec<Span>,
     approaches: Vec<Approach>,
     exits: Vec<Exit>,
+    /// By exit, in a sample.
+    spare_places: Vec<u8>,
     incident_lists: Vec<Vec<Incident>>,
     pub guide: Guide,
 }
@@ -79,6 +81,7 @@ impl<Guide> TileConstants<Guide> {
         }
 
         let mut approaches = vec![Approach::default(); next.0 as usize];
+        let mut spare_places = vec![0; network.sample().map_or(0, |_| exits.len())];
         let mut incident_lists = vec![Vec::new()];
         for link in &links {
             let incidents = IncidentList::intern(network.incidents(link), &mut incident_lists);
@@ -89,11 +92,22 @@ impl<Guide> TileConstants<Guide> {
             if let Some(index) = lps.find(link.from) {
                 let Link { to, free_flow_ms, approach, .. } = *link;
                 let places = network.sample().map_or(link.places(), |sample| sample.places(link.places()));
-                exits[spans[index].first_exit as usize + usize::from(link.exit)] =
-                    Exit { to, free_flow_ms, storage: places as i32, approach, incidents };
+                let exit = spans[index].first_exit as usize + usize::from(link.exit);
+                exits[exit] = Exit { to, free_flow_ms, storage: places as i32, approach, incidents };
+                if let Some(sample) = network.sample() {
+                    spare_places[exit] = sample.spare_places(link);
+                }
             }
         }
-        Self { lps: lps.clone(), spans, approaches, exits, incident_lists, guide: network.guide(lps) }
+        Self {
+            lps: lps.clone(),
+            spans,
+            approaches,
+            exits,
+            spare_places,
+            incident_lists,
+            guide: network.guide(lps),
+        }
     }
 
     #[inline(always)]
@@ -111,6 +125,10 @@ impl<Guide> TileConstants<Guide> {
         &self.exits[span.first_exit as usize + usize::from(exit)]
     }
 
+    pub fn spare_places(&self, span: &Span, exit: u16) -> u8 {
+        self.spare_places[span.first_exit as usize + usize::from(exit)]
+    }
+
     /// Starts loading one approach, and the first few exits.
     #[inline(always)]
     pub fn prefetch(&self, span: &Span, approach: u16, lines: &mut Prefetcher) {
@@ -126,7 +144,10 @@ impl<Guide> TileConstants<Guide> {
 
     /// The heap memory, without the guide's.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.spans) + size_of_val(&*self.approaches) + self.exits.capacity() * size_of::<Exit>()
+        size_of_val(&*self.spans)
+            + size_of_val(&*self.approaches)
+            + self.exits.capacity() * size_of::<Exit>()
+            + self.spare_places.len()
     }
 }
 

@@ -95,7 +95,9 @@ pub struct Space {
     pub served: u32,
     /// The turn of the trips that start here, if they are in line.
     pub origin_turn: u32,
-    pub origin_in_line: u16,
+    pub origin_in_line: u8,
+    /// In a sample, how often it has been full since it was last half empty. The places that this cost it are in `taken`.
+    pub refusals: u8,
     /// Zero only if nobody is in line for a place.
     pub contested: u16,
 }

@@ -6,8 +6,8 @@
 
 use super::event::{Message, Stamp};
 use super::intersection::Intersection;
-use super::memory::Head;
-use crate::Network;
+use super::memory::{Head, Space};
+use crate::{Network, Sample};
 
 /// Trips that start at an intersection merge like a road of 900 vehicles an hour, or of a quarter of the
 /// capacity of its best approach if that is more. A project leaves that as it was, or a road that nobody used would
@@ -20,8 +20,33 @@ impl<N: Network> Intersection<'_, '_, N> {
     pub fn take_credit(&mut self, exit: u16, places: u16) {
         let space = self.space_mut(exit);
         space.taken = space.taken.wrapping_sub(places.into());
-        if space.contested != 0 {
+        self.forget_refusals(exit);
+        if self.space(exit).contested != 0 {
             self.serve_line(exit);
+        }
+    }
+
+    fn places_given_back(&self, exit: u16) -> i32 {
+        Sample::places_given_back(self.lp.constants.spare_places(self.span, exit), self.space(exit).refusals)
+    }
+
+    fn count_refusal(&mut self, exit: u16) {
+        if self.model.network.sample().is_some() {
+            let (before, Space { taken, refusals, .. }) = (self.places_given_back(exit), self.space(exit));
+            self.space_mut(exit).refusals = refusals.saturating_add(1);
+            self.space_mut(exit).taken = taken.wrapping_add(self.places_given_back(exit) - before);
+        }
+    }
+
+    #[inline(always)]
+    fn forget_refusals(&mut self, exit: u16) {
+        if self.model.network.sample().is_some() && self.space(exit).refusals > 0 {
+            let (given_back, storage) = (self.places_given_back(exit), self.exit(exit).storage);
+            let space = self.space_mut(exit);
+            let taken = space.taken.wrapping_sub(given_back);
+            if taken < (storage - given_back) / 2 {
+                (space.taken, space.refusals) = (taken, 0);
+            }
         }
     }
 
@@ -90,6 +115,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     fn take_turn(&mut self, exit: u16, headway_ms: u32) -> u32 {
+        self.count_refusal(exit);
         if self.space(exit).contested == 0 {
             self.space_mut(exit).contested = 1;
         }

@@ -1,0 +1,17 @@
+# The synthetic city's report left out the waits at origins (partly open)
+
+**How it showed.** A run's worst bottlenecks changed with `output.delays`, which changes no trip. So did a comparison's.
+
+**Cause.** Only `origin_waits` holds [those waits](worst-bottleneck-missed.md), and the main job's digests cover all its tables. They cannot be worked out from the
+others. A trip's first link follows from its route, but `trips` has only its whole delay, and `link_stats` only each link's mean over all who left it in a bin.
+
+**Fix.** A run is a function of its scenario. So the report drives a finished run again with `output.delays`, sums the waits, and uses them if the digest of
+the events is the run's own. No table or digest changes, and it serves the folders of earlier builds and earlier imports too.
+
+**Test.** `so_are_those_that_were_not_recorded`, in `crates/cli/tests/end_to_end/study_figures.rs`.
+
+**Cost.** The report of such a run takes one sequential run longer, in time and in memory. So it is done only up to 50 million events, which is some seconds.
+
+**What is left.** Larger runs, the main job among them, and unfinished ones still leave the waits out, and say so. With 1.6 million trips, that put the fourth worst link seventh. A table that no digest covers would mend that, but
+`verify` could not vouch for it, and it would change the formats of checkpoints and results. It was not tried.
+`testing/known-bugs/traffic/large-city-report-leaves-out-origin-waits` is expected to fail.
