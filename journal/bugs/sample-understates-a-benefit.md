@@ -7,21 +7,22 @@ comparison warned, and its interval covered the 658.
 both too, so it was shorter and blocked the junction later. With neither, the tenth finds 649, but Kelheim's gap stays at 15%.
 
 **Fix.** Chance fills a link for a moment, and a real queue keeps it full. So after four refusals a link gives back a place at each further one,
-until it is half empty again: its spare ones, and two for the saved headways. Doing so only on long links mended this case, and no shorter one.
+until it is half empty again: its spare ones, and two for the saved headways. Doing so only on long links mended this case, and no shorter one. A first form also took places
+that a link needs to flow at capacity, which `a_sample_of_a_table_meets_the_delay_of_the_whole` caught.
 
 | the bottleneck | all the trips | 25%, before and after | 10% | 5% |
 |---|---|---|---|---|
-| 300 m | 841 | 808, 826 | 762, 782 | 700, 720 |
-| 1 km | 787 | 749, 773 | 705, 751 | 646, 698 |
-| 2 km | 718 | 677, 708 | 628, 681 | 553, 613 |
-| 3 km | 658 | 614, 642 | 566, 612 | 505, 558 |
+| 300 m | 841 | 808, 830 | 762, 783 | 700, 720 |
+| 1 km | 787 | 749, 777 | 705, 752 | 646, 698 |
+| 2 km | 718 | 677, 708 | 628, 681 | 553, 624 |
+| 3 km | 658 | 614, 644 | 566, 613 | 505, 558 |
 | 5 km | 567 | 533, 553 | 493, 520 | 442, 454 |
 
 **Test.** `a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others`, in `crates/cli/tests/end_to_end/verdicts.rs`, has its 8% back.
 
 **Cost.** Runs of samples in which a link stays full have other digests, so `verify` finds that such a run of an earlier build differs. Their studies can take longer. On
-four networks at 10% and 2%, six studies took 1 to 12 more iterations, and Lima at 2% still does not converge. Anaheim at 2% now ends at a gap of 1.3%,
-where it converged. Their hours moved by 2% at most. Kelheim's study takes the same iterations to the same hours.
+four networks at 10% and 2%, six studies took 1 to 9 more iterations, and Lima at 2% still does not converge. Eastern Massachusetts at 2% now ends at a gap of 1.2%,
+where it converged. Their hours moved by 0.5% at most. Kelheim's study has the digest that it had.
 
 **What is left.** The saved headways still let a real queue out early, which grows as the sample shrinks. Saving up only one took Kelheim's gap to 2.4%, and
 Lima's hours at 2% to a tenth over the whole's. Having a real queue pay them back was not tried: a link's last exit can lie only 90 s ahead, and a small sample's

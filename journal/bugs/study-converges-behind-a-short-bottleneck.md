@@ -31,7 +31,7 @@ and `so_they_do_if_it_was_built_narrow_or_a_project_narrows_it`, in `crates/cli/
 
 **Cost.** Studies with such a queue have other digests. Many end near the right total with a gap of a few percent, and say that they did not
 converge: 84 of the first row, and the link of 100 m too, which ends at 105 hours. On the published networks the share falls with the gap, and
-their studies have the digests that they had. Chicago Sketch comes nearest, with 1.9% at a gap of 1.9%: a limit of once the gap caught it, and cost it 12 iterations. Replanning holds 12 more bytes for each link, and searches once more for a
+this rule leaves their studies as they were. Fifteen were compared, and the GMNS form of Chicago was not. Chicago Sketch comes nearest, with 1.9% at a gap of 1.9%: a limit of once the gap caught it, and cost it 12 iterations. Replanning holds 12 more bytes for each link, and searches once more for a
 sampled trip that queued before a full link. Its total `held_ms` counts as 0 where an earlier build left none.
 
 **Tried against it.** By the first fix's breaker: seven studies of the example that `bd93a2d` left unfinished, five of them in a replanning, were resumed to the digest that
