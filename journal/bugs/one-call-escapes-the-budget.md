@@ -20,7 +20,8 @@ work at GVT was always allowed, though none of it can be freed until the whole t
 `an_event_that_cannot_fit`, and `the_events_of_one_tick_stop_the_run_only_if_they_cannot_fit`. With the fix undone they peak at 64 to 256 MiB.
 `rows_that_leave_a_worker_while_it_closes_are_saved_in_order` takes the portions through agents, with and without a crash.
 
-**The cost.** Each message, row and change now costs a subtraction and a branch. A run that used to finish by taking far more than its budgets now stops, and
+**The cost.** Each message, row and change now costs a subtraction and a branch. Three rough pairs of runs of a small city took 2 to 9% more processor time, with other changes among them.
+A run that used to finish by taking far more than its budgets now stops, and
 asks for more. That may be a large study, since all its trips are replanned in one tick. A sequential run, and one with `--pacing off`, has no such limit.
 
 **What is left.** The limit must be the same on every worker, so it takes no account of what the worker holds already. A call or a tick that just fits
