@@ -22,7 +22,7 @@ that a link needs to flow at capacity, which `a_sample_of_a_table_meets_the_dela
 
 **Cost.** Runs of samples in which a link stays full have other digests, so `verify` finds that such a run of an earlier build differs. Their studies can take longer. On
 four networks at 10% and 2%, six studies took 1 to 9 more iterations, and Lima at 2% still does not converge. Eastern Massachusetts at 2% now ends at a gap of 1.2%,
-where it converged. Their hours moved by 0.5% at most. Kelheim's study has the digest that it had.
+where it converged. Their hours moved by 0.5% at most. Kelheim's study has the digest that it had. Berlin at 10%, which never converged, has a gap of 2.5% after 59 iterations, where it had 1.7% after 60, and 1% more hours.
 
 **What is left.** The saved headways still let a real queue out early, which grows as the sample shrinks. Saving up only one took Kelheim's gap to 2.4%, and
 Lima's hours at 2% to a tenth over the whole's. Having a real queue pay them back was not tried: a link's last exit can lie only 90 s ahead, and a small sample's
