@@ -6,13 +6,16 @@ This bug is open. It is what is left of [a stray run that shadows one at home](s
 **How it shows.** Two of three hosts get disks that an earlier build left in another cluster, which had deleted that id. The run on the third is destroyed.
 
 **What was mended.** A disk whose manifests all name other addresses has moved, and is treated like a labelled one. The test is
-`an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade`, in `crates/cli/tests/cluster/two_clusters.rs`. That leaves disks that have no run, or kept their address.
+`an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade`, in `crates/cli/tests/cluster/two_clusters.rs`. Nor is it an upgrade if one of the first hosts answers
+within two seconds that its disk came from nowhere else. That test is `an_earlier_builds_disks_do_not_pass_for_an_upgrade_beside_a_host_that_has_this_clusters_label`. It costs those two
+seconds in an upgrade with a host down, and an upgrade in which a host also has a new disk now waits for every host before it serves the earlier runs.
+That leaves disks that have no run or kept their address, while the home run's host is down, or is unlabelled too.
 
 **Why the rest cannot be.** Take a cluster whose third host is switched off, which then loses its record, deletes a run, and is upgraded. Two disks have a
 tombstone and an epoch of one record, and the third has the run and an epoch of another. Those are the same files as above. This history demands that the run go,
 and the other that it stay. We keep what the earlier build did, since an upgrade is usual and such strays are not.
 
-If the third disk has this cluster's label the two could be told apart, but only by waiting for it. Every upgrade would then serve no run while a host is down,
-so that was not done.
+If the third disk has this cluster's label and is down, the two could be told apart only by waiting for it. Every upgrade would then serve no run while a host is down or
+still on the earlier build, which breaks a promise in the usual case. Left to try: serve the runs, and hold back only the deletions of runs that no disk in reach has.
 
 **The reproducer** is `testing/known-bugs/saving/unlabelled-strays-pass-for-an-upgrade`.

@@ -410,8 +410,8 @@ fn a_brought_run_is_taken_in_once_the_silent_host_is_declared_dead() {
     assert_eq!(status_of(&cluster, OTHER), StatusCode::OK);
 }
 
-#[test]
-fn disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_saved_here() {
+/// It is down. Its third host has a run, and the others have disks from a cluster that has deleted that id and another.
+fn with_strays_that_have_deleted_its_run() -> Cluster {
     let mut first = Cluster::start(3);
     let mut second = first.beside(2).booted();
     finish(&first, RUN);
@@ -422,12 +422,31 @@ fn disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_sa
     first.kill_together(0..3);
     second.kill_together(0..2);
     (0..2).for_each(|machine| move_disk((&second, machine), (&first, machine)));
+    first
+}
 
-    let first = first.booted();
+fn assert_only_the_other_is_deleted(cluster: &Cluster) {
     eventually("the deletions to be inherited", || {
-        is_deleted(&first, OTHER).filter(|&is_deleted| is_deleted)
+        is_deleted(cluster, OTHER).filter(|&is_deleted| is_deleted)
     });
-    assert!(!eventually("an answer", || is_deleted(&first, RUN)));
+    assert!(!eventually("an answer", || is_deleted(cluster, RUN)));
+}
+
+#[test]
+fn disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_saved_here() {
+    assert_only_the_other_is_deleted(&with_strays_that_have_deleted_its_run().booted());
+}
+
+#[test]
+fn an_earlier_builds_disks_do_not_pass_for_an_upgrade_beside_a_host_that_has_this_clusters_label() {
+    let mut cluster = with_strays_that_have_deleted_its_run();
+    cluster.boot(2);
+    eventually("the third host", || cluster.api.request(Method::GET, 2, "/health").send().ok());
+    for machine in 0..2 {
+        as_an_earlier_build_left_it(&cluster, machine);
+        cluster.boot(machine);
+    }
+    assert_only_the_other_is_deleted(&cluster);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use tidewarp_api::CLUSTER_HEADER;
 use tidewarp_checkpoint::{Address, HistoryId, Storage, Tombstone, Tombstones};
@@ -94,7 +95,9 @@ impl Api {
                 Err(_) => sleep(ASKING_INTERVAL).await,
             }
         };
-        let is_upgrade = former.lineage().is_some() && !had_other_address;
+        let is_upgrade = former.lineage().is_some()
+            && !had_other_address
+            && (origin.is_inherited || timeout(ANSWER_LIMIT, self.await_a_native_host()).await != Ok(true));
         let deleted = match () {
             () if are_back => deleted,
             () if is_upgrade => self.sparing_runs_of_this_record(deleted).await,
@@ -146,6 +149,19 @@ impl Api {
         }
     }
 
+    /// Whether one of the first hosts has a disk that came from nowhere else, and so may have runs that these disks never knew.
+    async fn await_a_native_host(&self) -> bool {
+        let identity = &self.context.identity;
+        let others = identity.hosts.iter().take(FIRST_HOSTS).filter(|&host| *host != identity.address);
+        let is_native = async |host| loop {
+            match self.ask_for_origin(host).await {
+                Some(origin) => return origin.is_none(),
+                None => sleep(ASKING_INTERVAL).await,
+            }
+        };
+        FuturesUnordered::from_iter(others.map(is_native)).any(std::future::ready).await
+    }
+
     /// Whether an unlabelled disk last worked for the record that is still in use, which shows that it has not moved.
     async fn has_the_record_of(&self, former: ClusterId) -> bool {
         let Some(lineage) = former.lineage() else { return false };
@@ -194,12 +210,15 @@ impl Api {
         host: &Address,
         former: ClusterId,
     ) -> Option<Option<(Origin, Vec<Tombstone>)>> {
-        let decode = |body: Bytes| serde_json::from_slice::<Option<Origin>>(&body).ok();
-        let origin = timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], "/origin", decode));
-        match origin.await.ok()??.filter(|origin| origin.cluster == former) {
+        match self.ask_for_origin(host).await?.filter(|origin| origin.cluster == former) {
             Some(origin) => Some(Some((origin, self.ask_for_tombstones(host, former).await?))),
             None => Some(None),
         }
+    }
+
+    async fn ask_for_origin(&self, host: &Address) -> Option<Option<Origin>> {
+        let decode = |body: Bytes| serde_json::from_slice(&body).ok();
+        timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], "/origin", decode)).await.ok()?
     }
 
     async fn ask_for_tombstones(&self, host: &Address, former: ClusterId) -> Option<Vec<Tombstone>> {
