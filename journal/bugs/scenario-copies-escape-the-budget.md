@@ -23,9 +23,7 @@ seen to fail without them.
 **The cost.** That limit. A large submission gets 503 if the coordinator changes after it was decoded, where it was passed on. A message of over 128
 KiB on a bulk lane is measured before it is encoded.
 
-**What is open.** Each agent reads a scenario from its disk as the run's workers start, and a new coordinator reads those of all runs at once. With
-six of 120 MiB, that took it to 1,183 MiB. To read them in turn would let one slow model hold up the recovery of all others, and was not tried. The
-reproducer is `testing/known-bugs/saving/large-scenarios-restart-together`.
+The scenarios of runs that start or recover [were mended later](large-scenarios-restart-together.md).
 
 **Tried against it.** Six submissions of 25 MB went to one agent at once. All were accepted within 3 s and finished, and no agent passed 395 MiB. A
 run with a scenario of 20 MB lost a follower and its coordinator twice each, and ended with the right digest. A thousand overrides were accepted.

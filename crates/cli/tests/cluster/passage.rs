@@ -5,14 +5,14 @@
 use std::fs;
 use std::time::Duration;
 
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use tidewarp_checkpoint::{Manifest, Outcome, Settings};
 use tidewarp_format::MANIFEST;
 
 use crate::intruders::peak_memory_mib;
 use crate::job::{Job, command, settings};
 use crate::rig::{Cluster, eventually};
-use crate::scenarios::submission;
+use crate::scenarios::{put, submission};
 
 fn cluster_with(flags: &'static [&'static str]) -> Cluster {
     let mut cluster = Cluster::only_operators_etcd(3);
@@ -98,4 +98,26 @@ fn a_run_whose_agents_have_room_for_next_to_nothing_recovers_and_gives_the_right
     let holder = cluster.api.machine_at(&hold.manifest.state[0].machine);
     lose_with_its_disk(&mut cluster, holder);
     job.finish_recovered(&cluster, &hold);
+}
+
+#[test]
+fn the_scenarios_that_a_new_coordinator_takes_up_stay_within_the_budget() {
+    const RUNS: u32 = 10;
+    let mut cluster = cluster_with(&["--memory", "64MiB"]);
+    let text = "model = 'phold'\nseed = 1\n[phold]\nlps = 64\nend = 99_000_000_000\nwork_ns = 10_000_000\n#";
+    let settings = Settings { runs_at_once: Some(RUNS), workers: Some(1), ..settings() };
+    let body = submission(&format!("{text}{}", "x".repeat(15 << 20)), &settings);
+    (1..=RUNS).for_each(|run| {
+        assert_eq!(put(&cluster, &format!("/runs/{run}"), body.clone()).0, StatusCode::NO_CONTENT)
+    });
+    // Agents that start afresh have nothing of the submissions in their peaks.
+    let epoch = (1..=RUNS).map(|run| await_manifest(&cluster, run, |_| true).id.epoch).max().unwrap();
+    cluster.kill_together(0..3);
+    let cluster = cluster.booted();
+    for run in 1..=RUNS {
+        await_manifest(&cluster, run, |manifest| manifest.id.epoch > epoch && manifest.id.sequence > 0);
+    }
+    let idle = peak_mib(&cluster_with(&["--memory", "64MiB"]));
+    let growth = peak_mib(&cluster) - idle;
+    assert!(growth < 64, "{growth} MiB");
 }

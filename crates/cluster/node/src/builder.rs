@@ -1,6 +1,6 @@
 //! The process that builds a model for the coordinator, within limits on its memory and time.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
+use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::Scenario;
 use tidewarp_process::Priority;
@@ -34,8 +35,8 @@ pub(crate) struct Limits {
 pub(crate) struct Order {
     pub limits: Limits,
     pub budget_bytes: u64,
-    /// With its text and its files emptied.
-    pub outline: Scenario,
+    /// With its text and its files emptied. If there is none, the saved piece follows instead.
+    pub outline: Option<Scenario>,
 }
 
 /// Builds one model for the agent that started this process. Standard input is a socket to the agent.
@@ -43,11 +44,11 @@ pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
     let mut agent = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     agent.peer_addr().map_err(|_| anyhow!("only an agent can start a builder"))?;
     rustix::thread::set_name(c"tidewarp-build").ok();
-    let Order { limits, budget_bytes, outline: mut scenario } = framing::decode(&receive(&mut agent)?)?;
-    scenario.text = String::from_utf8(receive(&mut agent)?)?.into();
-    for file in scenario.files.values_mut() {
-        *file = receive(&mut agent)?.into();
-    }
+    let Order { limits, budget_bytes, outline } = framing::decode(&receive(&mut agent)?)?;
+    let scenario = match outline {
+        Some(outline) => fill_in(outline, &mut agent)?,
+        None => SCENARIO.decode_from(BufReader::new(&agent))?,
+    };
     std::thread::Builder::new().spawn(move || {
         while tidewarp_process::resident_bytes().1 <= limits.bytes {
             std::thread::sleep(LOOK_INTERVAL);
@@ -64,6 +65,14 @@ pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
         setrlimit(resource, Rlimit { current: Some(limit.min(current.unwrap_or(u64::MAX))), maximum })?;
     }
     Ok(agent.write_all(&framing::encode(&ModelInfo::build(&scenario, &catalog, budget_bytes)))?)
+}
+
+fn fill_in(mut scenario: Scenario, agent: &mut UnixStream) -> anyhow::Result<Scenario> {
+    scenario.text = String::from_utf8(receive(agent)?)?.into();
+    for file in scenario.files.values_mut() {
+        *file = receive(agent)?.into();
+    }
+    Ok(scenario)
 }
 
 fn receive(agent: &mut UnixStream) -> io::Result<Vec<u8>> {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Parcel;
 use tidewarp_rows::{Block, BlockSpan, Slice};
 
-use crate::{Assignment, Message, Notice, ToAgent, WorkerCut};
+use crate::{Assignment, Message, Notice, ToAgent, ToCoordinator, WorkerCut};
 
 /// Lets a process send and receive a value's parcels a portion at a time, apart from the rest of it.
 pub trait Cargo {
@@ -26,6 +26,7 @@ impl Cargo for Message {
             Self::ToAgent { body: ToAgent::Rows { slices }, .. } => {
                 slices.iter_mut().flat_map(|(_, sources)| sources).map(|blocks| &mut blocks.bytes).collect()
             }
+            Self::ToCoordinator { body: ToCoordinator::Scenario(_, bytes), .. } => vec![bytes],
             _ => Vec::new(),
         }
     }

@@ -46,7 +46,7 @@ pub use message::{
     AgentHeartbeat, Ailment, Broadcast, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat, MachineCut,
     Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Work,
 };
-pub use model_info::{ModelInfo, ModelOrder, open_scenario};
+pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};

@@ -10,7 +10,7 @@ use tidewarp_checkpoint::{
     PieceId, RunId, Settings, TombstoneDigest,
 };
 use tidewarp_kernel::CutSums;
-use tidewarp_model::{Scenario, Table, TileId, Time, WorkerId};
+use tidewarp_model::{Table, TileId, Time, WorkerId};
 use tidewarp_rows::{BlockSpan, RowDigest, Slice};
 
 use crate::Blocks;
@@ -70,7 +70,7 @@ impl Message {
         matches!(
             self,
             Self::ToAgent { body: A::Keep { .. } | A::Spread { .. } | A::Tiles { .. } | A::Rows { .. }, .. }
-                | Self::ToCoordinator { body: C::Scenario(_), .. }
+                | Self::ToCoordinator { body: C::Scenario(..), .. }
         )
     }
 }
@@ -316,7 +316,7 @@ pub enum ToCoordinator {
     /// The run's files that were read and found intact.
     Inventory(Inventory),
     Manifest(Arc<Manifest>),
-    Scenario(Scenario),
+    Scenario(PieceId, Parcel),
     /// All the machine's workers have loaded their tiles, and listen on these ports.
     Ready {
         ports: Vec<u16>,

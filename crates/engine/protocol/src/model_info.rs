@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Parcel, StopReason};
+use tidewarp_checkpoint::{Absent, HistoryId, Parcel, PieceId, PieceKind, StopReason};
 use tidewarp_format::{SCENARIO, Unreadable};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelSpec, Scenario, TileGeometry};
@@ -19,8 +19,40 @@ pub fn open_scenario(piece: Parcel) -> Result<Scenario, Unreadable> {
     SCENARIO.decode_from(piece.into_reader())
 }
 
+/// A scenario as the coordinator holds it.
+#[derive(Clone)]
+pub enum HeldScenario {
+    Submitted(Scenario),
+    /// It is not opened, since a new coordinator takes up all the runs at once.
+    Saved(PieceId, Parcel),
+}
+
+impl HeldScenario {
+    pub(crate) fn to_piece(&self, history: HistoryId) -> (PieceId, Parcel) {
+        match self {
+            Self::Submitted(scenario) => {
+                let bytes = SCENARIO.encode(scenario);
+                (PieceId::of(history, PieceKind::Scenario, &bytes), bytes.into())
+            }
+            Self::Saved(piece, bytes) => (*piece, bytes.clone()),
+        }
+    }
+
+    pub(crate) fn open(self) -> Result<Scenario, StopReason> {
+        match self {
+            Self::Submitted(scenario) => Ok(scenario),
+            Self::Saved(piece, bytes) => {
+                open_scenario(bytes).map_err(|unreadable| StopReason::RepeatedFailures {
+                    last: format!("{:.LONGEST_REASON$}", unreadable.named(piece).to_string()),
+                    absent: Absent::default(),
+                })
+            }
+        }
+    }
+}
+
 pub struct ModelOrder {
-    pub scenario: Scenario,
+    pub scenario: HeldScenario,
     pub budget_bytes: u64,
     /// Whether the scenario came from the disks, and not from a client.
     pub is_saved: bool,

@@ -95,14 +95,7 @@ impl Outbox {
     }
 
     /// Has all these machines keep a piece. It goes down a tree, so that no link or memory bears a copy for each of them.
-    pub fn spread(
-        &mut self,
-        machines: &[Address],
-        epoch: EpochId,
-        piece: PieceId,
-        bytes: &(impl Clone + Into<Parcel>),
-    ) {
-        let bytes: Parcel = bytes.clone().into();
+    pub fn spread(&mut self, machines: &[Address], epoch: EpochId, piece: PieceId, bytes: &Parcel) {
         let branches = (SPREAD_BYTES / bytes.len().max(1)).clamp(2, WIDEST_SPREAD);
         for branch in machines.chunks(machines.len().div_ceil(branches).max(1)) {
             let onward = branch[1..].to_vec();

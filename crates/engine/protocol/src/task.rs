@@ -8,9 +8,8 @@ use tidewarp_checkpoint::{
     PieceKind, PieceStore, Referral, RunId, Spool, StopReason, Storage, StoreError, TombstoneDigest,
     Tombstones, Unbounded,
 };
-use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{Scenario, TileId};
+use tidewarp_model::TileId;
 
 use crate::agent::Merge;
 use crate::coordinator::planning::{Plan, PlanRequest};
@@ -240,14 +239,12 @@ fn perform(
         }
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel(ModelOrder { scenario, budget_bytes, .. }) => {
-            TaskOutput::ModelInfo(ModelInfo::build(&scenario, catalog, budget_bytes))
+            TaskOutput::ModelInfo(scenario.open().and_then(|it| ModelInfo::build(&it, catalog, budget_bytes)))
         }
         Task::ReadManifest { run, id } => {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(Arc::new(store.manifest(run, id)?)))
         }
-        Task::ReadScenario(piece) => {
-            TaskOutput::ForCoordinator(ToCoordinator::Scenario(read_scenario(store, piece)?))
-        }
+        Task::ReadScenario(piece) => TaskOutput::ForCoordinator(ToCoordinator::Scenario(piece, read(piece)?)),
         Task::LoadScenario(piece) => TaskOutput::Scenario(read(piece)?),
         Task::ReadPiece { piece, to } => {
             TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: read(piece)? })
@@ -296,12 +293,6 @@ fn perform(
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
         }
     })
-}
-
-fn read_scenario(store: PieceStore, piece: PieceId) -> Result<Scenario, Box<dyn std::error::Error>> {
-    Ok(store
-        .read_through(piece, |bytes| SCENARIO.decode_from(bytes))?
-        .map_err(|unreadable| unreadable.named(piece))?)
 }
 
 fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOutput {

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use tidewarp_checkpoint::{Absent, StopReason};
 use tidewarp_model::Scenario;
 use tidewarp_process::EXECUTABLE;
-use tidewarp_protocol::{ModelInfo, ModelOrder};
+use tidewarp_protocol::{HeldScenario, ModelInfo, ModelOrder};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::process::Command;
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use super::workers::stderr_tail;
 use crate::builder::{Limits, OUT_OF_MEMORY, Order};
 use crate::transport::framing::{self, LARGEST_FRAME};
+use crate::transport::parcels;
 
 const LONGEST_BUILD_SECONDS: u64 = 60;
 /// What a builder takes before it has begun.
@@ -103,13 +104,15 @@ impl Builders {
         if self.is_local {
             return Limits { bytes: u64::MAX, cpu_seconds: u32::MAX.into() };
         }
-        let Scenario { text, files, .. } = &order.scenario;
-        let files: u64 = files.values().map(|file| file.len() as u64).sum();
+        let (text, files) = match &order.scenario {
+            HeldScenario::Submitted(it) => (it.text.len(), it.files.values().map(Bytes::len).sum()),
+            HeldScenario::Saved(_, piece) => (0, piece.len()),
+        };
         Limits {
             bytes: PROGRAM_BYTES
                 + order.budget_bytes / sharers
-                + text.len() as u64
-                + GROWTH_OF_A_FILE * files,
+                + text as u64
+                + GROWTH_OF_A_FILE * files as u64,
             cpu_seconds,
         }
     }
@@ -200,7 +203,15 @@ fn spawn() -> io::Result<(tokio::process::Child, UnixStream)> {
 }
 
 async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -> io::Result<Built> {
-    let Scenario { model, file, text, overrides, files, .. } = &order.scenario;
+    let start = |outline| framing::encode(&Order { limits, budget_bytes: order.budget_bytes, outline });
+    let Scenario { model, file, text, overrides, files, .. } = match &order.scenario {
+        HeldScenario::Submitted(scenario) => scenario,
+        HeldScenario::Saved(_, piece) => {
+            socket.write_all(&start(None)).await?;
+            parcels::pour(socket, piece.clone()).await?;
+            return framing::receive(socket, LARGEST_FRAME).await;
+        }
+    };
     let outline = Scenario {
         model: model.clone(),
         file: file.clone(),
@@ -208,7 +219,7 @@ async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -
         files: files.keys().map(|key| (key.clone(), Bytes::new())).collect(),
         ..Scenario::default()
     };
-    socket.write_all(&framing::encode(&Order { limits, budget_bytes: order.budget_bytes, outline })).await?;
+    socket.write_all(&start(Some(outline))).await?;
     let frames: Vec<&[u8]> =
         [text.as_bytes()].into_iter().chain(files.values().map(|file| &file[..])).collect();
     for frame in frames {

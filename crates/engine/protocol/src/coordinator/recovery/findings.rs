@@ -6,13 +6,13 @@ use std::sync::Arc;
 use tidewarp_checkpoint::{
     Address, CheckpointId, EpochId, HistoryId, Manifest, Outcome, PieceId, Settings, StopReason,
 };
-use tidewarp_model::Scenario;
 
 use super::base::{self, Base, Goal};
 use super::enrolment::Needs;
 use crate::coordinator::census;
 use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::coordinator::roster::Roster;
+use crate::model_info::HeldScenario;
 use crate::tree::Tree;
 use crate::{Entry, Inventory, Standing, ToAgent, Turn, copysets};
 
@@ -29,7 +29,7 @@ pub struct Findings {
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     pub manifests: Vec<Arc<Manifest>>,
     /// It is fetched only if there is work to do, and the job does not have it yet.
-    pub scenario: Option<Scenario>,
+    pub scenario: Option<HeldScenario>,
 }
 
 pub struct Machine {

@@ -26,7 +26,7 @@ use tidewarp_model::hash::mix;
 
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::roster::Roster;
-use crate::{ToAgent, ToCoordinator, timing};
+use crate::{HeldScenario, ToAgent, ToCoordinator, timing};
 
 pub struct Recovery {
     pub epoch: EpochId,
@@ -68,8 +68,10 @@ impl Recovery {
                 let is_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
                 findings.manifests.extend(is_awaited.then_some(manifest));
             }
-            (ToCoordinator::Scenario(scenario), Step::Fetching { findings, .. }) => {
-                findings.scenario = Some(scenario)
+            (ToCoordinator::Scenario(piece, bytes), Step::Fetching { findings, .. })
+                if findings.holders.contains_key(&piece) =>
+            {
+                findings.scenario = Some(HeldScenario::Saved(piece, bytes))
             }
             (ToCoordinator::Kept(piece), _) => {
                 self.rescue.iter_mut().for_each(|it| it.note_copy(piece, from))

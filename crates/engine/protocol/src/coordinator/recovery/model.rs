@@ -7,7 +7,7 @@ use tidewarp_model::Scenario;
 
 use super::findings::Findings;
 use crate::coordinator::context::{EpochEnd, JobContext};
-use crate::model_info::{ModelInfo, ModelOrder};
+use crate::model_info::{HeldScenario, ModelInfo, ModelOrder};
 use crate::task::Task;
 use crate::{ToAgent, timing};
 
@@ -17,24 +17,24 @@ pub enum Model {
         epoch: EpochId,
         deadline: Duration,
     },
-    Unbuilt(Scenario),
+    Unbuilt(HeldScenario),
     Building {
         epoch: EpochId,
-        scenario: Scenario,
+        scenario: HeldScenario,
     },
-    Built(Scenario, Result<ModelInfo, StopReason>),
+    Built(HeldScenario, Result<ModelInfo, StopReason>),
     /// The disks have the scenario, which would otherwise be held for every run at work.
     Saved(ModelInfo),
 }
 
 impl Model {
     pub fn new(scenario: Option<Scenario>) -> Self {
-        scenario.map_or(Self::Unknown, Self::Unbuilt)
+        scenario.map(HeldScenario::Submitted).map_or(Self::Unknown, Self::Unbuilt)
     }
 
     pub fn take_info(&mut self, info: Result<ModelInfo, StopReason>) {
         if let Self::Building { scenario, .. } = self {
-            *self = Self::Built(std::mem::take(scenario), info);
+            *self = Self::Built(scenario.clone(), info);
         }
     }
 
@@ -52,11 +52,16 @@ impl Model {
     /// Has a scenario that is at hand built while the epoch's machines are enrolled.
     pub fn build_early(&mut self, epoch: EpochId, context: &mut JobContext) {
         if let Self::Unbuilt(scenario) = self {
-            *self = Self::start_building(std::mem::take(scenario), false, epoch, context);
+            *self = Self::start_building(scenario.clone(), false, epoch, context);
         }
     }
 
-    fn start_building(scenario: Scenario, is_saved: bool, epoch: EpochId, context: &mut JobContext) -> Self {
+    fn start_building(
+        scenario: HeldScenario,
+        is_saved: bool,
+        epoch: EpochId,
+        context: &mut JobContext,
+    ) -> Self {
         let order = ModelOrder { scenario: scenario.clone(), budget_bytes: context.budget_bytes, is_saved };
         context.outbox.push(Task::BuildModel(order).for_epoch(epoch));
         Self::Building { epoch, scenario }
@@ -70,7 +75,7 @@ impl Model {
         base: Option<&Manifest>,
         is_saved: bool,
         context: &mut JobContext,
-    ) -> Result<Option<(Option<Scenario>, ModelInfo)>, EpochEnd> {
+    ) -> Result<Option<(Option<HeldScenario>, ModelInfo)>, EpochEnd> {
         let current = findings.epoch;
         match (&*self, &findings.scenario) {
             (Self::Built(scenario, Ok(info)), _) => return Ok(Some((Some(scenario.clone()), info.clone()))),

@@ -3,20 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidewarp_checkpoint::{
-    Address, Cancels, CheckpointId, EpochId, Manifest, Outcome, PieceId, PieceKind, Settings, Statistics,
+    Address, Cancels, CheckpointId, EpochId, Manifest, Outcome, Parcel, PieceId, Settings, Statistics,
     StopReason,
 };
-use tidewarp_format::SCENARIO;
-use tidewarp_model::{Scenario, TileGeometry, WorkerId};
+use tidewarp_model::{TileGeometry, WorkerId};
 
 use super::base::Base;
 use super::findings::{Findings, Machine};
 use super::workers::{check_fit, workers_per_machine};
 use crate::coordinator::context::{EpochEnd, JobContext, JobEvent};
 use crate::message::DiskFault;
-use crate::model_info::ModelInfo;
+use crate::model_info::{HeldScenario, ModelInfo};
 use crate::tree::Tree;
 use crate::{Record, Source, Standing, Turn, Work};
 
@@ -29,7 +27,7 @@ pub struct Launch {
     pub turn: Turn,
     /// The most machines that the queue lets it have workers on.
     pub allotment: u32,
-    pub scenario: Option<Scenario>,
+    pub scenario: Option<HeldScenario>,
     pub info: ModelInfo,
     pub settings: Settings,
     pub follows_failure: bool,
@@ -49,7 +47,7 @@ pub struct EpochPlan {
     pub least_members: usize,
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// The scenario, if the run begins at its start and nobody holds that yet.
-    pub scenario_piece: Option<Bytes>,
+    pub scenario_piece: Option<Parcel>,
     /// `None` if the run is over, stopped or queued, and its pieces are only to be repaired.
     pub start: Option<Start>,
 }
@@ -173,10 +171,10 @@ fn first_manifest(
     findings: &Findings,
     launch: &Launch,
     earlier: Option<&Manifest>,
-) -> (Manifest, Option<Bytes>) {
+) -> (Manifest, Option<Parcel>) {
     let spec = &launch.info.spec;
-    let bytes = Bytes::from(SCENARIO.encode(launch.scenario.as_ref().expect("it is fetched for this")));
-    let scenario = PieceId::of(findings.history, PieceKind::Scenario, &bytes);
+    let (scenario, bytes) =
+        launch.scenario.as_ref().expect("it is fetched for this").to_piece(findings.history);
     let manifest = Manifest {
         id: CheckpointId::default(),
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),

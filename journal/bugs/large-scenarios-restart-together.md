@@ -1,0 +1,12 @@
+# Large scenarios that restarted together escaped the budget
+
+**How it showed.** With ten runs whose scenarios had 15 MiB each, a new coordinator with a budget of 64 MiB went from 131 MiB to 269.
+
+**The cause.** It fetched and decoded the scenarios of all its runs at once, and held each until its run had begun. Every agent did the same as the runs' workers started.
+
+**The fix.** A saved scenario travels as a [parcel](checkpoint-escapes-an-agents-budget.md), which lies on the disk if the memory is full. The coordinator never opens it, but
+passes it to the process that builds the model. An agent opens it only to hand it to its workers, in the room that it has for such work. No run waits for another's model.
+
+**The test.** `the_scenarios_that_a_new_coordinator_takes_up_stay_within_the_budget`, in `crates/cli/tests/cluster/passage.rs`.
+
+**The cost.** The builder of a saved run's model is allowed as much for its text as for files. A run that goes back to its start keeps its saved scenario, where another build would have encoded it afresh.
