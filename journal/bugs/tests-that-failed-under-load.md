@@ -5,7 +5,8 @@
 `salvage` is promised to give at least the saved rows. The test still demands the same files unless `salvage` names a later GVT, and then at least as many rows, all exact.
 
 **`every_agent_answers_every_question_and_only_with_the_token`** demanded two URLs for each part. A [starved machine](tests-blame-a-starved-machine.md) had been left
-out and had joined again, so some parts had three. It now allows one more for each machine that has logged starvation.
+out and had joined again, so some parts had three. It now allows one more for each machine that has logged starvation. It failed again at a load of 150, when an agent was
+silent for longer than `--machine-timeout`, so a machine that the coordinator logged as silent counts too.
 
 **`no_process_outlives_a_signal_not_even_a_paused_one`** failed once after SIGHUP, with an exit code, though that signal kills the command outright. Under `nohup` it
 does not: the command inherits the deafness, and stops 30 s later for want of its paused agent. The paused worker has been replaced by then, and on a busy machine

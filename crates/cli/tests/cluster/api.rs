@@ -122,7 +122,7 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
         assert_eq!(part["first_row"], json!(rows));
         // What a machine held while it was left out has been copied once more.
         assert!(
-            (2..=2 + cluster.starved_machines()).contains(&part["urls"].as_array().unwrap().len()),
+            (2..=2 + cluster.machines_left_out()).contains(&part["urls"].as_array().unwrap().len()),
             "{part}"
         );
         rows + part["rows"].as_u64().unwrap()
