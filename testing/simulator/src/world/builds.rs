@@ -80,6 +80,12 @@ impl World<'_> {
         published.any(|it| !is_usual_to_load(it))
     }
 
+    pub(super) fn is_other_build_in_office(&self, build: u64) -> bool {
+        let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
+        build != USUAL_BUILD
+            && coordinator.and_then(|id| self.machines[id].life()).is_some_and(|it| it.build == build)
+    }
+
     /// Whether most hosts run the coordinator's build, which is not the usual one, and too few machines do for the run's copies.
     /// The others must stand aside then, however many they are.
     pub(super) fn is_ruling_build_short(&self, coordinator: MachineId, run: RunId) -> bool {

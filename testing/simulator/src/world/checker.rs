@@ -304,7 +304,10 @@ impl World<'_> {
         let copies = saved.settings.copies;
         assert!(self.copies_of(RUN).contains(&(copies as usize)), "the run has lost its settings");
         // Otherwise it could outrank a stop or a resumption under a later record, whose epochs may have lower numbers.
-        let was_commanded = self.checker.manifests_of(RUN).any(|it| it.cancels != Cancels::default());
+        let shows_a_command = |it: &Manifest| it.cancels != Cancels::default();
+        let may_be_hidden = self.machines.iter().any(|it| !it.other_build_until.is_zero());
+        let was_commanded =
+            shows_a_command(&saved) || may_be_hidden && self.checker.manifests_of(RUN).any(shows_a_command);
         let is_only_submitted = saved.outcome == Outcome::Running && !was_commanded;
         let has_rival_try = self.checker.manifests_of(RUN).any(|it| it.submitted_in != saved.submitted_in);
         assert!(

@@ -169,7 +169,8 @@ impl World<'_> {
         let files = pieces.chain([(own_name, keepers)]);
         // A run that cannot open an epoch writes no manifest, but each of its tries takes an inventory of every disk.
         let is_waiting = (entry.outcome == Outcome::Running || self.is_resuming(run))
-            && (self.lacks_a_piece(run) || self.needs_other_build(run));
+            && (self.lacks_a_piece(run)
+                || self.needs_other_build(run) && !self.is_other_build_in_office(manifest.build));
         files.filter(|(name, _)| !is_stopped || exists(name)).find_map(|(name, named)| {
             let mut holders = if is_waiting { self.survivors() } else { named };
             holders.retain(|&id| self.machines[id].disk.holds(&name));

@@ -56,6 +56,20 @@ fn a_stop_takes_back_only_rows_that_the_record_had_merely_found() {
 }
 
 #[test]
+fn an_incomplete_finish_takes_the_place_of_a_checkpoint_that_was_merely_found() {
+    let mut old = manifest(2, 50);
+    old.id.epoch.lineage = Lineage(2);
+    let new = Entry::after_saving(
+        Some(&entry(&old, CatchingUp)),
+        CatchingUp,
+        &manifest(3, FINAL),
+        Incomplete,
+        None,
+    );
+    assert_eq!((new.gvt, new.standing), (FINAL, CatchingUp));
+}
+
+#[test]
 fn a_finished_run_that_is_being_recomputed_can_be_read() {
     let last = manifest(2, FINAL);
     for outcome in [Outcome::Running, cancelled()] {
