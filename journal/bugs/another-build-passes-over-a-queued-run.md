@@ -9,3 +9,5 @@
 **The test.** `another_build_keeps_the_checkpoint_that_a_queued_run_offers` in `crates/engine/protocol/src/coordinator/recovery/base/tests.rs`, and the kept case `queued-run-is-repaired-by-another-build`.
 
 **The cost.** None.
+
+**Tried against it.** Its kept case held in [the variants of waiting runs](waiting-run-holds-the-queue.md).

@@ -9,3 +9,6 @@
 **The test.** `a_cancel_is_no_repeat_of_one_that_may_have_come_before_it` in `crates/engine/protocol/src/coordinator/commands/tests.rs`, and the kept case `cancel-is-taken-for-a-repeat`.
 
 **The cost.** A cancel that is repeated across two losses of etcd may win over a resumption that the last record has not heard of, as the guarantees allow.
+
+**Tried against it.** 846 variants of this and twelve other kept cases added up to four cancels, resumptions, late commands, other builds, old disks, and losses of the coordinator or the record.
+No cancel was lost, and no resumption undone.

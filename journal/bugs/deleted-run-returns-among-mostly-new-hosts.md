@@ -13,3 +13,5 @@ what the run's own cluster had deleted, and either lists the run or deletes it. 
 **The cost.** One request to each machine, and the wait. The id is then refused here too, and a host that was declared dead has no say in that.
 
 **What is left.** If B is not among the hosts, [nothing can help](deleted-run-returns-if-no-host-knows.md).
+
+**Tried against it.** A disk that had missed a deletion came first among three new hosts, and the coordinator was killed as the one that knew arrived. In six tries the run was never served.

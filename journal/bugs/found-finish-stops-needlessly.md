@@ -10,3 +10,5 @@ for its manifest or parts, though an earlier checkpoint was whole (G37).
 **The test.** The five kept cases `found-finish-*`.
 
 **The cost.** None. The run leaves the state `finished` just when it did before.
+
+**Tried against it.** The five cases held in [the variants with more commands and builds](cancel-is-taken-for-a-repeat.md).

@@ -10,3 +10,6 @@ A guest that no host's disk names, and that can reach neither, cannot be known o
 **The test.** The kept case `guest-cannot-read-a-new-register`.
 
 **The cost.** One new message. While there is neither etcd nor a coordinator, each guest sends it to each host twice a second.
+
+**Tried against it.** With real agents, a guest lost its cluster, and another that had deleted its run's id took its hosts' addresses. The guest was refused, and kept its files.
+One of [the variants with more commands and builds](cancel-is-taken-for-a-repeat.md) still had a list leave out a run. The guest was the lost record's coordinator, and hails only once it has left office, which was after the census.

@@ -15,3 +15,4 @@ shows any cancel can be heard, nothing in reach tells the late copy from a new c
 **The cost.** In a coordinator's first second, these commands may get 503 and be tried again.
 
 **Tried against it.** The first case was run again on real agents, with four other ways of changing builds. None of about 3,700 late cancels was obeyed.
+Its kept case also held in [the variants with more commands and builds](cancel-is-taken-for-a-repeat.md).

@@ -9,3 +9,5 @@
 **The test.** The kept cases `last-manifest-is-on-another-build-*`.
 
 **The cost.** If the manifest is truly lost in mid-upgrade, the run is stopped only after the upgrade. Until then its readers get 503.
+
+**Tried against it.** In one of [the variants with more commands and builds](cancel-is-taken-for-a-repeat.md), [a resumption still stopped the run](resumption-stops-a-finish-in-mid-upgrade.md).

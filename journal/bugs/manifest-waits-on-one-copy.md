@@ -11,3 +11,6 @@ takes its inventory again after such a copy.
 **The test.** The kept case `manifest-waits-on-one-copy`.
 
 **The cost.** One new message.
+
+**Tried against it.** It held in [the variants of waiting runs](waiting-run-holds-the-queue.md). By reading, a copy cannot prove a finish, outlast a deletion or get past the wait for brought runs.
+But after a restart, a copy that is the disk's latest manifest keeps it from naming any guests to a new record. That was not brought about.

@@ -28,3 +28,7 @@ An upgrade from unlabelled disks must go on while a host is down, so there most 
 
 `under_other_hosts_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it` used to wait until the deleted run was listed, which is this bug. At that point
 it now demands an empty list that says it is incomplete. Its other demands are the same.
+
+**Tried against it.** With real agents, the coordinator was killed within two seconds of the last host's start, six times. The brought run never got 404 and was listed in the end, and a deleted one was never served.
+With a host replaced, [the deletions waited for ever](deletions-wait-for-a-replaced-host.md). And if, besides, another host is down while a new run is saved and the coordinator changes, the brought runs
+wait for the replaced host too, since a new coordinator no longer knows it for a former one. The answer names it, so that it can be declared dead.

@@ -10,3 +10,6 @@ for what it lacks, with the same patience, and is first in the queue once it has
 **The test.** The kept case `waiting-run-holds-the-queue`.
 
 **The cost.** If its pieces come back after those ten seconds, the run may have to wait for the one that took its place.
+
+**Tried against it.** 481 variants of this and three other kept cases of waiting runs added up to four more runs, cancels, resumptions, deletions, lost pieces, new machines, and losses of the coordinator or the record. None broke a promise.
+Reading found [runs that it did not make way for](waiting-run-holds-back-the-crowded-out.md).

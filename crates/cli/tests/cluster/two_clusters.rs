@@ -501,6 +501,20 @@ fn the_runs_do_not_wait_for_a_host_that_has_been_replaced() {
 }
 
 #[test]
+fn the_deletions_do_not_wait_for_a_host_that_has_been_replaced() {
+    let mut before = Cluster::start(3);
+    [RUN, OTHER].iter().for_each(|run| finish_with(&before, run, submission(&[], &on_every_machine())));
+    delete(&before, RUN);
+    before.kill_together(0..3);
+    let mut after = before.beside(3);
+    after.api.addresses[..2].clone_from_slice(&before.api.addresses[..2]);
+    (0..2).for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    let after = after.booted();
+    eventually("the deletion to be inherited", || is_deleted(&after, RUN).filter(|&is_deleted| is_deleted));
+    assert_eq!(status_of(&after, OTHER), StatusCode::OK);
+}
+
+#[test]
 fn an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade() {
     let mut first = Cluster::start(3);
     let mut second = first.beside(2).booted();

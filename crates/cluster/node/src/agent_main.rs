@@ -184,9 +184,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         io::Result::Ok(())
     })?;
     if let Some(origin) = origin {
-        transfer.spawn(
-            server.clone().inherit_deletions(origin, moved_disk::had_other_address(&summary, &brought)),
-        );
+        transfer.spawn(server.clone().inherit_deletions(origin, moved_disk::past(&summary, &brought)));
     }
     if !brought.lineages.is_empty() {
         transfer.spawn(server.clone().settle_brought_runs());

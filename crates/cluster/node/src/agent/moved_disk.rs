@@ -204,11 +204,22 @@ pub(crate) fn brought(disk: &dyn Storage, present: ClusterId) -> io::Result<Brou
     Ok(brought)
 }
 
-/// Whether the manifests that it brought show that it has moved, as a disk with no label cannot otherwise.
-pub(crate) fn had_other_address(summary: &DiskSummary, brought: &Brought) -> bool {
+/// What the manifests that a disk has brought show of it.
+pub(crate) struct Past {
+    /// That shows that it has moved, as a disk with no label cannot otherwise.
+    pub had_other_address: bool,
+    /// Those that it last worked with, unless that was here.
+    pub machines: Vec<Address>,
+}
+
+pub(crate) fn past(summary: &DiskSummary, brought: &Brought) -> Past {
     let manifests = summary.shares.iter().map(|share| &share.manifest);
     let mut manifests = manifests.filter(|manifest| brought.origins(manifest).is_some()).peekable();
-    manifests.peek().is_some() && manifests.all(|manifest| manifest.has_moved)
+    let latest = summary.latest.as_ref().filter(|latest| brought.origins(&latest.summary()).is_some());
+    Past {
+        had_other_address: manifests.peek().is_some() && manifests.all(|manifest| manifest.has_moved),
+        machines: latest.map(|latest| latest.scenario.holders.clone()).unwrap_or_default(),
+    }
 }
 
 /// The disk takes up its former cluster's deletions for all that came with it, and so must know them all.

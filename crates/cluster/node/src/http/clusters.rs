@@ -21,7 +21,7 @@ use tidewarp_protocol::{AgentInput, Brought, Census, Findings, Inquiry, Record};
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Failure, Shared};
-use crate::agent::moved_disk::{self, Origin};
+use crate::agent::moved_disk::{self, Origin, Past};
 use crate::agent::{ClusterId, FIRST_HOSTS, brought_runs};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
@@ -73,7 +73,7 @@ struct Fellows {
 
 impl Api {
     /// If this cluster is the disk's former one under other hosts, that one's deletions hold here.
-    pub(super) async fn inherit_deletions(&self, origin: Origin, had_other_address: bool) {
+    pub(super) async fn inherit_deletions(&self, origin: Origin, past: Past) {
         let former = origin.cluster;
         let fellows = if origin.is_inherited {
             Some(Fellows { deleted: Tombstones::default(), are_back: origin.is_back })
@@ -96,12 +96,12 @@ impl Api {
             }
         };
         let is_upgrade = former.lineage().is_some()
-            && !had_other_address
+            && !past.had_other_address
             && (origin.is_inherited || timeout(ANSWER_LIMIT, self.await_a_native_host()).await != Ok(true));
         let deleted = match () {
             () if are_back => deleted,
             () if is_upgrade => self.sparing_runs_of_this_record(deleted).await,
-            () => self.sparing_listed_runs(deleted).await,
+            () => self.sparing_listed_runs(deleted, &past).await,
         };
         self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
         // If the disk fails to note this, the others are asked again at the next start.
@@ -115,8 +115,16 @@ impl Api {
     }
 
     /// The other hosts may have served this cluster before the disks came, and have runs of their own with those ids.
-    async fn sparing_listed_runs(&self, deleted: Tombstones) -> Tombstones {
-        let record = self.await_record(|record| record.census == Census::Complete).await;
+    /// A machine that was left behind has none, and may never be heard.
+    async fn sparing_listed_runs(&self, deleted: Tombstones, past: &Past) -> Tombstones {
+        let was_left_behind =
+            |it: &Address| past.machines.contains(it) && !self.context.identity.hosts.contains(it);
+        let has_heard_all = |record: &Record| match &record.census {
+            Census::Complete => true,
+            Census::Incomplete { unheard } => !unheard.is_empty() && unheard.iter().all(was_left_behind),
+            Census::NotTaken => false,
+        };
+        let record = self.await_record(has_heard_all).await;
         deleted.iter().filter(|it| record.entry(it.run).is_none()).collect()
     }
 

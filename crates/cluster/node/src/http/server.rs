@@ -17,7 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
-use crate::agent::moved_disk::Origin;
+use crate::agent::moved_disk::{Origin, Past};
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -90,8 +90,8 @@ impl Server {
         self.api.settle_brought_runs().await;
     }
 
-    pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin, had_other_address: bool) {
-        self.api.inherit_deletions(origin, had_other_address).await;
+    pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin, past: Past) {
+        self.api.inherit_deletions(origin, past).await;
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

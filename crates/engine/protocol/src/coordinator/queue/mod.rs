@@ -29,15 +29,6 @@ fn size_class(demand: Demand) -> u32 {
     demand.lps.max(1).ilog(16).clamp(2, 5)
 }
 
-/// The other runs that are queued in the class of one that is running or queued.
-pub fn rivals_of(run: RunId, record: &Record) -> impl Iterator<Item = &Entry> {
-    let class = record.unfinished().find(|entry| entry.run() == run).map(|entry| size_class(entry.demand));
-    record
-        .runs
-        .iter()
-        .filter(move |it| it.is_queued() && it.run() != run && Some(size_class(it.demand)) == class)
-}
-
 /// The machines that are fit to run workers, and their cores in all.
 #[derive(Clone, Copy)]
 pub struct Pool {
@@ -111,6 +102,18 @@ impl Queue {
         }
     }
 
+    /// The queued runs of its class, those that it has crowded out, and all while a try alone is owed.
+    pub fn kept_waiting_by<'a>(&'a self, run: RunId, record: &'a Record) -> impl Iterator<Item = &'a Entry> {
+        let class =
+            record.unfinished().find(|entry| entry.run() == run).map(|entry| size_class(entry.demand));
+        let do_all_wait = self.started.contains_key(&run) && self.owed_a_try_alone(record).is_some();
+        record.runs.iter().filter(move |it| it.is_queued() && it.run() != run).filter(move |it| {
+            do_all_wait
+                || Some(size_class(it.demand)) == class
+                || self.crowded_out.get(&it.run()).is_some_and(|others| others.contains(&run))
+        })
+    }
+
     fn owed_a_try_alone(&self, record: &Record) -> Option<RunId> {
         let is_owed = |run: &RunId| self.crowdings.get(run) >= Some(&MOST_CROWDINGS);
         (!self.crowdings.is_empty()).then(|| record.unfinished().map(Entry::run).find(is_owed))?
@@ -160,6 +163,7 @@ impl Queue {
 
     pub fn stand_aside(&mut self, run: RunId) {
         self.crowdings.remove(&run);
+        self.crowded_out.values_mut().for_each(|others| _ = others.remove(&run));
         self.started.remove(&run);
         self.aside.insert(run);
     }
@@ -194,7 +198,7 @@ impl Queue {
         on_it.map(|(&other, _)| other).collect()
     }
 
-    /// Offers the run nothing until these have ended. Nobody waits behind it. They are at work and wait for no run, so
+    /// Offers the run nothing until these have ended or stood aside. Nobody waits behind it. They are at work and wait for no run, so
     /// there can be no circle.
     pub fn hold_back(&mut self, run: RunId, others: BTreeSet<RunId>) {
         self.crowded_out.insert(run, others);

@@ -41,6 +41,16 @@ impl Rig {
         queued.into_iter().filter_map(start).collect()
     }
 
+    fn crowd_out(&mut self, run: u64, other: u64) {
+        self.queue.end(RunId(run));
+        self.queue.hold_back(RunId(run), [RunId(other)].into());
+        self.record.runs[run as usize].turn = Turn::Queued;
+    }
+
+    fn kept_waiting_by(&self, run: u64) -> Vec<u64> {
+        self.queue.kept_waiting_by(RunId(run), &self.record).map(|entry| entry.run().0).collect()
+    }
+
     fn serve_after(&mut self, ended: u64) -> Vec<u32> {
         self.queue.end(RunId(ended));
         self.serve()
@@ -119,6 +129,30 @@ fn a_run_that_newcomers_keep_crowding_out_gets_a_try_alone() {
     }
     rig.queue.note_checkpoint(large);
     assert_eq!((started, rig.serve().len()), (vec![2, 2, 1], 1));
+}
+
+#[test]
+fn a_run_that_stands_aside_holds_back_none_that_it_had_crowded_out() {
+    let mut rig = Rig::new(4, &[NIGHT, TOWN]);
+    rig.serve();
+    rig.crowd_out(0, 1);
+    assert_eq!((rig.serve().len(), rig.kept_waiting_by(1)), (0, vec![0]));
+    rig.queue.stand_aside(RunId(1));
+    rig.queue.release(&rig.record);
+    assert_eq!(rig.serve().len(), 1);
+}
+
+#[test]
+fn every_size_waits_behind_a_try_alone() {
+    let mut rig = Rig::new(4, &[NIGHT, TOWN]);
+    rig.serve();
+    rig.queue.end(RunId(1));
+    rig.record.runs[1].turn = Turn::Queued;
+    assert_eq!(rig.kept_waiting_by(0), []);
+    (0..MOST_CROWDINGS).for_each(|_| rig.crowd_out(0, 9));
+    assert_eq!((rig.serve().len(), rig.kept_waiting_by(0)), (1, vec![1]));
+    rig.queue.stand_aside(RunId(0));
+    assert_eq!(rig.serve().len(), 1);
 }
 
 #[test]
