@@ -12,3 +12,5 @@ too, if the message has been logged. The run must then be listed, as before.
 **The tests.** The kept cases `half-saved-run-outlives-every-host` and `half-saved-run-loses-every-host-at-once`.
 
 **The cost.** None. The system has not changed.
+
+**Tried against it.** Its kept cases held in [variants with more faults](name-of-a-filed-tombstone-stays.md).

@@ -15,3 +15,6 @@ No test has the lack of memory.
 
 **The cost.** Each such epoch lasts half a second longer. On a large cluster, a run that is itself at fault is tried up to about 25 more times before it stops.
 A run that fails on over 40 machines, strictly one after another and with no checkpoint between, is taken to be at fault itself.
+
+**Tried against it.** In 71 simulated plans of 4 to 10 machines, up to all but two killed workers, failed reads or had filtered relays, and those two had passing faults of up to 9 s.
+Every run finished, and none stalled or stopped without cause. Nothing checked which machines were shunned.

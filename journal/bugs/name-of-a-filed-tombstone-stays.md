@@ -10,3 +10,5 @@ undid the removal. The scrub compared only `tombstones` with what the agent knew
 **The tests.** The three kept cases whose names begin with `name-of-a`.
 
 **The cost.** One more listing of the disk in each scrub.
+
+**Tried against it.** 265 variants of its cases and eight others added up to three deletions, power cuts, full disks, runs, killed agents, killed workers and filtered relays. None broke a promise.

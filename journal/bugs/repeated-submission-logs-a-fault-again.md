@@ -9,3 +9,5 @@
 **The tests.** The kept cases `refused-submission-is-repeated` and `repeat-crosses-a-refusal`.
 
 **The cost.** A submission that is refused again for the same reason adds no line to the log. Its client is told as before.
+
+**Tried against it.** Its kept cases held in [variants with more faults](name-of-a-filed-tombstone-stays.md).

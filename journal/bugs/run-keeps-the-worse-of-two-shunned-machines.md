@@ -10,3 +10,5 @@ second every time, and stopped. In 85024812 it kept a machine whose reads failed
 **The tests.** The kept cases `run-needs-one-of-two-shunned-machines` and `shunned-machines-are-well-again`, and unit tests in `triage.rs` and `suspects.rs`.
 
 **The cost.** None.
+
+**Tried against it.** Its kept cases held in [variants with more faults](name-of-a-filed-tombstone-stays.md).

@@ -20,3 +20,5 @@ and unit tests of the relay, its sockets and `suspects.rs`.
 
 **Still open.** Only machines with workers have a relay. So a run that uses few of many machines finds only the filtered relays among those that it tries, at 9 s
 for each try. It does not stop. `a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached` is expected to fail.
+
+**Tried against it.** It held in [plans that mix such relays with other faults](many-machines-kill-workers.md).
