@@ -262,7 +262,7 @@ The simulator starts a fresh worker for every epoch, so it does not test that wo
 
 ## After the first long campaign with allotments
 
-The first two changes were made by the person who ran the campaign, and are judged in the next section.
+The first two changes were made by the person who ran the campaign, and **have not had their second reading yet**.
 
 | test | change |
 |---|---|
@@ -365,7 +365,7 @@ Someone who had changed neither compared them at `bd93a2d` and at `79c8876`, by 
 | `testing/fuzz/src/targets/tiles.rs` | As strict. The same tiles, horizon and cut make the samples, and the same calls take the input. `Allowance::UNLIMITED` is the old endless deadline with no other limit, and the new clocks stand still |
 | `testing/simulator/src/world/workers.rs` | As strict. The clock is only made earlier, with the same values and the same order of draws, and neither creating a tile nor a glance spends time. Doomed workers and scarce memory only add faults. Its workers never name an LP, so it does not test the wait for one that goes on from LP to LP, which is new |
 
-These two changes came with the [last stuck seeds](bugs/seeds-that-still-fail.md), and are judged in the next section.
+These two changes came with the [last stuck seeds](bugs/seeds-that-still-fail.md), and are [judged below](#new-records-other-builds-and-moved-disks).
 
 | test | change |
 |---|---|
