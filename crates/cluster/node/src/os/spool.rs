@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Once, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -18,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The file is divided into slots, each for one portion.
 const SLOT_BYTES: u64 = PORTION_BYTES as u64;
+/// A file that has lost a portion gets no more for this long, or the recovery would lose the next in the same way.
+const DISTRUST: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct RealSpool {
@@ -33,6 +36,7 @@ struct Overflow {
     file: File,
     slots: AtomicU64,
     free: Mutex<Vec<u64>>,
+    last_loss: Mutex<Option<Instant>>,
 }
 
 impl RealSpool {
@@ -40,7 +44,8 @@ impl RealSpool {
         let share_bytes = (budget_bytes / 4) as usize;
         let file = tempfile::tempfile_in(folder).inspect_err(warn).ok();
         let overflow = file.map(|file| {
-            let overflow = Arc::new(Overflow { file, slots: AtomicU64::new(0), free: Mutex::default() });
+            let (slots, free, last_loss) = Default::default();
+            let overflow = Arc::new(Overflow { file, slots, free, last_loss });
             // A parcel may be dropped on a thread that must not wait for the disk.
             let ((released, slots), own) = (mpsc::channel(), overflow.clone());
             let thread = std::thread::Builder::new().name("spool".into());
@@ -78,7 +83,7 @@ impl RealSpool {
     }
 
     fn stow(&self, portion: &[u8]) -> Option<Parcel> {
-        let (overflow, released) = self.overflow.clone()?;
+        let (overflow, released) = self.overflow.clone().filter(|(overflow, _)| overflow.is_trusted())?;
         let number = overflow.free().pop().unwrap_or_else(|| overflow.slots.fetch_add(1, Relaxed));
         let slot = Slot { overflow, released, number, length: portion.len(), hash: xxh3_64(portion) };
         slot.overflow.file.write_all_at(portion, number * SLOT_BYTES).inspect_err(warn).ok()?;
@@ -106,6 +111,21 @@ fn warn(error: &io::Error) {
 impl Overflow {
     fn free(&self) -> MutexGuard<'_, Vec<u64>> {
         self.free.lock().expect("nothing panics while holding the lock")
+    }
+
+    fn last_loss(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_loss.lock().expect("nothing panics while holding the lock")
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.last_loss().is_none_or(|then| then.elapsed() > DISTRUST)
+    }
+
+    fn note_loss(&self, error: &io::Error) {
+        if self.is_trusted() {
+            tracing::warn!(%error, "the data folder lost what was beyond --memory, which now stays in memory");
+        }
+        *self.last_loss() = Some(Instant::now());
     }
 
     /// Gives the room back to the disk, which most portions have then never reached.
@@ -139,8 +159,8 @@ struct Slot {
     hash: u64,
 }
 
-impl Stowed for Slot {
-    fn fetch(&self) -> io::Result<Bytes> {
+impl Slot {
+    fn read(&self) -> io::Result<Bytes> {
         let mut portion = vec![0; self.length];
         self.overflow.file.read_exact_at(&mut portion, self.number * SLOT_BYTES)?;
         if xxh3_64(&portion) == self.hash {
@@ -148,6 +168,12 @@ impl Stowed for Slot {
         } else {
             Err(io::Error::other("the spool is damaged"))
         }
+    }
+}
+
+impl Stowed for Slot {
+    fn fetch(&self) -> io::Result<Bytes> {
+        self.read().inspect_err(|error| self.overflow.note_loss(error))
     }
 }
 
@@ -182,6 +208,19 @@ mod tests {
     fn a_piece_gets_through_though_the_disk_takes_nothing() {
         let (spool, bytes) = spool_for_two_portions(Path::new("/proc"));
         assert!(spool.take_all(&mut &bytes[..]).unwrap().into_bytes().unwrap() == bytes);
+    }
+
+    #[test]
+    fn a_piece_gets_through_at_the_second_try_though_the_file_gives_nothing_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let (spool, bytes) = spool_for_two_portions(folder.path());
+        let pass = || {
+            let parcel = spool.take_all(&mut &bytes[..]).unwrap();
+            spool.overflow.as_ref().unwrap().0.file.set_len(0).unwrap();
+            parcel.into_bytes()
+        };
+        assert!(pass().is_err());
+        assert!(pass().unwrap() == bytes);
     }
 
     #[tokio::test]

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::pin::pin;
 
-use futures_util::{Stream, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_checkpoint::{PORTION_BYTES, Parcel};
@@ -32,11 +32,14 @@ pub(crate) async fn send(
     pour(stream, bytes).await.map(|()| length)
 }
 
-/// Writes the bytes alone.
+/// Writes the bytes alone. If some are lost it ends the stream, since its reader would wait for them.
 pub(crate) async fn pour(stream: &mut (impl AsyncWrite + Unpin), parcel: Parcel) -> io::Result<()> {
     let mut portions = pin!(portions(parcel));
-    while let Some(portion) = portions.try_next().await? {
-        stream.write_all(&portion).await?;
+    while let Some(portion) = portions.next().await {
+        match portion {
+            Ok(portion) => stream.write_all(&portion).await?,
+            Err(error) => return stream.shutdown().await.and(Err(error)),
+        }
     }
     stream.flush().await
 }
@@ -71,4 +74,27 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
     }
     value.parcels().into_iter().zip(lengths).for_each(|(parcel, length)| *parcel = bytes.split_to(length));
     Ok(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tidewarp_checkpoint::Stowed;
+
+    use super::*;
+
+    struct Lost;
+
+    impl Stowed for Lost {
+        fn fetch(&self) -> io::Result<bytes::Bytes> {
+            Err(io::ErrorKind::InvalidData.into())
+        }
+    }
+
+    #[tokio::test]
+    async fn nobody_is_left_waiting_for_a_portion_that_is_lost() {
+        let (mut sender, mut receiver) = tokio::io::duplex(64);
+        assert!(pour(&mut sender, Parcel::stowed(Lost, 1)).await.is_err());
+        assert!(matches!(receiver.read_u8().now_or_never(), Some(Err(_))));
+    }
 }
