@@ -401,3 +401,20 @@ Someone who had changed none of them compared these at `79c8876` and at `b07782b
 | The reproducer `stray-run-shadows-a-home-run`, deleted | It had to get the stray run listed, which is the bug | As strict. `another_clusters_run_never_answers_for_one_whose_disk_comes_later` has two strays for its one, at the same addresses, and demands the home digest twice. The reproducer of `deleted-run-returns-among-mostly-new-hosts` became a test with the same steps |
 | The judge's `saved_rows_outlive_any_one_disk` | It was too weak | Stricter, since it only adds a demand, and its test has both sides. Damage to any disk ends the demand, even to the one that a salvage leaves out |
 | The planted bugs `deny-while-a-host-is-unheard`, `skip-the-sync` and `stop-on-an-unsaved-manifest` | | The same faults and expected failures. Only context changed, and the name of the call before the sync. All the patches apply |
+
+## The spool, large calls and late options
+
+Someone who had changed none of them read what `7d0a6bf`, `aea6854`, `b7a52b3`, `0ecf718`, `e21a5fb`, `e00794c` and `df709c9` did to existing tests.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The limits in `cluster/passage.rs`, raised from 64 and 32 MiB to 80 and 40 | Not shown. No failure or figure was recorded with the change | **Looser.** They are the limits of the reproducer that the tests replaced, and the old code's 259 and 272 still fail them. But they no longer show that an agent keeps *within* its budget, as their names say. The reason given, the size of a part, does not apply to the two tests of state, which make none |
+| `a_folder_leads_to_its_cluster_without_the_machine_that_was_named` | Perhaps, on a busy machine. Its subject is only that the cluster is reached | **Looser.** It demanded exit code 0 and `finished`, and now only the run's id in the output, with any code and state. It still fails if no other machine is asked |
+| `a_finished_run_on_a_cluster_is_given_more_copies` | Yes. Its first run had 5 s of patience, though that is not its subject | As strict. The refusals, the code and the count of holders are the same. The last resumption no longer names a patience |
+| `no_process_outlives_a_signal_not_even_a_paused_one` | Yes. It could inherit a deafness to hangups, and take a reused id for a survivor | As strict. The signals, codes and waits are the same, and a true survivor keeps its time of birth |
+| `what_one_event_makes_is_kept_to_the_budget` and `keeps_to_its_budget` | No | Stricter. It is no longer expected to fail, and no run may stop |
+| The rig and model in `tests/limits` | No | As strict. A stop skips the comparison with the sequential run, but every older test forbids one. The only memory that is newly left uncharged is the rig's own copy of the rows. The new tests of calls that are broken off leave out the program's 8 MiB, and so allow 1.5 budgets where the rest allow 1.25 |
+| `copies_confirmed` in the simulator's operator | Yes. It excused a finished run from the copies that it was resumed with | As strict or stricter: the exact number is now demanded there too. Seed 86003828 has the same faults, and must now pass |
+| `requests_wait_for_room_and_oversized_ones_are_refused` | It was too weak | Stricter, by the ten seconds |
+| The simulator's agents, workers and `Stress`, `sim/pacing.rs`, and `skip-the-sync` | No. They follow interfaces | As strict. No draw is added, and `closing_rows` is 0 unless it is set. The simulator has no spool, so it tests none |
+| The stage `s3` | No | Stricter. Its filter now takes in the test of large state too |

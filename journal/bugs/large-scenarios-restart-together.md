@@ -10,3 +10,8 @@ passes it to the process that builds the model. An agent opens it only to hand i
 **The test.** `the_scenarios_that_a_new_coordinator_takes_up_stay_within_the_budget`, in `crates/cli/tests/cluster/passage.rs`.
 
 **The cost.** The builder of a saved run's model is allowed as much for its text as for files. A run that goes back to its start keeps its saved scenario, where another build would have encoded it afresh.
+
+**Tried against it.** Five runs with scenarios of 12 MiB were taken up by three restarted agents with 64 MiB: once with the coordinator then killed three times, and four
+times with every spool being emptied again and again, after [that fix](unreadable-spool-stalls-a-run.md). Two such runs each of `bd93a2d` and `79c8876` were recomputed,
+with the same kills. All finished with the sequential digest, and no spool took any room afterwards. Memory was not measured. By reading, a portion that is lost from the
+coordinator's own copy stops the run until it is resumed, since each try at its model uses that copy. That was not seen to happen.

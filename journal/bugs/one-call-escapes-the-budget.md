@@ -26,3 +26,8 @@ asks for more. That may be a large study, since all its trips are replanned in o
 
 **What is left.** The limit must be the same on every worker, so it takes no account of what the worker holds already. A call or a tick that just fits
 beside a full worker can take that to about twice its budget. Messages that have gone to other workers are state there, and are judged at the next cut.
+
+**Tried against it.** Real workers ran a model whose events mix rows, messages, queues and cells in bursts of up to 20,000 steps, also with tiles moving every 20 ms.
+Events of six million steps, which happen only on a wrong guess, stopped nothing at 16 MiB. One of four million that commits stopped the run with its figures, and `resume` with
+256 MiB finished it. Those two took a worker of a debug build to 26 MiB. While six LPs closed with 15 million rows, a worker was killed, an agent killed, an agent paused for 4 s, and the command interrupted and resumed.
+No worker with 16 MiB then passed 19. A run that ends at its start was tried too. All ended with the sequential digest. The stop for the events of one tick was only read.
