@@ -18,7 +18,7 @@ from the study's own, and `report` would have nothing to go by. The marks cost t
 | `set-aside/` | Nothing in it is replaced: a name that is taken gets a `~` |
 | `report.html`, `links.fgb` | Replaced or removed only if marked, and destroyed only if proved. `report` is refused if they are not marked |
 | Drafts | Their names begin with `.draft-tidewarp-`. The prefix was `.draft-`, which a user's file might have. They are cleared only once the folder is accepted |
-| `machines/`, `local/` | Needed only by a local run. A study frees only `saved` in the numbered data folders, and the register |
+| `machines/`, `local/` | Needed only by a local run. A study frees only [the agents' own files](local-study-frees-a-users-files.md) in `saved` and in the register |
 | `runs/` | Marked, and only the folders that the record names are cleared, of files that are named like a table's. The rest is set aside. The record's names are checked |
 | `final/`, `base/`, `project/` | Marked, and a run in them must read one of the study's own runs |
 | A refused run, study or comparison | Removes its proved files, and its folders only if they are then empty |
@@ -31,7 +31,7 @@ from the study's own, and `report` would have nothing to go by. The marks cost t
 whether anything had been saved. A timeline that could not be read was replaced. A part whose presence could not be told ended the
 report's table. Each now fails, or errs on the side of keeping. A part that cannot be read still counts as damaged, since it is only set aside.
 
-**What is left.** The old drafts of an earlier build stay. In `machines/N/saved`, a file that is named like an agent's is taken for one.
+**What is left.** The old drafts of an earlier build stay. In `machines/N/saved`, a file that has just the name of an agent's is taken for one.
 The list of checksums and the agents' logs are added to in place, so they grow in a copy that was made with hard links too.
 The checks for links are made once, under the lock, and do not stop someone who can write to the folder while the command runs.
 

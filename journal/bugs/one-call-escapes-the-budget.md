@@ -26,6 +26,7 @@ asks for more. That may be a large study, since all its trips are replanned in o
 
 **What is left.** The limit must be the same on every worker, so it takes no account of what the worker holds already. A call or a tick that just fits
 beside a full worker can take that to about twice its budget. Messages that have gone to other workers are state there, and are judged at the next cut.
+`a_call_that_just_fits_keeps_a_full_worker_to_its_budget` shows it, and is expected to fail: a worker with 32 MiB has 52 on its heap.
 
 **Tried against it.** Real workers ran a model whose events mix rows, messages, queues and cells in bursts of up to 20,000 steps, also with tiles moving every 20 ms.
 Events of six million steps, which happen only on a wrong guess, stopped nothing at 16 MiB. One of four million that commits stopped the run with its figures, and `resume` with

@@ -9,3 +9,6 @@ And `resume STUDY/final` of a local study said that every checkpoint was lost, t
 
 **The tests.** `a_study_is_not_reported_on_from_another_studys_folder` and `a_run_in_a_local_study_is_not_resumed_alone` in
 `crates/cli/tests/end_to_end/whole_answers.rs`, and `test_another_runs_folder_is_not_taken_for_a_studys_own`. The fix cost nothing.
+
+**Tried against it.** `resume` of a finished study left a foreign `final/links.fgb` in place, since a whole results folder was not reported on again. Now a layer or
+a page that is not as it was written is set aside and made again. The test is `a_study_that_is_resumed_replaces_a_foreign_layer`. One that is merely absent is left to `report`.

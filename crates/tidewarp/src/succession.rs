@@ -1,8 +1,8 @@
 //! Which epoch came last. A new record may use numbers again, so between two records only what disks show can tell.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{EpochId, Lineage};
+use tidewarp_checkpoint::{EpochId, Lineage, RunId};
 
 /// Pairs of records, of which the first is known to have come before the second.
 #[derive(Default)]
@@ -15,7 +15,15 @@ impl Succession {
         self.0.extend(lineages.windows(2).filter(|pair| pair[0] != pair[1]).map(|pair| (pair[0], pair[1])));
     }
 
-    pub fn is_before(&self, one: EpochId, other: EpochId) -> bool {
+    /// Of runs with the epochs of their submissions, those that no other is known to follow.
+    pub fn latest(&self, runs: impl IntoIterator<Item = (RunId, EpochId)>) -> Vec<RunId> {
+        let by_number = BTreeSet::from_iter(runs.into_iter().map(|(run, epoch)| (epoch, run)));
+        let last_of_each = BTreeMap::from_iter(by_number.into_iter().map(|it| (it.0.lineage, it)));
+        let is_followed = |epoch| last_of_each.values().any(|&(other, _)| self.is_before(epoch, other));
+        last_of_each.values().filter(|&&(epoch, _)| !is_followed(epoch)).map(|&(_, run)| run).collect()
+    }
+
+    fn is_before(&self, one: EpochId, other: EpochId) -> bool {
         if one.lineage == other.lineage {
             return one < other;
         }

@@ -14,6 +14,7 @@ mod job;
 mod late_answers;
 mod lineage;
 mod long_lists;
+mod newest_run;
 mod object_store;
 mod passage;
 mod queue;

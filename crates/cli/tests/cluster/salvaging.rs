@@ -7,7 +7,7 @@ use reqwest::Method;
 use crate::job::{Job, command, settings};
 use crate::rig::{Cluster, eventually};
 
-fn finished(cluster: &Cluster, overrides: &[&str]) -> String {
+pub fn finished(cluster: &Cluster, overrides: &[&str]) -> String {
     let mut job = Job::submit(cluster, overrides, &settings());
     job.finish(cluster).run().to_string()
 }

@@ -228,3 +228,27 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
         assert!(is_synced(&calls[named..], &format!("/{folder}>")), "the name of {file}");
     }
 }
+
+#[test]
+fn a_local_study_frees_only_what_its_agents_wrote() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok(&format!("{STUDY} --workers 2 --out study"));
+    assert!(!rig.path("study/machines").exists() && !rig.path("study/local/register").exists());
+    // A stopped study has this mark.
+    rig.write("study/.made/machines", "");
+    let saved =
+        ["notes.draft", "thesis.1.draft", "book.draft/one.txt", "an.epoch", "backup-2027010509300000"];
+    let saved = saved.into_iter().chain(["2027010509300000-notes.txt", "2027010509300000-1.deleted.old"]);
+    let register = ["notes.txt", "draft.txt", "draft.a/one.txt", "spares/2027", "spares/draft.b/one.txt"];
+    let mut names = Vec::from_iter(saved.map(|name| format!("study/machines/0/saved/{name}")));
+    names.extend(register.map(|name| format!("study/local/register/{name}")));
+    names.iter().for_each(|name| plant(&rig, name));
+    rig.ok("resume study --recompute");
+    plant(&rig, "study/local/register/record/value.txt");
+    rig.ok("resume study");
+    names.iter().for_each(|name| assert_kept(&rig, name));
+    assert_kept(&rig, "study/set-aside/local/register/record/value.txt");
+    let left = files(&rig.path("study/machines")).len() + files(&rig.path("study/local/register")).len();
+    assert_eq!(left, names.len());
+}

@@ -346,3 +346,13 @@ fn a_run_in_a_local_study_is_not_resumed_alone() {
     rig.refuses("resume study/final", "part of a chain");
     rig.ok("resume study");
 }
+
+#[test]
+fn a_study_that_is_resumed_replaces_a_foreign_layer() {
+    let rig = town_with_study();
+    let own = fs::read(rig.path("study/final/links.fgb")).unwrap();
+    plant(&rig, "study/final/links.fgb");
+    rig.ok("resume study");
+    assert!(fs::read(rig.path("study/final/links.fgb")).unwrap() == own);
+    assert_kept(&rig, "study/final/set-aside/links.fgb");
+}

@@ -43,6 +43,12 @@ impl Agents {
         Ok(RunList { runs: from_json(&answer.body)?, unheard })
     }
 
+    /// That of the cluster's present record.
+    pub async fn lineage(&self) -> Result<Lineage, Error> {
+        let text = self.ask(&Question::get("/lineage".into()), self.patience()).await?;
+        String::from_utf8_lossy(&text).parse().map_err(garbled)
+    }
+
     /// What the first agent to answer says of itself.
     pub async fn agent(&self) -> Result<AgentStatus, Error> {
         let agent: AgentStatus =
@@ -62,8 +68,7 @@ pub struct Run {
 impl Run {
     /// For a run whose id has just been drawn.
     pub async fn submit(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
-        let lineage = self.agents.ask(&Question::get("/lineage".into()), self.agents.patience()).await?;
-        self.put(scenario, settings, &String::from_utf8_lossy(&lineage)).await
+        self.put(scenario, settings, &self.agents.lineage().await?.to_string()).await
     }
 
     /// For a run that an earlier process may have submitted, though the cluster knows nothing of it.

@@ -9,6 +9,8 @@ use crate::{Disk, PORTION_BYTES, Parcel};
 
 /// Ends the name of a file that is half written, or only a trial.
 pub(crate) const DRAFT: &str = ".draft";
+/// What a trial of the free space is a draft of.
+pub(crate) const SPACE: &str = "space";
 
 /// A flat set of named files. Each call sees the effect of all that returned before it began.
 pub trait Storage {
@@ -45,7 +47,7 @@ pub trait Storage {
 
     /// Finds out whether this many bytes can be written.
     fn try_space(&self, bytes: usize) -> io::Result<()> {
-        let name = draft_name("space");
+        let name = draft_name(SPACE);
         self.put_parcel(&name, &zeros(bytes)).and_then(|()| self.delete(&name))
     }
 }
@@ -92,7 +94,7 @@ impl<D: Disk> Storage for D {
     }
 
     fn try_space(&self, bytes: usize) -> io::Result<()> {
-        self.remove(&write_draft(self, "space", |draft| self.write_parcel(draft, &zeros(bytes)))?)
+        self.remove(&write_draft(self, SPACE, |draft| self.write_parcel(draft, &zeros(bytes)))?)
     }
 }
 
@@ -115,6 +117,12 @@ fn write_draft(
         disk.remove(&draft).ok();
     }
     written.map(|()| draft)
+}
+
+/// The name that this is a draft's name for.
+pub(crate) fn drafted(draft: &str) -> Option<&str> {
+    let (name, number) = draft.strip_suffix(DRAFT)?.rsplit_once('.')?;
+    number.parse::<u64>().is_ok().then_some(name)
 }
 
 /// Two threads may be writing the same piece, for two epochs.

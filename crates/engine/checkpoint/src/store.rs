@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewarp_format::{Format, MANIFEST, TOMBSTONES, Unreadable};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use crate::storage::DRAFT;
+use crate::storage::{DRAFT, SPACE, drafted};
 use crate::{
     Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, Parcel, PieceId, PieceKind, Referral, RunId,
     Share, Storage, Tombstone, Tombstones,
@@ -164,7 +164,7 @@ impl PieceStore<'_> {
 
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.
     pub fn keep_epoch(self, epoch: EpochId) -> io::Result<()> {
-        self.0.put(&format!("{}-{}{EPOCH}", epoch.number, epoch.lineage), &[])?;
+        self.0.put(&epoch_name(epoch), &[])?;
         // The older ones do no harm, and the inventory that follows will tell if the disk cannot be listed.
         self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch)).or(Ok(()))
     }
@@ -362,7 +362,9 @@ impl PieceStore<'_> {
 
     /// Deletes half-written files, and finishes deletions that were cut short. Nothing else may be writing.
     pub fn remove_leftovers(self) -> io::Result<()> {
-        self.remove_where(|name| name.ends_with(DRAFT))?;
+        // Agents also keep empty files under other names. The rest may be a user's.
+        let is_empty = |name: &str| self.0.get_start(name, 1).is_ok_and(|start| start.is_empty());
+        self.remove_where(|name| drafted(name).is_some() && (is_stores_name(name) || is_empty(name)))?;
         self.remove_runs(&self.tombstones()?)
     }
 
@@ -422,6 +424,24 @@ impl Read for Hashed {
 
 pub fn manifest_name(run: RunId, id: CheckpointId) -> String {
     format!("{run}-{id}{MANIFEST_SUFFIX}")
+}
+
+/// Whether a store gives just this name to one of its files, or to a draft of one.
+pub fn is_stores_name(name: &str) -> bool {
+    let spellings = [
+        Some(TOMBSTONES_FILE.into()),
+        PieceId::parse(name).map(|id| id.to_string()),
+        manifest_of(name).map(|(run, id)| manifest_name(run, id)),
+        epoch_of(name).map(epoch_name),
+        Referral::parse(name).map(|referral| referral.to_string()),
+        Tombstone::parse(name).map(Tombstone::name),
+    ];
+    spellings.iter().flatten().any(|spelling| spelling == name)
+        || drafted(name).is_some_and(|name| name == SPACE || is_stores_name(name))
+}
+
+fn epoch_name(epoch: EpochId) -> String {
+    format!("{}-{}{EPOCH}", epoch.number, epoch.lineage)
 }
 
 fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {

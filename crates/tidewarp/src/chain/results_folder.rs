@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewarp_model::Scenario;
-use tidewarp_results::{Error, Folder, State, Summary};
+use tidewarp_model::{ModelSpec, Scenario};
+use tidewarp_results::{Error, Folder, State, Summary, Writer};
 use tidewarp_web::report::Run;
 
 use super::record::{Entry, Place};
@@ -49,7 +49,13 @@ impl Chain<'_> {
             && summary.digest == run.digest
             && folder.append_finished_parts(&spec.tables, summary)?
         {
-            return unless_stopped(complete(&folder, &spec, summary.clone())?).map(|_| run.clone());
+            let had_foreign =
+                set_aside_foreign(&folder, self.models.hooks(&request.scenario).report_files())?;
+            unless_stopped(complete(&folder, &spec, summary.clone())?)?;
+            if had_foreign {
+                self.report_on(&folder, request.scenario, spec);
+            }
+            return Ok(run.clone());
         }
         self.begin_work()?;
         request.save(&folder, self.models)?;
@@ -66,10 +72,7 @@ impl Chain<'_> {
         let reviewer = Reviewer { models: self.models, scenario: &request.scenario };
         let summary = reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary });
         let summary = unless_stopped(complete(&folder, &spec, summary)?)?;
-        self.report.write_quietly(
-            &Run { folder: Folder::clone(&folder), scenario: with_attached_runs(request.scenario), spec },
-            self.models,
-        );
+        self.report_on(&folder, request.scenario, spec);
         let run = ChainedRun::of(id.to_string(), summary);
         match finished {
             Some(finished) if finished.digest == run.digest => Ok(finished),
@@ -80,6 +83,11 @@ impl Chain<'_> {
                 Ok(run)
             }
         }
+    }
+
+    fn report_on(&self, folder: &Folder, scenario: Scenario, spec: ModelSpec) {
+        let run = Run { folder: folder.clone(), scenario: with_attached_runs(scenario), spec };
+        self.report.write_quietly(&run, self.models);
     }
 
     /// What an earlier command asked for in that folder. Anyone else's run there is refused.
@@ -107,4 +115,17 @@ impl Chain<'_> {
         };
         if is_own { Ok(Some(saved)) } else { Err(taken()) }
     }
+}
+
+/// For the files that go with a report. Returns whether any was not as it was written.
+fn set_aside_foreign(folder: &Writer, beside: &[&str]) -> Result<bool, Error> {
+    let mut had_foreign = false;
+    for name in beside.iter().chain([&Folder::REPORT]) {
+        let check = folder.read(name)?.map(|bytes| folder.check_as_written(name.as_ref(), &bytes));
+        if let Some(Err(Error::Flawed { .. })) = check {
+            folder.remove(name)?;
+            had_foreign = true;
+        }
+    }
+    Ok(had_foreign)
 }

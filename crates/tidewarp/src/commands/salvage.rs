@@ -260,18 +260,12 @@ impl Disks {
             succession.note(submitted.get(&run).copied().into_iter().chain([id.epoch]));
         }
         first_listed.extend(submitted);
-        let by_number = BTreeSet::from_iter(first_listed.into_iter().map(|(run, epoch)| (epoch, run)));
-        let mut last_of_each = Vec::from_iter(
-            BTreeMap::from_iter(by_number.into_iter().map(|it| (it.0.lineage, it))).into_values(),
-        );
-        let epochs = Vec::from_iter(last_of_each.iter().map(|&(epoch, _)| epoch));
-        last_of_each.retain(|&(epoch, _)| !epochs.iter().any(|&other| succession.is_before(epoch, other)));
-        match last_of_each[..] {
-            [(_, one), (_, other), ..] => Err(Exit::BadInput.because(format!(
+        match succession.latest(first_listed)[..] {
+            [one, other, ..] => Err(Exit::BadInput.because(format!(
                 "these disks do not show whether run {one} or run {other} is the later, since they were submitted under \
                  different records; name one with --run"
             ))),
-            _ => Ok(last_of_each.first().map(|&(_, run)| run)),
+            ref latest => Ok(latest.first().copied()),
         }
     }
 

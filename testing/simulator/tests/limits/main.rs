@@ -194,3 +194,13 @@ fn with_no_pacing_a_rollback_brings_the_horizon_down() {
     let counters = Trial { settings, steps: [DELAY; 2], ..trial(model, &[20, 200]) }.run().counters;
     assert!(counters.events_undone < counters.events_executed / 2, "{counters:?}");
 }
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the call and the state are not weighed together")]
+fn a_call_that_just_fits_keeps_a_full_worker_to_its_budget() {
+    let state = Heavy { holders: 1, ..tokens(240_000, 3 * DELAY) };
+    keeps_to_its_budget(trial(state.clone(), &[8]));
+    let peak = trial(Heavy { passing_items: 1_800_000, ..state }, &[8]).run().peak_bytes;
+    assert!(peak < BUDGET * 5 / 4, "the call and the state are not weighed together: {peak} bytes");
+}

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use tidewarp_checkpoint::TOMBSTONES_FILE;
+use tidewarp_checkpoint::is_stores_name;
 use tidewarp_results::{Error, Folder, Writer};
 
 use crate::distributed::ClusterFile;
@@ -26,18 +26,35 @@ pub fn agents_with_data(folder: &Folder) -> Result<u32, Error> {
 pub fn free(folder: &Writer) -> Result<(), Error> {
     if folder.owns(MACHINES)? {
         for (_, name) in data_folders(folder)? {
-            let saved = name.join(SAVED);
-            folder
-                .list(&saved)?
-                .iter()
-                .filter(|it| is_an_agents(it))
-                .try_for_each(|it| folder.remove_all(it))?;
-            folder.remove_empty(saved)?;
+            remove_files(folder, &name.join(SAVED), is_stores_name)?;
             folder.remove_empty(name)?;
         }
         folder.remove_empty(MACHINES)?;
     }
-    folder.remove_all(REGISTER)
+    if folder.owns(SHARED)? { free_register(folder) } else { Ok(()) }
+}
+
+fn free_register(folder: &Writer) -> Result<(), Error> {
+    let is_hex = |word: &str| u64::from_str_radix(word, 16).is_ok_and(|number| format!("{number:x}") == word);
+    let is_draft = |name: &str| name.strip_prefix("draft.").is_some_and(is_hex);
+    let is_spare = |name: &str| matches!(name.as_bytes(), [b'0'..=b'7']) || is_draft(name);
+    let is_version = |name: &str| {
+        let version = name.strip_prefix("current.").or(name.strip_prefix("value."));
+        version.is_some_and(|version| version.split('-').map(is_hex).eq([true; 3]))
+    };
+    for inner in folder.list(REGISTER)? {
+        match name_of(&inner) {
+            "record" => {
+                remove_files(folder, &inner, is_version)?;
+                // What is left is set aside, since a register is made anew only where this folder is absent.
+                folder.remove(&inner)?;
+            }
+            "spares" => remove_files(folder, &inner, is_spare)?,
+            name if is_draft(name) => remove_files(folder, &inner, is_version)?,
+            _ => {}
+        }
+    }
+    folder.remove_empty(REGISTER)
 }
 
 /// Removes the logs too.
@@ -52,17 +69,22 @@ pub fn remove(folder: &Writer) -> Result<(), Error> {
     [LOGS, SHARED].iter().try_for_each(|name| folder.remove_empty(name))
 }
 
-/// Its files are named after a run, an epoch or a cluster, but for its drafts and its tombstones.
-fn is_an_agents(file: &Path) -> bool {
-    let name = file.file_name().unwrap_or_default().to_string_lossy();
-    let is_id = |word: &str| word.len() >= 16 && word.bytes().all(|byte| byte.is_ascii_hexdigit());
-    let is_of_a_run = name.split_once('-').is_some_and(|(run, _)| is_id(run));
-    let is_of_a_cluster = name.rsplit_once('-').is_some_and(|(_, cluster)| is_id(cluster));
-    is_of_a_run
-        || is_of_a_cluster
-        || name.ends_with(".epoch")
-        || name.ends_with(".draft")
-        || name == TOMBSTONES_FILE
+/// Removes a folder's plain files that have such names, and then the folder, if it is empty.
+fn remove_files(folder: &Writer, inner: &Path, is_own: impl Fn(&str) -> bool) -> Result<(), Error> {
+    let kind = |name: &Path| folder.place(name).symlink_metadata().map(|found| found.file_type());
+    if !kind(inner).is_ok_and(|kind| kind.is_dir()) {
+        return Ok(());
+    }
+    for file in folder.list(inner)? {
+        if is_own(name_of(&file)) && kind(&file).is_ok_and(|kind| kind.is_file()) {
+            folder.remove_all(file)?;
+        }
+    }
+    folder.remove_empty(inner)
+}
+
+fn name_of(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
 
 fn data_folders(folder: &Folder) -> Result<Vec<(u16, PathBuf)>, Error> {

@@ -1,0 +1,56 @@
+//! Which run is the newest, when they were submitted under different records.
+
+use std::fs;
+use std::process::Output;
+
+use crate::rig::{Cluster, eventually};
+use crate::salvaging::finished;
+
+/// The only disk with the older run is away while a new record takes the later, whose id this returns.
+fn with_an_older_run_found_late() -> (Cluster, String) {
+    let mut cluster = Cluster::start(3);
+    finished(&cluster, &[]);
+    cluster.kill_together(0..3);
+    (1..3).for_each(|machine| fs::remove_dir_all(cluster.data(machine)).unwrap());
+    (1..3).for_each(|machine| cluster.boot(machine));
+    let later = finished(&cluster, &["seed=6"]);
+    cluster.boot(0);
+    both_runs(&cluster);
+    (cluster, later)
+}
+
+fn both_runs(cluster: &Cluster) -> Vec<String> {
+    eventually("both runs", || {
+        let listed = cluster.api.json(1, "/runs")?;
+        let finished = listed.as_array()?.iter().filter(|run| run["state"] == "finished");
+        let runs = Vec::from_iter(finished.filter_map(|run| Some(run["run"].as_str()?.to_owned())));
+        (runs.len() == 2).then_some(runs)
+    })
+}
+
+fn status(cluster: &Cluster) -> Output {
+    cluster.command("status").args(["--cluster", &cluster.api.addresses[1]]).output().unwrap()
+}
+
+#[test]
+fn status_does_not_take_an_older_run_that_was_found_late() {
+    let (mut cluster, later) = with_an_older_run_found_late();
+    let has_later = |said: &[u8]| String::from_utf8_lossy(said).contains(&later);
+    let said = status(&cluster);
+    assert!(has_later(&said.stdout), "{said:?}");
+
+    // Under a third record, only a repair that came before it can show the order.
+    cluster.kill_together(0..3);
+    let cluster = cluster.booted();
+    both_runs(&cluster);
+    let said = status(&cluster);
+    assert!(has_later(&said.stdout) || said.status.code() == Some(2) && has_later(&said.stderr), "{said:?}");
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the older run is listed last")]
+fn runs_are_listed_oldest_first() {
+    let (cluster, later) = with_an_older_run_found_late();
+    assert!(both_runs(&cluster)[1] == later, "the older run is listed last");
+}

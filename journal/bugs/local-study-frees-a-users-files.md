@@ -1,0 +1,12 @@
+# A local study destroyed a user's files among its agents' own
+
+**How it showed.** A finishing study removed `notes.draft`, a whole folder `thesis.draft` and `2027010509300000-notes.txt` from `machines/0/saved`, and all that
+was in `local/register`. An agent that started removed any file in `saved` whose name ended in `.draft`.
+
+**The cause.** They went by the beginning or the end of a name, and took the register's folder whole.
+
+**The fix.** Only a plain file is removed, and only if its whole name is one that the store or the register gives. An agent also removes empty drafts, which its
+labels leave. Anything else in `local/register/record` is set aside, since a register is made anew only where that folder is absent.
+
+**The test.** `a_local_study_frees_only_what_its_agents_wrote`, in `crates/cli/tests/end_to_end/users_files.rs`. The cost is that files with the names of a format
+which this build does not know are left behind.
