@@ -1,6 +1,4 @@
 //! State, rows and scenarios that are larger than the budget of the agents that they pass through.
-//!
-//! An agent may exceed it by a quarter, as a worker may. Here one part alone needs half of it.
 
 use std::fs;
 use std::time::Duration;
@@ -52,6 +50,7 @@ fn the_rows_of_one_checkpoint_stay_within_the_budget() {
         (&Outcome::Finished, manifest.events_committed)
     );
     let growth = peak_mib(&cluster) - before;
+    // An agent may exceed it by a quarter, as a worker may. Here one part alone needs half of it.
     assert!(growth < 64 * 5 / 4, "{growth} MiB");
 }
 
@@ -74,7 +73,7 @@ fn state_stays_within_the_budget(mut cluster: Cluster) {
     command(&cluster, Method::POST, "/runs/1/resume", "{}".into());
     await_manifest(&cluster, 1, |manifest| manifest.gvt > stopped.gvt);
     let growth = peak.max(peak_mib(&cluster)) - before;
-    assert!(growth < 32 * 5 / 4, "{growth} MiB");
+    assert!(growth < 32, "{growth} MiB");
 }
 
 #[test]

@@ -104,5 +104,7 @@ fn a_folder_leads_to_its_cluster_without_the_machine_that_was_named() {
     rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
     drop(machines.agents.remove(0));
     let run = rig.json("out/run.json")["engine"]["cluster"]["job"]["run"].as_u64().unwrap();
-    assert!(rig.start("runs out").wait().stdout.contains(&format!("{run:016x}")));
+    let shows_it = |line: &str| line.contains(&format!("{run:016x}")) && line.contains("finished");
+    let look = || rig.start("runs out").wait().stdout.lines().any(shows_it).then_some(());
+    machines.agents[0].wait_until("the run is listed as finished", look);
 }

@@ -56,6 +56,7 @@ pub struct DiskSummary {
     /// The highest that the machine has taken part in.
     pub epoch: EpochId,
     pub shares: Vec<Share>,
+    /// The last that the machine helped to save.
     pub latest: Option<Manifest>,
     /// The manifests whose reads failed.
     pub in_doubt: Vec<FileId>,
@@ -156,7 +157,8 @@ impl PieceStore<'_> {
         let read = |(run, id)| flaws.sift(FileId::Manifest(run, id), self.manifest(run, id));
         for manifest in manifests.into_iter().filter_map(read) {
             shares.push(Share::of(&manifest, machine));
-            latest = latest.into_iter().chain([manifest]).max_by_key(|manifest: &Manifest| manifest.id);
+            let own = manifest.scenario.holders.contains(machine).then_some(manifest);
+            latest = latest.into_iter().chain(own).max_by_key(|manifest: &Manifest| manifest.id);
         }
         let (in_doubt, unreadable) = (flaws.in_doubt, unreadable.into_keys().collect());
         Ok(DiskSummary { epoch, shares, latest, in_doubt, referrals, tombstones, unreadable })

@@ -36,7 +36,7 @@ pub struct Election {
     pub reach: Reach,
     request: Option<Request>,
     next_request: Duration,
-    /// Set while it has no coordinator, and has asked the register for one in vain.
+    /// Set while it asks the register in vain who coordinates.
     next_hail: Option<Duration>,
     /// Whether more hosts run some other build than this one.
     is_outnumbered: bool,
@@ -164,8 +164,11 @@ impl Election {
     }
 
     pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
-        if let Some(coordinator) = self.coordinator_mut() {
-            return coordinator.tick(now);
+        if let Role::Leader(Leadership { coordinator, recorded_at, .. }) = &mut self.role {
+            coordinator.tick(now);
+            // Its record may have been lost.
+            self.next_hail = (now >= *recorded_at + timing::HAIL).then(|| self.next_hail.unwrap_or(now));
+            return self.hail_if_due(now, outbox);
         }
         let is_suspicious = self.is_suspicious(now);
         if (is_suspicious || self.would_do_better(now)) && self.request.is_none() && now >= self.next_request

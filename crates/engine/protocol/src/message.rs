@@ -25,7 +25,7 @@ pub enum Message {
     AgentHeartbeat(AgentHeartbeat, HoldingsUpdate),
     /// Sent in answer to each of those, and to every host when a term begins.
     LeaderHeartbeat(LeaderHeartbeat),
-    /// From a guest that knows of no coordinator and cannot read the record, to every host. A coordinator answers it too.
+    /// From a guest that is unsure who coordinates and cannot read the record, to every host. A coordinator answers it too.
     Hail,
     /// Asks which hosts run the sender's build. It reaches no others.
     RollCall,

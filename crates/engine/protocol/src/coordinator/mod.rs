@@ -210,7 +210,10 @@ impl Coordinator {
                 self.hear_agent(now, from, heartbeat, holdings);
                 self.send_heartbeat(now, from, answer.unwrap_or_else(|| self.latest_deletions(from)), outbox);
             }
-            Message::Hail => self.send_heartbeat(now, from, self.latest_deletions(from), outbox),
+            Message::Hail => {
+                self.roster.mention(std::slice::from_ref(from));
+                self.send_heartbeat(now, from, self.latest_deletions(from), outbox)
+            }
             Message::Probed { probe, unreachable } => {
                 self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
             }

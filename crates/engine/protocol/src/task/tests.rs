@@ -107,3 +107,11 @@ fn a_refused_submission_is_discarded_only_where_it_has_nothing_but_its_scenario(
     };
     assert_eq!([bare, disk_with(&[&saved])].map(|files| is_left(files).unwrap()), [false, true]);
 }
+
+#[test]
+fn a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_with() {
+    let (disk, mut own, copy) = (Files::default(), manifest(2, 30), manifest(3, 50));
+    own.scenario.holders = vec!["a".into(), "guest".into()];
+    [&own, &copy].into_iter().for_each(|it| PieceStore(&disk).keep_manifest(it).unwrap());
+    assert_eq!(PieceStore(&disk).summary(&"a".into()).unwrap().latest, Some(own));
+}
