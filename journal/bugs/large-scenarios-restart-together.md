@@ -7,7 +7,7 @@
 **The fix.** A saved scenario travels as a [parcel](checkpoint-escapes-an-agents-budget.md), which lies on the disk if the memory is full. The coordinator never opens it, but
 passes it to the process that builds the model. An agent opens it only to hand it to its workers, in the room that it has for such work. No run waits for another's model.
 
-**The test.** `the_scenarios_that_a_new_coordinator_takes_up_stay_within_the_budget`, in `crates/cli/tests/cluster/passage.rs`.
+**The test.** `the_scenarios_that_a_new_coordinator_takes_up_stay_within_the_budget`, in `crates/cli/tests/cluster/passage.rs`. With the fix undone it fails, with a growth of 186 MiB where 64 are allowed.
 
 **The cost.** The builder of a saved run's model is allowed as much for its text as for files. A run that goes back to its start keeps its saved scenario, where another build would have encoded it afresh.
 

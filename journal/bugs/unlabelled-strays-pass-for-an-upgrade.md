@@ -19,3 +19,9 @@ If the third disk has this cluster's label and is down, the two could be told ap
 still on the earlier build, which breaks a promise in the usual case. Left to try: serve the runs, and hold back only the deletions of runs that no disk in reach has.
 
 **The reproducer** is `testing/known-bugs/saving/unlabelled-strays-pass-for-an-upgrade`.
+
+**Tried against it.** Real agents of `bd93a2d` finished two runs and deleted one, and were upgraded to `b4ec8a7`. Three hosts went all at once and by machines: with a host down,
+with one new disk, and with a deletion that one disk had missed. Five went by machines with a new disk and a host down, and at once with a new disk and a missed deletion. Three and five
+went with a disk that had missed a whole record too. In all of these the one run was served and the other stayed deleted. Two cases of five hosts that went at once, one with a new disk,
+were worse than at `7bedfd4`, since an empty disk passed for one at home. With a host down as well, the finished run got 503 until that returned. And if a host had missed the record under which
+the run was deleted, **the deleted run came back**, in three tries of three.
