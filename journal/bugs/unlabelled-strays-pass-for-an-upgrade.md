@@ -7,8 +7,8 @@ This bug is open. It is what is left of [a stray run that shadows one at home](s
 
 **What was mended.** A disk whose manifests all name other addresses has moved, and is treated like a labelled one. The test is
 `an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade`, in `crates/cli/tests/cluster/two_clusters.rs`. Nor is it an upgrade if one of the first hosts answers
-within two seconds that its disk came from nowhere else. That test is `an_earlier_builds_disks_do_not_pass_for_an_upgrade_beside_a_host_that_has_this_clusters_label`. It costs those two
-seconds in an upgrade with a host down, and an upgrade in which a host also has a new disk now waits for every host before it serves the earlier runs.
+within two seconds that its disk has runs and came from nowhere else. That test is `an_earlier_builds_disks_do_not_pass_for_an_upgrade_beside_a_host_that_has_this_clusters_label`. It costs those two
+seconds in an upgrade with a host down, and one more question between agents, `GET /native`.
 That leaves disks that have no run or kept their address, while the home run's host is down, or is unlabelled too.
 
 **Why the rest cannot be.** Take a cluster whose third host is switched off, which then loses its record, deletes a run, and is upgraded. Two disks have a
@@ -25,3 +25,7 @@ with one new disk, and with a deletion that one disk had missed. Five went by ma
 went with a disk that had missed a whole record too. In all of these the one run was served and the other stayed deleted. Two cases of five hosts that went at once, one with a new disk,
 were worse than at `7bedfd4`, since an empty disk passed for one at home. With a host down as well, the finished run got 503 until that returned. And if a host had missed the record under which
 the run was deleted, **the deleted run came back**, in three tries of three.
+
+Both are mended. A host now counts as at home only if its disk has a manifest, this cluster's label and no mark of having come from elsewhere, so neither an empty disk does, nor an
+unlabelled one that was taken for a stray. Both cases then passed with the real builds. The test is `an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record`.
+It takes 16 s, and with the agents of `b4ec8a7` it was still waiting after 100 s, three times of three. Nobody else has tried to break this last change.

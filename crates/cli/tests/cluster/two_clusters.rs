@@ -8,7 +8,7 @@ use reqwest::{Method, StatusCode};
 use rustix::process::{Resource, getrlimit, prlimit};
 use serde_json::Value;
 use tidewarp_api::{CLUSTER_HEADER, INCOMPLETE_HEADER};
-use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, RunId, Tombstone};
+use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, RunId, Settings, Tombstone};
 use tidewarp_node::RealDisk;
 
 use crate::job::{Job, command, on_every_machine, settings, submission};
@@ -435,6 +435,26 @@ fn assert_only_the_other_is_deleted(cluster: &Cluster) {
 #[test]
 fn disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_saved_here() {
     assert_only_the_other_is_deleted(&with_strays_that_have_deleted_its_run().booted());
+}
+
+#[test]
+fn an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record() {
+    let mut cluster = Cluster::start(5);
+    finish(&cluster, RUN);
+    let absent = (1..5).find(|&machine| has_file(&cluster, machine, &RUN["/runs/".len()..])).unwrap();
+    let others = Vec::from_iter((0..5).filter(|&machine| machine != absent));
+    cluster.kill_together(0..5);
+    others.iter().for_each(|&machine| cluster.boot(machine));
+    finish_with(&cluster, OTHER, submission(&[], &Settings { copies: 4, ..settings() }));
+    delete(&cluster, RUN);
+    cluster.kill_together(others.clone());
+    (0..5).for_each(|machine| as_an_earlier_build_left_it(&cluster, machine));
+    fs::remove_dir_all(cluster.data(others[1])).unwrap();
+
+    let mut cluster = cluster.booted();
+    (0..5).for_each(|machine| await_verdict(&mut cluster, machine));
+    eventually("the deletion to hold", || is_deleted(&cluster, RUN).filter(|&is_deleted| is_deleted));
+    assert_eq!(status_of(&cluster, OTHER), StatusCode::OK);
 }
 
 #[test]

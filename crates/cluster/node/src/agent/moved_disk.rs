@@ -80,6 +80,16 @@ pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Optio
     Ok(find(HEIR_OF, true).or(find(CAME_FROM, false)))
 }
 
+/// Whether the disk has runs, and has never served elsewhere or under an earlier build.
+pub(crate) fn is_native(disk: &dyn Storage, present: ClusterId) -> io::Result<bool> {
+    let names = disk.list()?;
+    let has_moved =
+        [CAME_FROM, HEIR_OF, ONCE_IN].into_iter().any(|mark| marked(&names, mark).next().is_some());
+    Ok(!has_moved
+        && marked(&names, LABEL).eq([present])
+        && !PieceStore(disk).contents()?.manifests.is_empty())
+}
+
 /// Makes the disk this cluster's. It may be cut short at any point.
 fn take_over(disk: &dyn Storage, cluster: ClusterId) -> io::Result<()> {
     if let Some(former) = unmarked_origin(disk, &disk.list()?)? {

@@ -63,6 +63,11 @@ pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, F
     api.on_disk(move |disk| moved_disk::origin(disk, cluster)).await.map(Json).map_err(Failure::unsure)
 }
 
+pub(super) async fn is_native(State(api): Shared) -> Result<Json<bool>, Failure> {
+    let cluster = api.context.identity.cluster;
+    api.on_disk(move |disk| moved_disk::is_native(disk, cluster)).await.map(Json).map_err(Failure::unsure)
+}
+
 /// The disks that came with this one.
 #[derive(Default)]
 struct Fellows {
@@ -161,9 +166,10 @@ impl Api {
     async fn await_a_native_host(&self) -> bool {
         let identity = &self.context.identity;
         let others = identity.hosts.iter().take(FIRST_HOSTS).filter(|&host| *host != identity.address);
-        let is_native = async |host| loop {
-            match self.ask_for_origin(host).await {
-                Some(origin) => return origin.is_none(),
+        let is_native = async |host: &Address| loop {
+            let decode = |body: Bytes| serde_json::from_slice::<bool>(&body).ok();
+            match self.fetch_from_any(vec![host.clone()], "/native", decode).await {
+                Some(is_native) => return is_native,
                 None => sleep(ASKING_INTERVAL).await,
             }
         };
