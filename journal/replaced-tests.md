@@ -427,7 +427,7 @@ Someone who had changed none of them read these at `b4ec8a7`, and the agents' lo
 |---|---|---|
 | `machines_left_out`, in `every_agent_answers_every_question_and_only_with_the_token` | Yes. The coordinator heard nothing from an agent for its 400 ms, went on without it and took it back 2.7 s later, so a third copy was right | As strict where no log names a starved or silent machine, and two URLs are always demanded. Otherwise the upper limit says nothing, since there are only three machines. **It no longer notices an agent that stalls by its own fault**, as it did by chance. That is not its subject |
 | `disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_saved_here` | No. It was split so that a new test could share it | As strict. The same steps and both demands, in the same order |
-| The limits in `cluster/passage.rs` | Not shown | **Looser**, as was found above. The quarter is the reproducer's and the workers' tests', but no document gives an agent one. The reproducer had no case of state, so nothing supports 40 MiB where 14 were measured |
+| The limits in `cluster/passage.rs` | Not shown | **Looser**, as was found above. The quarter is the reproducer's and the workers' tests', but no document gives an agent one. The reproducer had no case of state, and those two tests are rightly back at 32 MiB. That of rows still allows 80 |
 | `the_pieces_make_the_ordinary_frame_and_share_their_memory`, removed with the worker's `shared_frame.rs` | No. Its subject went | **Half of it has no successor.** Every cluster test decodes the new framing, but none shows that a worker queues its saved state without copying it. By reading it does: `unload` moves the parcels, and `pour` hands on the same buffers |
 | `no_process_outlives_a_signal_not_even_a_paused_one` | Yes | Stricter under `nohup`, where it now really tries a hangup, and otherwise the same. It needs an `env` that knows `--default-signal` |
 
