@@ -21,3 +21,6 @@ So are `--wait`, `--credentials` and `--runs-at-once` where there is no cluster,
 checker no longer excuses a finished run from the copies that were acknowledged.
 
 **The cost.** `chain-record.json` has a new key, `has_finished`. A study that an earlier build finished lacks it until it has been resumed once.
+
+**Tried against it.** Eight options were given to a sequential `run`, `assign` and `compare`, and to `resume` of a finished sequential run, sequential study and local run. Each was taken or refused
+as is said above. `cancel` refused a URL and a `--run` that differ. `--copies` was not tried.

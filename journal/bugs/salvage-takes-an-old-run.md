@@ -14,3 +14,7 @@
 only within one record. One record follows another if a disk or a run went from that to it (`crates/tidewarp/src/succession.rs`), and where the disks do not show
 that, `salvage` exits with 2 and asks for `--run`. The test is `it_is_not_an_older_run_whose_epoch_had_a_higher_number`. The cost is that it also asks among
 the disks of several clusters.
+
+**Tried against it.** With three disks and each two of them, after power cuts, wiped disks and a late one, it took the last run or asked. It took the last on disks that `bd93a2d` and `79c8876` had written.
+But it asks more often than is said above. A new record saves finished runs again and removes their old manifests, so one more power cut leaves no sign of which of two earlier
+records came first. With every disk intact it then exited with 2 in four tries of four, where `79c8876` took the right run.

@@ -12,3 +12,7 @@ And `resume STUDY/final` of a local study said that every checkpoint was lost, t
 
 **Tried against it.** `resume` of a finished study left a foreign `final/links.fgb` in place, since a whole results folder was not reported on again. Now a layer or
 a page that is not as it was written is set aside and made again. The test is `a_study_that_is_resumed_replaces_a_foreign_layer`. One that is merely absent is left to `report`.
+
+**Tried again.** `report` refused another's finished `final/`, `base/` or `project/`. It and Python also refused a comparison's two folders when they were swapped, even those that `bd93a2d` and `79c8876` had
+written, whose sound studies and comparisons were still read. `resume` refused `final/` through a link, and with `--recompute`. But another's folder
+[passes if it is unfinished](study-takes-anothers-unfinished-folder.md). Another's `study.json` or `comparison.json` still changes the report.

@@ -12,3 +12,7 @@ work, and `follow` prints nothing past the end of a finished table.
 **The tests.** The first three of `crates/cli/tests/end_to_end/unfinished_folders.rs`, and those of `test_folders.py` that take `stopped`.
 
 **The cost.** One more sync for each part. A tail that an earlier build wrote has no second line, and is held only to the summary.
+
+**Tried against it.** Eighteen harms to folders in six states gave no wrong row in `follow` or Python. Folders that `bd93a2d` and `79c8876` had stopped, killed, salvaged or
+finished stayed readable, also after `report` and after a `resume` that was stopped or killed. With the last part gone, none gave a wrong row. But an unfinished
+folder of `bd93a2d` has no checksums, and [still takes a copy of a part for the next](unlisted-folder-takes-another-part.md).
