@@ -23,6 +23,7 @@ enum Accepted {
 
 impl Coordinator {
     pub fn command(&mut self, now: Duration, request: u64, command: Command, outbox: &mut Outbox) {
+        let is_deletion = matches!(command, Command::Delete { .. });
         let (run, accepted) = match command {
             _ if self.record.census == Census::NotTaken => {
                 return self.answers.push((
@@ -56,7 +57,7 @@ impl Coordinator {
             Ok(Accepted::AwaitsJob) => self.await_job(run, request),
             Ok(Accepted::AwaitsDisks) => {
                 let deadline = now + timing::CONFIRMATION;
-                self.confirmations.push(Confirmation { request, run, deadline })
+                self.confirmations.push(Confirmation { request, run, is_deletion, deadline })
             }
             Err(refusal) => {
                 // The write shows that this record is still the cluster's, so that no newer one has the run, or has dated the command.

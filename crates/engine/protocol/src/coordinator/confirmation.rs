@@ -13,6 +13,7 @@ use crate::{AgentHeartbeat, Refusal, RunHoldings, timing};
 pub struct Confirmation {
     pub request: u64,
     pub run: RunId,
+    pub is_deletion: bool,
     pub deadline: Duration,
 }
 
@@ -22,6 +23,10 @@ impl Coordinator {
             // A coordinator that was paused past the deadline must not count what waited for it meanwhile.
             let since = confirmation.deadline.max(now) - timing::CONFIRMATION;
             match self.check_disks(confirmation.run, since) {
+                _ if !confirmation.is_deletion && self.tombstone(confirmation.run).is_some() => {
+                    let refusal = Refusal::Deleted(confirmation.run);
+                    self.answers.push((self.record.revision, confirmation.request, Err(refusal)))
+                }
                 Err(_) if now < confirmation.deadline => self.confirmations.push(confirmation),
                 result => self.answers.push((self.record.revision, confirmation.request, result)),
             }

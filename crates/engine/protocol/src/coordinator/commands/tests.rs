@@ -96,3 +96,15 @@ fn a_run_that_is_going_has_been_resumed_since_any_cancel_that_its_record_took() 
     );
     assert!(!coordinator.record.runs[0].cancels.is_in_force());
 }
+
+#[test]
+fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion() {
+    let mut coordinator = coordinator(cancelled());
+    let (scenario, settings) = Default::default();
+    let repeat = Command::Submit { history: HISTORY, scenario, settings, first_tried_under: None };
+    for command in [repeat, Command::Delete { run: HISTORY.run }] {
+        assert_eq!(refusal(&mut coordinator, command), None);
+    }
+    coordinator.answer_confirmations(Duration::ZERO);
+    assert_eq!(coordinator.answers, [(10, 1, Err(Refusal::Deleted(HISTORY.run)))]);
+}

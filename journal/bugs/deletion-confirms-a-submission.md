@@ -1,0 +1,11 @@
+# A deletion confirmed a submission of its run
+
+**How it showed.** In a variant of a simulated case, a repeated submission was waiting for the disks when its run was deleted. It was acknowledged, though no disk had the run (G26).
+
+**The cause.** A confirmation did not know which command it was for, and took the tombstones for its proof.
+
+**The fix.** Any but a deletion's is refused as deleted.
+
+**The test.** `a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion` in `crates/engine/protocol/src/coordinator/commands/tests.rs`.
+
+**The cost.** None.
