@@ -408,7 +408,7 @@ Someone who had changed none of them read what `7d0a6bf`, `aea6854`, `b7a52b3`, 
 
 | test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
-| The limits in `cluster/passage.rs`, raised from 64 and 32 MiB to 80 and 40 | Not shown. No failure or figure was recorded with the change | **Looser.** They are the limits of the reproducer that the tests replaced, and the old code's 259 and 272 still fail them. But they no longer show that an agent keeps *within* its budget, as their names say. The reason given, the size of a part, does not apply to the two tests of state, which make none. One run on four cores grew by 53, 13 and 20 MiB, which the old limits allow. The two tests of state have since got their limit back |
+| The limits in `cluster/passage.rs`, raised from 64 and 32 MiB to 80 and 40 | Not shown. No failure or figure was recorded with the change | **Looser.** They are the limits of the reproducer that the tests replaced, and the old code's 259 and 272 still fail them. But they no longer show that an agent keeps *within* its budget, as their names say. The reason given, the size of a part, does not apply to the two tests of state, which make none. One run on four cores grew by 53, 13 and 20 MiB, which the old limits allow. All three have since got their limits back. On 32 cores the rows then took 50 to 54 MiB |
 | `a_folder_leads_to_its_cluster_without_the_machine_that_was_named` | Perhaps, on a busy machine. Its subject is only that the cluster is reached | **Looser.** It demanded exit code 0 and `finished`, and now only the run's id in the output, with any code and state. It still fails if no other machine is asked. It has since been made to wait for `finished` again, with any code, since a new record may name the lost host |
 | `a_finished_run_on_a_cluster_is_given_more_copies` | Yes. Its first run had 5 s of patience, though that is not its subject | As strict. The refusals, the code and the count of holders are the same. The last resumption no longer names a patience |
 | `no_process_outlives_a_signal_not_even_a_paused_one` | Yes. It could inherit a deafness to hangups, and take a reused id for a survivor | As strict. The signals, codes and waits are the same, and a true survivor keeps its time of birth |

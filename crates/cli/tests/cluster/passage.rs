@@ -50,8 +50,7 @@ fn the_rows_of_one_checkpoint_stay_within_the_budget() {
         (&Outcome::Finished, manifest.events_committed)
     );
     let growth = peak_mib(&cluster) - before;
-    // An agent may exceed it by a quarter, as a worker may. Here one part alone needs half of it.
-    assert!(growth < 64 * 5 / 4, "{growth} MiB");
+    assert!(growth < 64, "{growth} MiB");
 }
 
 /// It is saved, served by an agent that has it and by one that does not, loaded after a loss, and copied again.
