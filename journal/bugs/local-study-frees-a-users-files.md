@@ -10,3 +10,5 @@ labels leave. Anything else in `local/register/record` is set aside, since a reg
 
 **The test.** `a_local_study_frees_only_what_its_agents_wrote`, in `crates/cli/tests/end_to_end/users_files.rs`. The cost is that files with the names of a format
 which this build does not know are left behind.
+
+**Tried against it.** The case that showed it was run again. It puts ten files in every folder of a stopped local study, and none of the 140 was lost to `resume`, with or without `--recompute`.
