@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::importing::import_town;
 use crate::rig::{Rig, Running, TOWN};
@@ -184,4 +185,36 @@ fn a_recomputation_that_stops_just_before_its_last_loading_is_resumed() {
     std::fs::rename(rig.path("run.json"), obstacle).unwrap();
     rig.ok("resume study");
     assert_eq!(rig.json("study/study.json")["digest"], digest);
+}
+
+/// The edits make this build judge the iterations otherwise than the one that ran them.
+#[test]
+fn a_study_that_ended_by_other_rules_is_resumed_to_the_same_end() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    for out in ["sooner", "later", "in-its-last-loading"] {
+        rig.ok(&format!("assign town/scenario.toml --sequential --no-report --out {out}"));
+        let (study, record) = (format!("{out}/study.json"), format!("{out}/chain-record.json"));
+        let (before, mut chain) = (rig.json(&study), rig.json(&record));
+        assert!(before["converged"] == true && before["iterations"].as_u64() > Some(2), "{before}");
+        if out == "sooner" {
+            chain["purpose"]["study"]["goal"] = 1000.0.into();
+        } else {
+            for run in chain["runs"].as_array_mut().unwrap() {
+                if let Some(own_ms) = run["totals"]["own_ms"].as_u64() {
+                    run["totals"]["held_ms"] = (100 * own_ms).into();
+                }
+            }
+        }
+        if out == "in-its-last-loading" {
+            assert_eq!(chain["runs"].as_array_mut().unwrap().pop().unwrap()["name"], "final");
+        }
+        rig.write(&record, &chain.to_string());
+        rig.ok(&format!("resume {out} --no-report"));
+        assert_eq!(digest(&rig, out), before["digest"], "{out}");
+        let steps = |study: &Value| {
+            Vec::from_iter(study["history"].as_array().unwrap().iter().map(|it| it["step"].clone()))
+        };
+        assert_eq!(steps(&rig.json(&study)), steps(&before), "{out}");
+    }
 }

@@ -204,6 +204,12 @@ impl<'a> Chain<'a> {
         self.stopwatch.seconds()
     }
 
+    /// The name of the run that finished next after this one. It tells a resumed command what an earlier one chose to do,
+    /// which another build may have decided by other rules.
+    pub fn name_after(&self, id: &str) -> anyhow::Result<Option<&str>> {
+        Ok(self.record.runs.get(self.record.position(id)? + 1).map(|entry| &*entry.name))
+    }
+
     /// Copies a run's tables into the folder, if they are not there, for the command to read.
     pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
         self.keep(id)?;

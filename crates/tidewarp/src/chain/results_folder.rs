@@ -90,6 +90,11 @@ impl Chain<'_> {
         self.report.write_quietly(&run, self.models);
     }
 
+    /// Whether the results folder of this name was begun for a run that reads this one.
+    pub fn has_begun_into(&self, name: &str, input: &str) -> bool {
+        Request::load(&self.folder.within(name)).is_ok_and(|saved| inputs_of(&saved).any(|id| id == input))
+    }
+
     /// What an earlier command asked for in that folder. Anyone else's run there is refused.
     fn request_in(
         &self,
@@ -111,7 +116,7 @@ impl Chain<'_> {
         let is_ours = |id: &str| inputs.contains(&id) || self.record.forgotten.iter().any(|it| it == id);
         let is_own = match inputs {
             [] => saved.scenario == *scenario,
-            _ => saved.scenario.files.keys().filter_map(|key| key.split_once('/')).any(|(id, _)| is_ours(id)),
+            _ => inputs_of(&saved).any(is_ours),
         };
         if is_own { Ok(Some(saved)) } else { Err(taken()) }
     }
@@ -128,4 +133,8 @@ fn set_aside_foreign(folder: &Writer, beside: &[&str]) -> Result<bool, Error> {
         }
     }
     Ok(had_foreign)
+}
+
+fn inputs_of(request: &Request) -> impl Iterator<Item = &str> {
+    request.scenario.files.keys().filter_map(|key| Some(key.split_once('/')?.0))
 }

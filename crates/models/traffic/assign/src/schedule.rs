@@ -30,7 +30,7 @@ const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
 /// What keeps an iteration from making things worse.
 #[derive(Clone, Copy)]
 pub struct Damping {
-    pub(crate) step: u32,
+    pub step: u32,
     pub(crate) storage_percent: u32,
 }
 

@@ -18,8 +18,10 @@ use tidewarp_traffic::{City, Traffic};
 use crate::parts::column;
 use crate::roads::Roads;
 
-/// A few seconds' work.
+/// Half a minute's work at most.
 const MOST_REPLAYED_EVENTS: u64 = 50_000_000;
+/// Each takes about 500 bytes, however few the events are, on a machine that may only have sent the run to a cluster.
+const MOST_REPLAYED_LPS: u32 = 1_000_000;
 const EVENTS_AT_A_TIME: u64 = 100_000;
 
 /// By origin and exit.
@@ -42,14 +44,15 @@ impl OriginWaits {
     }
 
     /// `None` if the run is too large, or does not come out the same, as when it was stopped or another build made it.
-    pub fn replayed(scenario: &Scenario, summary: &Summary) -> Option<Self> {
+    pub fn replayed(scenario: &Scenario, lps: u32, summary: &Summary) -> Option<Self> {
         let mut scenario = scenario.clone();
         scenario.overrides.push("output.delays=true".into());
         let replay = || {
             Self::replayed_on::<City>(&scenario, summary)
                 .or_else(|| Self::replayed_on::<Imported>(&scenario, summary))
         };
-        (summary.state == State::Finished && summary.events_committed <= MOST_REPLAYED_EVENTS).then(replay)?
+        let is_small = summary.events_committed <= MOST_REPLAYED_EVENTS && lps <= MOST_REPLAYED_LPS;
+        (summary.state == State::Finished && is_small).then(replay)?
     }
 
     fn replayed_on<N: BaseNetwork>(scenario: &Scenario, summary: &Summary) -> Option<Self> {

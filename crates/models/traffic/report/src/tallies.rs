@@ -91,8 +91,13 @@ impl Morning {
     pub fn waits(&self) -> Option<&OriginWaits> {
         let Run { folder, scenario, spec } = &self.run;
         let has_bottlenecks = spec.tables.contains(&link_stats_table());
-        let replay =
-            || OriginWaits::replayed(scenario, &folder.summary().ok().flatten().filter(|_| has_bottlenecks)?);
+        let replay = || {
+            OriginWaits::replayed(
+                scenario,
+                spec.lps,
+                &folder.summary().ok().flatten().filter(|_| has_bottlenecks)?,
+            )
+        };
         self.waits.get_or_init(replay).as_ref()
     }
 

@@ -1,5 +1,7 @@
 //! `tidewarp assign`: iterates route choice until the gap is under the goal, and fills the study's folder.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Scenario, Time, note};
@@ -60,6 +62,12 @@ pub struct StudyRecord {
 impl StudyRecord {
     pub const NAME: &str = "study.json";
 
+    /// The step that each of the recorded iterations took, by the id of its plans. Another build may have chosen it.
+    fn steps_in(folder: &Folder) -> HashMap<String, u32> {
+        let record = folder.read_json::<Self>(Self::NAME).ok().flatten();
+        record.into_iter().flat_map(|record| record.history).map(|it| (it.plans.id, it.step)).collect()
+    }
+
     pub fn of_finished(folder: &Folder) -> Result<Self> {
         let path = folder.path().display();
         let record = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
@@ -98,16 +106,19 @@ impl Study {
     fn iterate(&self, runner: &mut ChainRunner, history: &mut Vec<Iteration>) -> Result<()> {
         let scenario = runner.chain.scenario().clone();
         let expansion = Provenance::of(&scenario)?.expansion();
+        let steps_taken = StudyRecord::steps_in(runner.chain.folder());
         self.save(runner, history, State::Running, None)?;
         let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
         for left in (0..self.most_iterations).rev() {
-            let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
+            let mut damping = equilibrium.damping(left);
+            damping.step = steps_taken.get(&equilibrium.plans().id).copied().unwrap_or(damping.step);
+            let iteration = equilibrium.iterate(runner, damping)?.clone();
             history.last().map(|previous| runner.discard_iteration(previous)).transpose()?;
             note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration, expansion)));
-            let has_converged = iteration.has_converged(self.goal);
+            let is_last = self.ends_with(&iteration, &runner.chain)?;
             history.push(iteration);
             self.save(runner, history, State::Running, None)?;
-            if has_converged {
+            if is_last {
                 break;
             }
         }
@@ -115,6 +126,14 @@ impl Study {
         let loading = equilibrium.full_loading(last);
         runner.run_into(FINAL, loading.clone(), &last.plans)?;
         outputs::write_last_iteration(&mut runner.chain, &loading, last, self.skim_period_ms)
+    }
+
+    /// What an earlier command did after it stands, even if this build would have done otherwise.
+    fn ends_with(&self, iteration: &Iteration, chain: &Chain) -> Result<bool> {
+        Ok(match chain.name_after(&iteration.replanning.id)? {
+            Some(next) => next == FINAL,
+            None => iteration.has_converged(self.goal) || chain.has_begun_into(FINAL, &iteration.plans.id),
+        })
     }
 
     fn save(
