@@ -379,7 +379,15 @@ These two changes came with the [last stuck seeds](bugs/seeds-that-still-fail.md
 | `loadings.rs` of the studies, and `scenarios.rs` of the importer and of the cluster, from `bd93a2d` to `79c8876` | No | As strict. Tests and imports were added, a helper became public and another was split in two. No demand changed |
 | `signals_are_kept_at_slanted_crossings_and_on_split_ways`, in the importer's `osm.rs` | No. Its map must allow a split before the signal | Stricter. The first three layouts have the same nodes and ways, and two more are held to the same counts |
 | The fuzzer's `scenarios.rs` | No. It follows the kernel's interface | As strict. The sweep is still unlimited, with the same horizon and assertion |
-| `a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others` | Its 15% allowed [a bug](bugs/sample-understates-a-benefit.md) | Back at 8%. Only its author has read this change |
+| `a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others` | Its 15% allowed [a bug](bugs/sample-understates-a-benefit.md) | Stricter, by a second reading: only the bound and a comment changed, and it is the only existing test that `3358f99` touched. But it passes narrowly, at 6.9%, and on this junction alone: a shorter bottleneck is out by 21% |
+
+Someone who wrote none of them read the three reproducers that took the place of four in `testing/known-bugs/traffic`.
+
+| reproducer | verdict |
+|---|---|
+| `small-sample-understates-a-benefit` | As strict. The same roads, seeds and 8%, on a twentieth. The old case of a tenth is the test above |
+| `study-converges-beside-a-congested-detour` | Sound, with the same 25% as the two that went. Their cases are ordinary tests in `closures.rs` now, held to the hours of going round, which is stricter. The short bottleneck's test does not demand that the study converge, and it does not |
+| `large-city-report-leaves-out-origin-waits` | **Weaker than the old one.** It reads the page's flag and compares no bottlenecks, so a report that only claimed to have the waits would pass. The old comparison is kept for small runs, as `so_are_those_that_were_not_recorded`. It cannot fail the tests: without `steady` no outcome does, and it is ended at the stage's deadline |
 
 ## New records, other builds and moved disks
 

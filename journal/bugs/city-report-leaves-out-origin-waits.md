@@ -10,8 +10,12 @@ the events is the run's own. No table or digest changes, and it serves the folde
 
 **Test.** `so_are_those_that_were_not_recorded`, in `crates/cli/tests/end_to_end/study_figures.rs`.
 
-**Cost.** The report of such a run takes one sequential run longer, in time and in memory. So it is done only up to 50 million events, which is some seconds.
+**Cost.** The report of such a run takes one sequential run longer, in time and in memory. So it is done only up to 50 million events, which is up to half a minute on a busy machine.
 
 **What is left.** Larger runs, the main job among them, and unfinished ones still leave the waits out, and say so. With 1.6 million trips, that put the fourth worst link seventh. A table that no digest covers would mend that, but
 `verify` could not vouch for it, and it would change the formats of checkpoints and results. It was not tried.
 `testing/known-bugs/traffic/large-city-report-leaves-out-origin-waits` is expected to fail.
+
+**Tried against it.** Runs of this build, of `79c8876` and of `bd93a2d`, on workers and sequentially, were reported on with an early end, another seed and bin, and `link_stats` alone.
+All twelve had just the bottlenecks of a run with `output.delays`, and so had both sides of `--against`. A sample's `final` from `bd93a2d`, which this build drives otherwise,
+rightly got no waits. A command of 18 million events on three workers took 19 s, where it had taken 7. [Memory and Ctrl-C broke it](report-drives-a-vast-city-again.md). A stopped run rightly got no waits.

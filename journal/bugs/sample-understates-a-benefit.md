@@ -27,3 +27,11 @@ where it converged. Their hours moved by 0.5% at most. Kelheim's study has the d
 **What is left.** The saved headways still let a real queue out early, which grows as the sample shrinks. Saving up only one took Kelheim's gap to 2.4%, and
 Lima's hours at 2% to a tenth over the whole's. Having a real queue pay them back was not tried: a link's last exit can lie only 90 s ahead, and a small sample's
 headways are longer. `testing/known-bugs/traffic/small-sample-understates-a-benefit` demands 8% of a twentieth, and is expected to fail.
+
+**Tried against it.** The figures 658, 613 and 558 came out again. On three fresh junctions a tenth found 8%, 5% and 21% too little, where `79c8876` found 17%, 10% and 37%. The last has a
+bottleneck of 600 m. Each interval covered the whole's figure.
+
+`79c8876` and `bd93a2d` each made a study of a sample whose queue blocks a junction. This build reported on both, resumed them and compared them with projects, and a project that changes nothing saved exactly
+nothing. Eight such studies that were interrupted or killed, on workers and sequentially, were resumed to a `final` that passed `verify`. So were ten interrupted comparisons, to their ends. In one of those,
+a project that changes nothing saved 1.7 ± 38. The earlier `final` fails `verify`, as said above, and cannot be mended:
+`resume` stops with 3, and the earlier build then mends it. A study that was stopped just before `final` [ended with other traffic](earlier-sample-ends-with-other-traffic.md).

@@ -35,5 +35,10 @@ this rule leaves their studies as they were. Fifteen were compared, and the GMNS
 sampled trip that queued before a full link. Its total `held_ms` counts as 0 where an earlier build left none.
 
 **Tried against it.** By the first fix's breaker: seven studies of the example that `bd93a2d` left unfinished, five of them in a replanning, were resumed to the digest that
-both builds give. A study with an incident [could not be resumed](earlier-study-with-incidents-never-resumes.md), for another reason. The present
-rule has been tried only by its author, on the forks above.
+both builds give. A study with an incident [could not be resumed](earlier-study-with-incidents-never-resumes.md), for another reason.
+
+The present rule met ten fresh forks: an approach of three links, one or two wide stubs before the neck, two forks in a row, a fork at the origin, a neck as the last link, two origins,
+samples of a half and a tenth, and two necks side by side. Nine ended within 16% of the hours of going round, though only one of them said that it had converged. The half sample got worse, from 112 to 124 for 108.
+`compare` found that narrowing a link of 100 m costs 31 ± 15 hours, and closing it 30.
+[The last ended at 7.6 times](study-stays-at-two-short-bottlenecks.md). Resuming the finished studies of `79c8876` [broke them](resume-undoes-an-earlier-study.md).
+The guide's lines for Lima are unchanged.

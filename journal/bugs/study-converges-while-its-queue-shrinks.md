@@ -13,3 +13,5 @@ the way round fills. This study converges at 106 hours in 11 iterations, as if e
 **Test.** `they_share_themselves_out_between_a_halved_link_and_a_detour_as_narrow`, in `crates/cli/tests/end_to_end/closures.rs`.
 
 **Cost.** That of the other fix.
+
+**Tried against it.** Only [what was tried against the other fix](study-converges-behind-a-short-bottleneck.md), in which no fork had an incident.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
+use tidewarp_web::report;
 
 pub const REASON: &str = "interrupted; `tidewarp resume` carries on";
 /// For a folder that nothing writes to, and that has no summary.
@@ -23,6 +24,7 @@ impl Interrupt {
         for signal in [SIGINT, SIGTERM] {
             flag::register_conditional_default(signal, Arc::clone(&raised))?;
             flag::register(signal, Arc::clone(&raised))?;
+            flag::register(signal, Arc::clone(&report::INTERRUPTED))?;
         }
         Ok(Self { raised, noticed_at: OnceLock::new() })
     }

@@ -72,6 +72,29 @@ fn ctrl_c_as_a_study_is_resumed_does_not_pass_over_its_run_on_the_cluster() {
     rig.start_as(strace, "resume out").exits_with(3).says("may still be going on");
 }
 
+#[test]
+fn after_ctrl_c_a_run_is_not_driven_again_for_its_report() {
+    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
+        return eprintln!("skipped, since strace is missing or may not trace here");
+    }
+    let rig = Rig::new();
+    rig.write("city.toml", include_str!("../../../../scenarios/small.toml"));
+    let has_waits = |rule: &str, out: &str| {
+        let mut strace = Command::new("strace");
+        strace.args(["-o", "calls", "-e", rule, env!("CARGO_BIN_EXE_tidewarp")]);
+        let run = format!(
+            "run city.toml --set city.intersections=400 --set demand.trips=300 --sequential --out {out}"
+        );
+        rig.start_as(strace, &run).exits_with(0);
+        rig.page(out)["traffic"]["mornings"][0]["has_origin_waits"] == true
+    };
+    assert!(has_waits("trace=/^rename", "whole"));
+    let calls = std::fs::read_to_string(rig.path("calls")).unwrap();
+    let mut renames = calls.lines().filter(|call| call.starts_with("rename"));
+    let summary = 1 + renames.position(|call| call.contains("/summary.json")).unwrap();
+    assert!(!has_waits(&format!("inject=/^rename:signal=INT:when={summary}"), "interrupted"));
+}
+
 /// Passes connections on to an agent, but holds back the end of any long request for a moment, and says when it does.
 fn slow_way_to(agent: String) -> (String, Receiver<()>) {
     let (listener, (holding, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());

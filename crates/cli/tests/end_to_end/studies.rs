@@ -218,3 +218,19 @@ fn a_study_that_ended_by_other_rules_is_resumed_to_the_same_end() {
         assert_eq!(steps(&rig.json(&study)), steps(&before), "{out}");
     }
 }
+
+#[test]
+fn a_study_does_not_end_with_other_traffic_than_its_last_iteration_had() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --iterations 1 --sequential --out out");
+    let whole = digest(&rig, "out");
+    fs::remove_dir_all(rig.path("out/final")).unwrap();
+    rig.edit("out/chain-record.json", |record| {
+        record["runs"].as_array_mut().unwrap().pop();
+        record["runs"][1]["totals"]["travel_ms"] = 1_000_000.into();
+    });
+    rig.start("resume out").exits_with(3).says("--recompute");
+    rig.ok("resume out --recompute");
+    assert_eq!(digest(&rig, "out"), whole);
+}

@@ -6,6 +6,8 @@ mod page;
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
 use std::thread::{self, ScopedJoinHandle};
 
 use anyhow::{Context, Result};
@@ -13,6 +15,9 @@ pub use follower::Follower;
 use serde_json::Value;
 use tidewarp_model::{ModelSpec, Scenario};
 use tidewarp_results::Folder;
+
+/// Raised by Ctrl-C. A report then leaves out what would take long to find.
+pub static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// A results folder, and what was run into it.
 #[derive(Clone)]

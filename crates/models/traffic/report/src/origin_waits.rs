@@ -3,6 +3,7 @@
 //! No other table shows these waits. So a run that did not write this one is driven again, if that is quick.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use arrow_array::RecordBatch;
@@ -14,6 +15,7 @@ use tidewarp_model::{LpId, Model, Scenario};
 use tidewarp_results::{State, Summary, hex};
 use tidewarp_sequential::{Oracle, Sequential};
 use tidewarp_traffic::{City, Traffic};
+use tidewarp_web::report::INTERRUPTED;
 
 use crate::parts::column;
 use crate::roads::Roads;
@@ -43,7 +45,8 @@ impl OriginWaits {
         Ok(())
     }
 
-    /// `None` if the run is too large, or does not come out the same, as when it was stopped or another build made it.
+    /// `None` after Ctrl-C, or if the run is too large or does not come out the same, as when it was stopped or another
+    /// build made it.
     pub fn replayed(scenario: &Scenario, lps: u32, summary: &Summary) -> Option<Self> {
         let mut scenario = scenario.clone();
         scenario.overrides.push("output.delays=true".into());
@@ -68,6 +71,9 @@ impl OriginWaits {
         let table = model.spec().tables.iter().position(|table| table.name == Self::TABLE)?;
         let (mut run, mut sums, mut goes_on) = (Oracle::new(&model).ok()?, HashMap::new(), true);
         while goes_on {
+            if INTERRUPTED.load(Ordering::Relaxed) {
+                return None;
+            }
             goes_on = run.advance(EVENTS_AT_A_TIME).ok()?;
             for &[_, origin, exit, wait_ms] in run.rows()[table].as_chunks().0 {
                 *sums.entry((origin as LpId, exit as u32)).or_default() += wait_ms;

@@ -23,11 +23,11 @@ impl<'a> ChainRunner<'a> {
         hex(self.digest)
     }
 
-    /// Runs a loading into an ordinary results folder of this name.
-    pub fn run_into(&mut self, name: &str, loading: Scenario, plans: &FinishedRun) -> Result<()> {
+    /// Runs a loading into an ordinary results folder of this name, and gives the milliseconds that its trips took.
+    pub fn run_into(&mut self, name: &str, loading: Scenario, plans: &FinishedRun) -> Result<Option<u64>> {
         let run = self.chain.run_into(name, loading, &[&plans.id])?;
         self.absorb(&run.digest);
-        Ok(())
+        Ok(run.totals.get("travel_ms").and_then(|total| total.as_u64()))
     }
 
     /// Lets go of runs that no later one reads.

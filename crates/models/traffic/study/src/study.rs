@@ -124,7 +124,13 @@ impl Study {
         }
         let last = history.last().context("a study needs one iteration at least")?;
         let loading = equilibrium.full_loading(last);
-        runner.run_into(FINAL, loading.clone(), &last.plans)?;
+        let travel_ms = runner.run_into(FINAL, loading.clone(), &last.plans)?;
+        if travel_ms.is_some_and(|travel_ms| travel_ms != last.travel_ms) {
+            return Err(Exit::Stopped.because(
+                "the last loading does not come out as it did under the build that ran it; \
+                 `tidewarp resume --recompute` makes the study again",
+            ));
+        }
         outputs::write_last_iteration(&mut runner.chain, &loading, last, self.skim_period_ms)
     }
 
