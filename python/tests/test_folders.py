@@ -1,5 +1,6 @@
 """What is read from a folder is the whole of a table, and nothing else."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -132,3 +133,18 @@ def test_another_runs_folder_is_not_taken_for_a_studys_own(town):
     tidewarp.run(town, out="study/final", sequential=True, set={"seed": 2})
     with pytest.raises(tidewarp.TidewarpError, match="another run's results"):
         study.links()
+    Path("study/final/summary.json").unlink()
+    with pytest.raises(tidewarp.TidewarpError, match="though its run had finished"):
+        study.links()
+
+
+def test_a_stopped_folder_without_checksums_is_held_to_its_summary(stopped):
+    run, parts, following = stopped
+    rows = run.table("link_stats").num_rows
+    shutil.rmtree("out/.made")
+    Path("out/.tidewarp-checksums").unlink()
+    Path("out/summary.json").write_text(json.dumps({"state": "stopped", "rows": {"link_stats": rows}}))
+    assert run.table("link_stats").num_rows == rows
+    shutil.copy(parts[0], following)
+    with pytest.raises(tidewarp.TidewarpError, match="more rows than"):
+        run.table("link_stats")

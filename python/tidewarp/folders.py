@@ -134,6 +134,8 @@ class Results:
             flaw = f"{changed} is not as it was written" if changed else None
         else:
             files, flaw = parts.checked(self.path / name, self._rows(name), self.finished)
+            if not flaw and not self.summary.get("missing") and parts.has_uncounted(files, self._rows(name)):
+                flaw = f"{self.path / name} has more rows than the summary counts"
         if flaw and any(missing.startswith(f"{name}/") for missing in self.summary.get("missing", [])):
             warnings.warn(f"{flaw}, so only the rows before it are given", ResultWarning, stacklevel=3)
         elif flaw:
@@ -337,9 +339,10 @@ def chained_run(chain: Path, name: str) -> Run:
     run, record = Run(chain / name), chain / "chain-record.json"
     entries = json.loads(record.read_bytes())["runs"] if record.exists() else []
     digest = {entry["name"]: entry["digest"] for entry in entries}.get(name)
-    if digest and run.finished and run.summary["digest"] != digest:
-        raise TidewarpError(f"{run.path} holds another run's results; move them away, and tidewarp.resume mends it")
-    return run
+    if not digest or (run.finished and run.summary["digest"] == digest):
+        return run
+    held = "another run's results" if run.finished else "unfinished results, though its run had finished"
+    raise TidewarpError(f"{run.path} holds {held}; move them away, and tidewarp.resume mends it")
 
 
 def read_links(folder: Path) -> pd.DataFrame:

@@ -6,6 +6,7 @@ import re
 import zlib
 from contextlib import suppress
 from functools import lru_cache
+from itertools import accumulate
 from pathlib import Path
 
 import pyarrow as pa
@@ -53,6 +54,17 @@ def checked(folder: Path, rows: int | None, is_finished: bool) -> tuple[list[Pat
         # A tail that does not follow the last part must not be joined to it.
         return [file for file in files if file.name != TAIL], f"{folder} has {found:,} rows, and not {rows:,}"
     return files, None
+
+
+def has_uncounted(files: list[Path], rows: int | None) -> bool:
+    """Whether one of a table's files goes past so many rows, with no checksum to show that it was saved since."""
+    if rows is None or not files:
+        return False
+    written = checksums(files[0].parent.parent)
+    if written.keys() >= set(files):
+        return False
+    ends = accumulate(pyarrow.parquet.read_metadata(file).num_rows for file in files)
+    return any(end > rows and file not in written for file, end in zip(files, ends, strict=True))
 
 
 def first_changed(results: Path, files: list[Path], lists_all: bool = False) -> Path | None:

@@ -65,6 +65,22 @@ fn no_file_is_joined_to_rows_that_it_does_not_follow() {
 }
 
 #[test]
+fn a_stopped_folder_without_checksums_is_held_to_its_summary() {
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {ENDLESS} --set phold.work_ns=40000 --sequential --out out"), 2);
+    let rows = rig.start("follow out").exits_with(3).stdout;
+    fs::remove_dir_all(rig.path("out/.made")).unwrap();
+    fs::remove_file(rig.path("out/.tidewarp-checksums")).unwrap();
+    assert!(rig.start("follow out").exits_with(3).stdout == rows);
+
+    let next = parts(&rig, "out");
+    fs::copy(part(&rig, "out", 0), part(&rig, "out", next)).unwrap();
+    let printed = rig.start("follow out").exits_with(3);
+    assert!(rows.starts_with(&printed.stdout));
+    printed.says(&part_name(next));
+}
+
+#[test]
 fn a_killed_run_is_known_to_lack_its_last_file() {
     let rig = Rig::new();
     stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
@@ -104,4 +120,22 @@ fn a_stopped_folder_is_read_though_its_cluster_has_less() {
     assert_eq!(rig.status("out")["state"], "stopped");
     drop(machines);
     assert!(rig.start("follow out --wait 1s").exits_with(3).stdout == rows);
+}
+
+#[test]
+fn a_followed_run_that_stops_behind_its_folder_gives_all_the_folders_rows() {
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {ENDLESS} --set phold.work_ns=10000 --sequential --out out"), 24);
+    let rows = rig.start("follow out").exits_with(3).stdout;
+
+    // As if the cluster had come back with older disks, and were working its way up to the folder.
+    let machines = Machines::start(&rig);
+    let slowly = "--set phold.work_ns=2000000 --workers 2 --checkpoint-interval 100ms";
+    let mut run = rig.start(&format!("run {PHOLD} {ENDLESS} {slowly} {} --out behind", machines.through(0)));
+    rig.wait_for_parts(&mut run, "behind", 1);
+    fs::copy(rig.path("behind").join(Folder::REQUEST), rig.path("out").join(Folder::REQUEST)).unwrap();
+    let mut follow = rig.start("follow out");
+    run.wait_until("a row is printed", || follow.printed().lines().nth(1).map(drop));
+    run.interrupt();
+    assert!(follow.exits_with(3).stdout.starts_with(&rows));
 }

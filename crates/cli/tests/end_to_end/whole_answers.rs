@@ -332,6 +332,8 @@ fn a_study_is_not_reported_on_from_another_studys_folder() {
     fs::remove_dir_all(rig.path("study/final")).unwrap();
     rig.copy("other/final", "study/final");
     rig.start("report study").exits_with(1).says("another run's results");
+    fs::remove_file(rig.path("study/final/summary.json")).unwrap();
+    rig.start("report study").exits_with(1).says("though its run had finished");
     fs::remove_dir_all(rig.path("study/final")).unwrap();
     rig.ok("resume study");
     rig.ok("report study");

@@ -11,7 +11,7 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::bail;
 pub use record::ChainedRun;
 use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path};
 use serde::de::DeserializeOwned;
@@ -71,16 +71,17 @@ impl<'a> Chain<'a> {
         Ok(Record::load(folder)?.has_finished)
     }
 
-    /// Refuses a finished results folder in the chain's own, if that holds other rows than the run of its name had.
+    /// Refuses a results folder in the chain's own, if the run of its name has finished and the folder does not show its rows.
     pub(crate) fn check_results_in(folder: &Folder, name: &str) -> anyhow::Result<()> {
-        let finished = folder.within(name).summary()?.filter(|summary| summary.state == State::Finished);
         let recorded = Record::load(folder)?.runs.into_iter().rfind(|entry| entry.name == name);
-        ensure!(
-            finished.zip(recorded).is_none_or(|(summary, entry)| summary.digest == entry.run.digest),
-            "{} holds another run's results; move them away, and `tidewarp resume` makes the right ones again",
-            folder.path().join(name).display()
-        );
-        Ok(())
+        let Some(entry) = recorded else { return Ok(()) };
+        let flaw = match folder.within(name).summary()?.filter(|summary| summary.state == State::Finished) {
+            Some(summary) if summary.digest == entry.run.digest => return Ok(()),
+            Some(_) => "holds another run's results",
+            None => "holds unfinished results, though its run had finished",
+        };
+        let path = folder.path().join(name);
+        bail!("{} {flaw}; move them away, and `tidewarp resume` makes the right ones again", path.display())
     }
 
     pub(crate) fn create(

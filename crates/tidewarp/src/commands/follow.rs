@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tidewarp_checkpoint::PieceKind;
 use tidewarp_client::{Error as ClientError, Run, SavedRows, Watch};
 use tidewarp_model::{ModelSpec, Table};
-use tidewarp_results::{Error, Folder, State, part_name};
-use tidewarp_rows::{Tail, count_rows, read_batches, schema};
+use tidewarp_results::{Error, Folder, State, Summary, part_name};
+use tidewarp_rows::{PartSizes, Tail, count_rows, read_batches, schema};
 
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
@@ -87,7 +87,15 @@ async fn follow_run(run: &Run, options: &Options, models: &Models) -> anyhow::Re
             _ => printer.print_batch(&Tail::decode(&bytes)?.to_batch(columns, 0)?)?,
         }
     }
-    watch.end().await.map_err(from_client)?;
+    let end = watch.end().await;
+    if end.is_err()
+        && let Some(folder) = options.target.idle_folder_of(run)?
+        && folder_knows_more(&folder, Ok(&watch.manifest()))?
+    {
+        (printer.from, printer.position) = (printer.position, 0);
+        return print_folder(&folder.pinned()?, &manifest.spec, columns, printer);
+    }
+    end.map_err(from_client)?;
     printer.finish()
 }
 
@@ -95,7 +103,16 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
     let folder = &folder.pinned()?;
     let spec = models.build(&Request::load(folder)?.scenario)?.spec();
     let table = &spec.tables[options.table_in(&spec)?];
-    let (mut printer, mut index, mut has_checked_digest) = (Printer::new(table, options)?, 0, false);
+    print_folder(folder, &spec, table, Printer::new(table, options)?)
+}
+
+fn print_folder(
+    folder: &Folder,
+    spec: &ModelSpec,
+    table: &Table,
+    mut printer: Printer,
+) -> anyhow::Result<()> {
+    let (mut index, mut has_checked_digest) = (0, false);
     let surplus =
         || Exit::Stopped.because(format!("the folder has rows of {} that are not the run's", table.name));
     loop {
@@ -111,20 +128,30 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
                 return Err(surplus());
             }
             let name = Path::new(&table.name).join(part_name(index));
+            let is_proved = folder.check_as_written(&name, &part).map_err(stop_if_flawed)?;
+            if !is_proved
+                && summary.as_ref().is_some_and(|it| leaves_out(it, spec, table, index, printer.position))
+                && folder.summary()? == summary
+            {
+                let name = name.display();
+                return Err(
+                    Exit::Stopped.because(format!("{name} is not among the parts that the summary counts"))
+                );
+            }
             // With no checksums, only the digest of all the tables can tell. Rows that it lacks are told of below.
-            if !folder.check_as_written(&name, &part).map_err(stop_if_flawed)?
+            if !is_proved
                 && is_finished
                 && !std::mem::replace(&mut has_checked_digest, true)
-                && folder.check_rows(&spec).is_ok()
+                && folder.check_rows(spec).is_ok()
             {
-                folder.check_digest(&spec).map_err(stop_if_flawed)?;
+                folder.check_digest(spec).map_err(stop_if_flawed)?;
             }
             printer.take(part.into())?;
             index += 1;
         }
         if has_stopped
             && let Some(tail) = folder.read_tail_after(&table.name, index)?
-            && !folder.lacks(&spec, summary.as_ref())?.contains(&format!(
+            && !folder.lacks(spec, summary.as_ref())?.contains(&format!(
                 "{}/{}",
                 table.name,
                 part_name(index)
@@ -135,10 +162,10 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
         }
         match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
             None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
-            None => return Err(stop(interrupt::KILLED, folder, &spec, table)?),
+            None => return Err(stop(interrupt::KILLED, folder, spec, table)?),
             // It has been resumed meanwhile, and may have taken its tail away.
             Some((Some(_), rows)) if rows > Some(printer.position) && folder.summary()?.is_none() => {}
-            Some((Some(reason), _)) => return Err(stop(&reason, folder, &spec, table)?),
+            Some((Some(reason), _)) => return Err(stop(&reason, folder, spec, table)?),
             Some((None, rows)) if rows == Some(printer.position) => return printer.finish(),
             Some((None, rows)) if rows < Some(printer.position) => return Err(surplus()),
             Some(_) => {
@@ -146,6 +173,19 @@ fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow:
             }
         }
     }
+}
+
+/// Whether a stopped run's summary has no room for the part that begins at this row.
+fn leaves_out(summary: &Summary, spec: &ModelSpec, table: &Table, part: usize, row: u64) -> bool {
+    // Only a complete table's last part may be short, and only an empty table's has no rows.
+    let least = if summary.is_complete(spec) {
+        u64::from(part > 0)
+    } else {
+        PartSizes::of(spec, table).rows_in(part)
+    };
+    summary.state == State::Stopped
+        && summary.missing.is_empty()
+        && summary.rows.get(&table.name).is_some_and(|&rows| row + least > rows)
 }
 
 fn stop_if_flawed(error: Error) -> anyhow::Error {
