@@ -1,9 +1,11 @@
 # `follow` ends short of its folder if the run stops meanwhile
 
-This bug is open. It is what is left of [a wider one](stopped-folder-is-passed-over.md).
+This was what was left of [a wider one](stopped-folder-is-passed-over.md).
 
-**How it shows.** The disks came back older than a run's folder, and the run was resumed and then cancelled. `follow` printed 2,363 of the folder's 14,951 rows, and ended as if that were all.
+**How it showed.** The disks came back older than a run's folder, and the run was resumed and then cancelled. `follow` printed 2,363 of the folder's 14,951 rows, and ended as if that were all.
 
-**The cause.** It compares the folder with the cluster only as it starts, when the run was at work.
+**The cause.** It compared the folder with the cluster only as it started, when the run was at work.
 
-**The reproducer** is `testing/known-bugs/saving/followed-run-stops-behind-its-folder`.
+**The fix.** It compares them again when the run stops, and goes on in the folder from the row that it had reached. The fix cost nothing.
+
+**The test** is `a_followed_run_that_stops_behind_its_folder_gives_all_the_folders_rows`, in `crates/cli/tests/end_to_end/unfinished_folders.rs`.

@@ -13,5 +13,5 @@ answer. The first five hosts are added to the folder's URLs before the run is su
 `crates/cli/tests/end_to_end`. The fix cost nothing.
 
 **Tried against it.** `follow` gave every row of the folder when the run was deleted after a kill, and when the cluster was off, wiped, wiped with a host unheard, or had older disks or no parts.
-`status`, `cancel` and `resume` worked with the named machine down. But a run that [stops while it is followed](followed-run-stops-behind-its-folder.md) still ends short of the folder.
+`status`, `cancel` and `resume` worked with the named machine down. But a run that [stops while it is followed](followed-run-stops-behind-its-folder.md) still ended short of the folder.
 With the cluster off `status` exits with 3, and without the credentials `follow` exits with 2. Both say why, and neither reads the folder.

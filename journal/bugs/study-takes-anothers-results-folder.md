@@ -15,4 +15,4 @@ a page that is not as it was written is set aside and made again. The test is `a
 
 **Tried again.** `report` refused another's finished `final/`, `base/` or `project/`. It and Python also refused a comparison's two folders when they were swapped, even those that `bd93a2d` and `79c8876` had
 written, whose sound studies and comparisons were still read. `resume` refused `final/` through a link, and with `--recompute`. But another's folder
-[passes if it is unfinished](study-takes-anothers-unfinished-folder.md). Another's `study.json` or `comparison.json` still changes the report.
+[passed if it was unfinished](study-takes-anothers-unfinished-folder.md). Another's `study.json` or `comparison.json` still changes the report.

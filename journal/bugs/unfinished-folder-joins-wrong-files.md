@@ -15,4 +15,4 @@ work, and `follow` prints nothing past the end of a finished table.
 
 **Tried against it.** Eighteen harms to folders in six states gave no wrong row in `follow` or Python. Folders that `bd93a2d` and `79c8876` had stopped, killed, salvaged or
 finished stayed readable, also after `report` and after a `resume` that was stopped or killed. With the last part gone, none gave a wrong row. But an unfinished
-folder of `bd93a2d` has no checksums, and [still takes a copy of a part for the next](unlisted-folder-takes-another-part.md).
+folder of `bd93a2d` has no checksums, and [still took a copy of a part for the next](unlisted-folder-takes-another-part.md).
