@@ -1,10 +1,12 @@
-# `salvage` takes a deleted run while a change of hosts is incomplete
+# `salvage` took a deleted run while a change of hosts was incomplete
 
-This bug is open. The rows are that run's own, and `--run` chooses another.
+**How it showed.** One disk missed the deletion of the last run. It and one that knew were started under other hosts, of which the third stayed down. `salvage` of the two
+took the deleted run, and exited with 0, in each of ten tries (C24). It came with [the fix for stray runs](stray-run-shadows-a-home-run.md).
 
-**How it shows.** One disk missed the deletion of the last run. It and one that knew were started under other hosts, of which the third stayed down. `salvage` of the two
-took the deleted run, and exited with 0, in each of ten tries. At `aea6854` the same story had taken the right one.
+**The cause.** The deletions are set aside until every host has been heard. `salvage` applied them only to disks that still had the old cluster's label, and both had the new one's.
 
-**The cause.** The deletions are set aside until every host has been heard. `salvage` applies them only to disks that still have the old cluster's label, and both have the new one's.
+**The fix.** It also applies them to the manifests that a disk has brought from that cluster, as the agents would.
 
-**The reproducer** is `testing/known-bugs/saving/salvage-takes-a-run-deleted-under-other-hosts`.
+**The test.** `it_is_not_a_deleted_run_while_one_of_the_new_hosts_is_down` in `crates/cli/tests/cluster/salvaging.rs`.
+
+**The cost.** None.

@@ -49,20 +49,34 @@ fn it_is_not_a_run_whose_deletion_one_disk_missed() {
     assert_salvages(cluster, &kept);
 }
 
-#[test]
-fn it_is_not_a_deleted_run_after_the_hosts_have_changed() {
+/// With the run that was kept. The third disk missed the deletion of a later one. No agent has started yet.
+fn under_other_hosts(hosts: usize) -> (Cluster, String) {
     let mut cluster = Cluster::start(3);
     let (kept, deleted) = (finished(&cluster, &[]), finished(&cluster, &["seed=6"]));
     cluster.kill(2);
     command(&cluster, Method::DELETE, &format!("/runs/{deleted}"), Vec::new());
     (0..2).for_each(|machine| cluster.kill(machine));
 
-    let after = cluster.beside(2);
+    let after = cluster.beside(hosts);
     for machine in 0..3 {
         fs::create_dir_all(after.data(machine)).unwrap();
         fs::rename(cluster.data(machine).join("saved"), after.data(machine).join("saved")).unwrap();
     }
+    (after, kept)
+}
+
+#[test]
+fn it_is_not_a_deleted_run_after_the_hosts_have_changed() {
+    let (after, kept) = under_other_hosts(2);
     assert_salvages(after.booted(), &kept);
+}
+
+#[test]
+fn it_is_not_a_deleted_run_while_one_of_the_new_hosts_is_down() {
+    let (mut after, kept) = under_other_hosts(3);
+    (1..3).for_each(|machine| after.boot(machine));
+    (1..3).for_each(|machine| after.wait_until_healthy(machine));
+    assert_salvages(after, &kept);
 }
 
 /// The disk that knows the highest epoch is away while a new record takes the last run.

@@ -20,7 +20,7 @@ pub use agent::AgentOptions;
 pub use agent::ClusterId;
 pub use agent::USUAL_BUDGET;
 pub use agent::brought_runs::has_brought;
-pub use agent::moved_disk::{cluster_of, tombstones_set_aside};
+pub use agent::moved_disk::{brought_from, cluster_of, tombstones_set_aside};
 pub use agent_main::run_agent;
 pub use builder::run_builder;
 pub use os::bucket::Bucket;

@@ -9,7 +9,9 @@ use tidewarp_checkpoint::{
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::{Bucket, ClusterId, RealDisk, cluster_of, has_brought, tombstones_set_aside};
+use tidewarp_node::{
+    Bucket, ClusterId, RealDisk, brought_from, cluster_of, has_brought, tombstones_set_aside,
+};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
@@ -190,7 +192,23 @@ impl Disks {
         if disks.is_empty() {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
         }
-        Ok(Self(disks))
+        let mut disks = Self(disks);
+        (0..disks.0.len()).for_each(|at| disks.pass_over_brought_deletions(at));
+        Ok(disks)
+    }
+
+    /// Until every host has been heard, the agents have only set those deletions aside.
+    fn pass_over_brought_deletions(&mut self, at: usize) {
+        let (disk, contents) = &self.0[at];
+        let lineages: BTreeSet<_> = contents.manifests.iter().map(|(_, id)| id.epoch.lineage).collect();
+        let mut deleted = BTreeSet::new();
+        for lineage in lineages {
+            for former in brought_from(&**disk, lineage).unwrap_or_default() {
+                let known = self.0.iter().filter_map(|(disk, _)| tombstones_set_aside(&**disk, former).ok());
+                known.for_each(|tombstones| deleted.extend(tombstones.iter().map(|it| (it.run, lineage))));
+            }
+        }
+        self.0[at].1.manifests.retain(|&(run, id)| !deleted.contains(&(run, id.epoch.lineage)));
     }
 
     /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,

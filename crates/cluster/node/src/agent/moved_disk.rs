@@ -9,7 +9,9 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, DiskSummary, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones};
+use tidewarp_checkpoint::{
+    Address, DiskSummary, Lineage, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones,
+};
 use tidewarp_protocol::Brought;
 
 use super::{ClusterId, brought_runs};
@@ -232,6 +234,12 @@ pub(crate) fn past(summary: &DiskSummary, brought: &Brought) -> Past {
     }
 }
 
+/// The clusters whose deletions hold for what this record saved on the disk, while its own has yet to take that in.
+pub fn brought_from(disk: &dyn Storage, lineage: Lineage) -> io::Result<Vec<ClusterId>> {
+    let Some(present) = cluster_of(disk)? else { return Ok(Vec::new()) };
+    Ok(brought(disk, present)?.lineages.remove(&lineage).into_iter().flatten().map(Into::into).collect())
+}
+
 /// The disk takes up its former cluster's deletions for all that came with it, and so must know them all.
 pub(crate) fn become_heir(disk: &dyn Storage, former: ClusterId, deleted: &Tombstones) -> io::Result<()> {
     if deleted.digest() != tombstones_set_aside(disk, former)?.digest() {
@@ -266,7 +274,7 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
 
-    use tidewarp_checkpoint::{EpochId, Lineage, RunId, Tombstone};
+    use tidewarp_checkpoint::{EpochId, RunId, Tombstone};
 
     use super::*;
     use crate::RealDisk;
