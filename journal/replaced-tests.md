@@ -441,3 +441,15 @@ Someone who had changed none of them read these at `b4ec8a7`, and the agents' lo
 
 The spool did not silence that agent. It touches its file only beyond a quarter of `--memory`, 128 MiB there, and that run's parts had a few kilobytes. Even then it reads,
 writes and frees on threads of their own, and the wait for room to work is asynchronous. The machine's load was 150. The logs cannot show what else held the agent up.
+
+## A narrowed reproducer, three tightenings and a shared setup
+
+Someone who had changed none of them read these at `569a2a2`, and ran the reproducer.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The reproducer `unlisted-folder-takes-another-part`, which now removes the summary too | No. Its case was mended | As strict, with `a_stopped_folder_without_checksums_is_held_to_its_summary`, which keeps the old case and also demands code 3 and the stray's name. That test copies the first part, not the last. The reproducer's verdict is unchanged and still shows the bug: 24,096 rows for 20,000. The other open case, a summary that lists missing parts, has no reproducer |
+| `is_only_submitted`, in `42d05ae` | It was too weak | Stricter. The saved manifest's own command still excuses it, but another manifest's does so only where a machine has had another build |
+| `is_waiting` in `copies.rs`, in `42d05ae` | It was too weak | Stricter. It only adds a condition to the excuse, so in more cases the copies must be on the holders that the manifest names |
+| `an_incomplete_finish_takes_the_place_of_a_checkpoint_that_was_merely_found` | The row had been lost | Stricter. It demands the old row's `(FINAL, CatchingUp)` of an earlier record's manifest, and takes nothing away |
+| `it_is_not_a_deleted_run_after_the_hosts_have_changed` | No. It was split so that a new test could share it | As strict. The same steps in the same order, with two new hosts, and the same demand |
