@@ -149,6 +149,14 @@ impl Coordinator {
         Ok(())
     }
 
+    /// Whether a disk shows a cancel which such a record may have lifted, and the other disks are about to be heard. A recovery
+    /// would not go on meanwhile unless it found the resumption.
+    pub(super) fn may_hear_of_a_resumption(&self, now: Duration, run: RunId) -> bool {
+        self.roster.is_new(now)
+            && self.roster.manifests(run).any(|it| it.cancels.is_in_force())
+            && self.record.unfinished().any(|it| it.run() == run && it.cancels == Cancels::default())
+    }
+
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         if let Some(Err(reason)) = intent.settings().map(Settings::check) {
             return Err(Refusal::BadInput(reason.into()));

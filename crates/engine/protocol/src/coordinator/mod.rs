@@ -348,6 +348,8 @@ impl Coordinator {
 
     fn take_census(&mut self, now: Duration) {
         let mut changed = self.roster.take_changed_runs();
+        let deferred = Vec::from_iter(changed.extract_if(.., |&run| self.may_hear_of_a_resumption(now, run)));
+        self.roster.put_back_changed_runs(deferred);
         changed.retain(|&run| self.tombstone(run).is_none());
         self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
         for run in census::take(now, &mut self.record, &mut self.roster, changed) {

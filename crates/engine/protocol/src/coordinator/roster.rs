@@ -254,6 +254,10 @@ impl Roster {
         std::mem::take(&mut self.changed_runs)
     }
 
+    pub fn put_back_changed_runs(&mut self, runs: Vec<RunId>) {
+        self.changed_runs.extend(runs);
+    }
+
     /// Has the census look at every run again.
     pub fn forget_census(&mut self) {
         self.quarantine.has_heard_all = false;

@@ -12,12 +12,16 @@ fn coordinator(outcome: Outcome) -> Coordinator {
 }
 
 fn hear_disks(coordinator: &mut Coordinator, cancels: Cancels) {
+    hear_some_disks(coordinator, &HOSTS, cancels);
+}
+
+fn hear_some_disks(coordinator: &mut Coordinator, hosts: &[&str], cancels: Cancels) {
     let summary = Manifest { cancels, ..manifest(2, 50) }.summary();
     let manifests = vec![HeldManifest { summary, copysets: 1, own_copysets: Default::default() }];
     let runs = vec![(HISTORY.run, RunHoldings { manifests, losses: 0, is_unreadable: false })];
     let (writing, members, tombstones) = Default::default();
     let update = HoldingsUpdate { since: 0, version: 1, runs, writing, members, tombstones };
-    for host in HOSTS {
+    for &host in hosts {
         coordinator.roster.hear(Duration::ZERO, &host.into(), heartbeat(), Some(update.clone()));
     }
 }
@@ -107,4 +111,26 @@ fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion()
     }
     coordinator.answer_confirmations(Duration::ZERO);
     assert_eq!(coordinator.answers, [(10, 1, Err(Refusal::Deleted(HISTORY.run)))]);
+}
+
+/// The run was resumed under this record, but the only disk that has been heard shows an earlier record's cancel.
+fn assert_goes_on_at(now: Duration) {
+    let (mut coordinator, mut cancels) = (coordinator(Outcome::Running), Cancels::default());
+    coordinator.record.epoch.lineage = Lineage(2);
+    coordinator.record.runs[0].decided_in = coordinator.record.epoch;
+    cancels.add(epoch(2).lineage, 5);
+    hear_some_disks(&mut coordinator, &HOSTS[..1], cancels);
+    coordinator.take_census(now);
+    assert_eq!(coordinator.record.runs[0].outcome, Outcome::Running, "the cancel has come back");
+}
+
+#[test]
+fn a_lifted_cancel_does_not_win_by_being_heard_first() {
+    assert_goes_on_at(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the cancel has come back")]
+fn a_lifted_cancel_does_not_win_while_the_disks_with_the_resumption_are_away() {
+    assert_goes_on_at(2 * timing::BRIEF_GRACE);
 }
