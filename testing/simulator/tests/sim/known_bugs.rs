@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::Fault;
+use tidewarp_simulator::{Case, Fault};
 
 use crate::wire::{finish_after, needed_an_operator};
 
@@ -23,4 +23,21 @@ fn a_slow_run_is_not_stopped_beside_one_that_ends_coordinators() {
         });
         assert!(!needed_an_operator(&story), "the harmless run was stopped in seed {seed}");
     }
+}
+
+fn keeps_the_promises(case: &str) {
+    let case = Case::parse(case).unwrap();
+    (0..16).for_each(|attempt| _ = case.attempt(attempt, false));
+}
+
+#[test]
+#[should_panic(expected = "stopped for a reason that is not so")]
+fn a_build_that_ties_leaves_a_run_to_the_one_that_has_its_pieces() {
+    keeps_the_promises(include_str!("../../open-cases/tied-build-stops-a-run.ron"));
+}
+
+#[test]
+#[should_panic(expected = "a minority on another build shuts out the rest")]
+fn a_minority_build_does_not_keep_coming_back_to_office() {
+    keeps_the_promises(include_str!("../../open-cases/minority-build-keeps-the-office.ron"));
 }
