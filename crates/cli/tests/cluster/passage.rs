@@ -64,7 +64,10 @@ fn state_stays_within_the_budget(mut cluster: Cluster) {
     let stopped = await_manifest(&cluster, 1, |manifest| manifest.outcome != Outcome::Running);
     let piece = &stopped.state[0].piece;
     for machine in 0..3 {
-        let bytes = eventually("the state", || cluster.api.get(machine, &format!("/pieces/{}", piece.id)));
+        // The rig's usual limit is for small answers.
+        let request = || cluster.api.request(Method::GET, machine, &format!("/pieces/{}", piece.id));
+        let answer = || request().timeout(Duration::from_secs(30)).send().ok()?.error_for_status().ok();
+        let bytes = eventually("the state", || answer()?.bytes().ok());
         assert!(piece.id.matches(&bytes) && bytes.len() as u64 > 32 << 20, "{} bytes", bytes.len());
     }
     let (holder, peak) = (cluster.api.machine_at(&piece.holders[0]), peak_mib(&cluster));

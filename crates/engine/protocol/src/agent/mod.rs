@@ -145,6 +145,8 @@ pub struct Agent {
     ailment_told: Option<Ailment>,
     /// A run for each tidying that is under way.
     tidying: Vec<RunId>,
+    /// The submissions that were refused while writes were under way, of which one may be their scenario's.
+    discarded: Vec<HistoryId>,
     /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
     addressee: Option<(Address, u64)>,
     holdings_told: u64,
@@ -170,6 +172,7 @@ impl Agent {
             health: Health::default(),
             ailment_told: None,
             tidying: Vec::new(),
+            discarded: Vec::new(),
             addressee: None,
             holdings_told: 0,
             echo: Stamp::default(),
@@ -453,6 +456,7 @@ impl Agent {
                 if epoch > self.epoch && !self.deleter.is_deleted(history.run) =>
             {
                 self.epoch = epoch;
+                self.discarded.retain(|it| it.run != history.run);
                 self.health.note_enrolment(now, outbox);
                 self.disk.note_enrolment();
                 if let Some(mut old) =
@@ -508,7 +512,10 @@ impl Agent {
             self.heartbeat.note_poll(now);
             self.election.hear_poll(now, &member.coordinator);
         }
-        self.tidying.extend(matches!(body, ToAgent::Discard).then_some(run));
+        if matches!(body, ToAgent::Discard) {
+            self.tidying.push(run);
+            self.discarded.push(member.history);
+        }
         let is_dismissal = matches!(body, ToAgent::Broadcast(Broadcast::Dismiss));
         let saved = self.members.get_mut(&run).and_then(|member| member.receive(now, from, body, outbox));
         if let Some((manifest, completeness)) = saved {
@@ -538,6 +545,17 @@ impl Agent {
         }
     }
 
+    /// A write may outlast the refusal of its submission too.
+    fn discard_again(&mut self, written: Option<RunId>) {
+        if let Some(&history) = self.discarded.iter().find(|it| Some(it.run) == written) {
+            self.tidying.push(history.run);
+            self.outbox.push(Task::Discard(history).for_epoch(self.epoch));
+        }
+        if self.outbox.writes.are_done() {
+            self.discarded.clear();
+        }
+    }
+
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
     fn take_result(&mut self, now: Duration, result: TaskResult) {
         let TaskResult { epoch, mut output, bytes_written, manifest_of } = result;
@@ -546,6 +564,7 @@ impl Agent {
         if output.run_written().is_some_and(|run| self.deleter.is_deleted(run)) {
             return self.deleter.delete_again(now);
         }
+        self.discard_again(output.run_written());
         match &mut output {
             TaskOutput::EpochKept(Err(reason)) => {
                 self.disk.note_fault(now, DiskFault::Refused(reason.clone()), 0)

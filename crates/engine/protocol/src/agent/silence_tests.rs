@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{DiskSummary, HistoryId, RunId, Settings};
+use tidewarp_checkpoint::{DiskSummary, HistoryId, RunId, Settings, Storage};
 use tidewarp_model::LpId;
 
 use super::local_workers::LocalWorkers;
 use super::{Agent, Usage};
-use crate::fixtures::{FINAL, HISTORY, config, epoch, manifest};
+use crate::fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
 use crate::outbox::Outbox;
 use crate::timing::TICK;
 use crate::tree::Tree;
@@ -78,4 +78,24 @@ fn an_invalid_message_troubles_only_its_own_epoch() {
     tell(Message::ToAgent { epoch: epoch(2), body: ToAgent::Broadcast(outside_its_run) });
     let troubles = agent.members.values_mut().map(|member| member.report().map(|(_, it)| it.is_some()));
     assert_eq!(troubles.collect::<Vec<_>>(), [Some(false), Some(true)]);
+}
+
+#[test]
+fn a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same() {
+    let (mut agent, disk) = (Agent::new(config(), DiskSummary::default(), Duration::ZERO), Files::default());
+    let keep = ToAgent::Keep { piece: manifest(1, 0).scenario.id, bytes: Vec::new().into() };
+    let orders = [keep, ToAgent::Discard].map(|body| Message::ToAgent { epoch: epoch(1), body });
+    for message in [Message::Enrol { epoch: epoch(1), history: HISTORY }].into_iter().chain(orders) {
+        agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
+    }
+    // The latest task is done first.
+    let (mut tasks, catalog): (_, tidewarp_kernel::Catalog) = (Vec::new(), Arc::new(|_| unreachable!()));
+    loop {
+        while let Some(output) = agent.poll_output() {
+            tasks.extend(if let AgentOutput::BlockingTask(task) = output { Some(task) } else { None });
+        }
+        let Some(task) = tasks.pop() else { break };
+        agent.handle(Duration::ZERO, AgentInput::TaskDone(task.run(&disk, &catalog)));
+    }
+    assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".scenario")));
 }

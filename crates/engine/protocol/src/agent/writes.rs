@@ -38,6 +38,10 @@ impl Writes {
         }
     }
 
+    pub fn are_done(&self) -> bool {
+        self.unfinished == 0
+    }
+
     /// A pause of the agent's own is not held against the disk.
     pub fn tick(&mut self, now: Duration, pause: Duration) {
         self.moved_at = if self.unfinished == 0 { now } else { now.min(self.moved_at + pause) };

@@ -1,0 +1,11 @@
+# A refused submission left its scenario on a slow disk
+
+**How it showed.** `a_submission_that_is_refused_leaves_no_files` failed once, on a machine that was getting half of its processors' time.
+
+**The cause.** The order to remove the scenario could be carried out while it was still being written.
+
+**The fix.** An agent removes it again when such a write ends.
+
+**The test.** `a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same` in `crates/engine/protocol/src/agent/silence_tests.rs`.
+
+**The cost.** None.
