@@ -20,3 +20,4 @@ as strict unless the disks were ahead or a log shows starvation.
 **Later, on a machine that was getting half of its processors' time,** `so_it_does_on_its_way_to_an_object_store` waited in vain for a piece of over 32 MiB, giving up each try after the
 rig's 3 s. Nothing promises that speed, so those requests now have 30 s. The log does not show that time was the cause. A second reader found the new test as strict on all that is promised, and looser on time. `only_this_clusters_certificate_opens_a_listener_for_nodes` failed as well, since an agent was silent for
 longer than `--machine-timeout` and a new epoch began. That test is unchanged.
+`a_damaged_copy_is_passed_over_and_a_lost_part_is_listed` demanded the stopped run's digest of `salvage`, like the first test above, and got another. It now allows that only at a later GVT, and verifies the rows.
