@@ -34,7 +34,7 @@ gone, the run is stopped or refused. One that only lost its office does not coun
 
 The simulator has a run whose model ends the agent that builds it. At first a harmless run beside it was stopped too, in 5 of 23
 such seeds. Runs with two losses are now taken up one at a time, so that a harmless one can clear itself. That does not spare
-every one, because other faults end coordinators as well, and [a slow run outlasts its turn](bugs/harmless-run-stops-beside-a-deadly-one.md). Such a run says why it stopped, and can be resumed.
+every one, because other faults end coordinators as well, and [a run may be slow to kill](bugs/harmless-run-stops-beside-a-deadly-one.md). Such a run says why it stopped, and can be resumed.
 
 Models have since come to be [built in a child process](bugs/small-scenario-exhausts-coordinator.md) after all. The count of lost coordinators stays.
 

@@ -453,3 +453,10 @@ Someone who had changed none of them read these at `569a2a2`, and ran the reprod
 | `is_waiting` in `copies.rs`, in `42d05ae` | It was too weak | Stricter. It only adds a condition to the excuse, so in more cases the copies must be on the holders that the manifest names |
 | `an_incomplete_finish_takes_the_place_of_a_checkpoint_that_was_merely_found` | The row had been lost | Stricter. It demands the old row's `(FINAL, CatchingUp)` of an earlier record's manifest, and takes nothing away |
 | `it_is_not_a_deleted_run_after_the_hosts_have_changed` | No. It was split so that a new test could share it | As strict. The same steps in the same order, with two new hosts, and the same demand |
+
+## A tie between builds, and a narrowed reproducer
+
+| test | why it was wrong | what replaced it |
+|---|---|---|
+| The simulator's `should_have_taken_office` | In seed 100805494 two builds tied, which lets either hold office. A host then changed sides, and the checker demanded a new coordinator 0.1 s later. A challenge takes over a second | A lead that arises so has the same 8 s to take effect as one that a fault brings |
+| The reproducer `unlabelled-strays-pass-for-an-upgrade` | It was right, and its case is mended | That case is `an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade`. The reproducer shows what is left, with the same verdict |

@@ -1,9 +1,11 @@
-# Two builds contend for the office (open)
+# A build that tied stopped a run that the other could carry on
 
-**How it showed.** In seed 100804882 two hosts ran each build. They took turns in office, and the build that was left there stopped a run for pieces that the other had.
-In seed 100805494 the builds kept replacing each other, and the checker found a minority in office for too long. The first fails at `79c8876` too. The second does not, but its timing differs there.
+**How it showed.** In seed 100804882 two hosts ran each build. They took turns in office, and the build that was left there stopped a run for pieces that the other had. Nothing was lost.
 
-**The cause** has not been traced, and no fix has been tried. Nothing is lost, and `resume` finishes a run that stopped.
+**The cause.** A coordinator gives way to an equal only once. Both had done so while waiting for a new record's census, before either had tried the run.
 
-**The tests.** `a_build_that_ties_leaves_a_run_to_the_one_that_has_its_pieces` and `a_minority_build_does_not_keep_coming_back_to_office`, in
-`testing/simulator/tests/sim/known_bugs.rs`, are expected to fail.
+**The fix.** To take a census gives a coordinator its turn back. A record has one census, so equals still cannot take turns for ever.
+
+**The test.** The kept case `tied-build-stops-a-run`. In seed 100805494, which seemed to be of this kind, [the checker was wrong](../replaced-tests.md). It is the kept case `minority-build-keeps-the-office`.
+
+**The cost.** After a loss of the record, a run that no group can carry on may see one more change of office before it stops.

@@ -1,11 +1,17 @@
-# A slow run is stopped beside one that ends coordinators
+# A slow run was stopped beside one that ends coordinators (partly open)
 
-**How it shows.** In the simulator, with tasks that take a second and no other fault, a harmless run beside one that ends its coordinator was stopped in five
-seeds of six. It was in three with tasks of 0.6 s, and in none with 0.4 s. It says that it has lost coordinators, loses nothing, and `resume` finishes it.
+**How it showed.** In the simulator, with tasks that take a second and no other fault, a harmless run beside one that ends its coordinator was stopped in five
+seeds of six. It said that it had lost coordinators, lost nothing, and `resume` finished it.
 
 **The cause.** A lost coordinator counts against every run that it had taken up, until the run saves a checkpoint. Suspects take turns so that they can, but
-[a turn ends after 6 s](healthy-run-waits-for-another-runs-pieces.md). A run that needs longer then has the deadly one beside it again.
+[a turn ends after 6 s](healthy-run-waits-for-another-runs-pieces.md). A run that needed longer then had the deadly one beside it again.
 
-**Why it is open.** No fix has been tried. A turn without an end let slow runs keep others waiting. Turns that grow with the losses might serve both.
+**The fix.** A run that one more loss would stop, and that has outlasted its turn, is not blamed for what happens in the next run's turn.
+A last turn of 60 s was tried first. In the kept case `allotment-has-a-filtered-relay`, a run with troubles of its own then stalled a healthy one.
 
-**The test.** `a_slow_run_is_not_stopped_beside_one_that_ends_coordinators`, in `testing/simulator/tests/sim/known_bugs.rs`, is expected to fail.
+**The test.** `a_slow_run_is_not_stopped_beside_one_that_ends_coordinators` in `testing/simulator/tests/sim/blame.rs`, and `a_run_that_outlasts_its_last_turn_is_not_blamed_for_the_next_one` in `crates/engine/protocol/src/coordinator/attempts.rs`.
+
+**The cost.** A run that takes over 6 s to end its coordinator can cost a fifth, if another suspect has begun meanwhile.
+
+**What is open.** That other run is then blamed, if it has saved nothing either. The record is the same whether the first run was slow to kill or the second was quick, and only
+a turn without an end would tell, which stalls the rest. `a_run_is_not_blamed_for_one_that_is_slow_to_end_its_coordinator` is expected to fail.

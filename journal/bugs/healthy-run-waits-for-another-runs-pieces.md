@@ -11,7 +11,7 @@ slow kept a fourth waiting.
 **The tests.** `a_suspect_that_waits_for_pieces_keeps_no_other_waiting` in `crates/engine/protocol/src/coordinator/attempts.rs`, and the
 kept case `run-waits-behind-a-broken-one`.
 
-**The cost.** A run that takes over 6 s to end its coordinator can have a harmless one beside it again, and [a slow one can be stopped](harmless-run-stops-beside-a-deadly-one.md).
+**The cost.** A run that takes over 6 s to end its coordinator can have a harmless one beside it again, and [a slow one could be stopped](harmless-run-stops-beside-a-deadly-one.md).
 
 **Tried against it.** It was read, and simulated plans mixed runs that end coordinators with killed agents and sick machines. None of their
 failures was traced to it.

@@ -8,15 +8,19 @@ This bug is open. It is what is left of [a stray run that shadows one at home](s
 **What was mended.** A disk whose manifests all name other addresses has moved, and is treated like a labelled one. The test is
 `an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade`, in `crates/cli/tests/cluster/two_clusters.rs`. Nor is it an upgrade if one of the first hosts answers
 within two seconds that its disk has runs and came from nowhere else. That test is `an_earlier_builds_disks_do_not_pass_for_an_upgrade_beside_a_host_that_has_this_clusters_label`. It costs those two
-seconds in an upgrade with a host down, and one more question between agents, `GET /native`.
-That leaves disks that have no run or kept their address, while the home run's host is down, or is unlabelled too.
+seconds in an upgrade with a host down, and one more question between agents, `GET /native/CLUSTER`.
 
-**Why the rest cannot be.** Take a cluster whose third host is switched off, which then loses its record, deletes a run, and is upgraded. Two disks have a
-tombstone and an epoch of one record, and the third has the run and an epoch of another. Those are the same files as above. This history demands that the run go,
-and the other that it stay. We keep what the earlier build did, since an upgrade is usual and such strays are not.
+**What was mended next.** A disk with no run shows nothing of where it served, so it spares every run that is listed once all hosts are heard, unless that was submitted under its own record.
+A disk whose runs do not name some host serves them at once, but holds back its other deletions until that host has said whether it was at home here. A host that was itself upgraded long ago now
+counts as at home, and a new disk that has only taken runs since does not. The tests are `an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade`,
+`an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled_host_that_is_down` and `an_upgrade_keeps_a_deletion_though_a_new_disk_takes_a_run_before_the_last_host_is_up`.
+It costs this: while a deletion is held back, its id gets 503 and could be used again. And if no disk that knows of a deletion has any run, a host that missed it with its whole record
+[brings the run back](deleted-run-returns-if-no-host-knows.md), where it used to be destroyed whether or not it was the same run.
 
-If the third disk has this cluster's label and is down, the two could be told apart only by waiting for it. Every upgrade would then serve no run while a host is down or
-still on the earlier build, which breaks a promise in the usual case. Left to try: serve the runs, and hold back only the deletions of runs that no disk in reach has.
+**Why the rest cannot be.** What is left are disks with runs that were saved at these very addresses, beside a host that is unlabelled too. Take a cluster whose third host is switched off, which then
+loses its record, finishes one run, deletes another, and is upgraded. Two disks have a run, a tombstone and an epoch of one record, and the third has the deleted run and an epoch of another. Those are
+the same files as if the two had served another cluster. This history demands that the run go, and the other that it stay. We keep what the earlier build did, since an upgrade is usual and a
+second cluster at the same addresses is not. A copy of a disk that deleted a run elsewhere, and began no epoch, likewise has the files of a host that is upgraded late.
 
 **The reproducer** is `testing/known-bugs/saving/unlabelled-strays-pass-for-an-upgrade`.
 
@@ -28,4 +32,5 @@ the run was deleted, **the deleted run came back**, in three tries of three.
 
 Both are mended. A host now counts as at home only if its disk has a manifest, this cluster's label and no mark of having come from elsewhere, so neither an empty disk does, nor an
 unlabelled one that was taken for a stray. Both cases then passed with the real builds. The test is `an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record`.
-It takes 16 s, and with the agents of `b4ec8a7` it was still waiting after 100 s, three times of three. Nobody else has tried to break this last change.
+It takes 16 s, and with the agents of `b4ec8a7` it was still waiting after 100 s, three times of three. Real builds then broke that change twice, with a host that had once been upgraded, and with a new disk
+that had taken a run. Those are among what was mended next.

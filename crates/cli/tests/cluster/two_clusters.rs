@@ -437,8 +437,8 @@ fn disks_that_come_together_from_another_cluster_do_not_delete_a_run_that_was_sa
     assert_only_the_other_is_deleted(&with_strays_that_have_deleted_its_run().booted());
 }
 
-#[test]
-fn an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record() {
+/// It is down. Of the other four, which it names, the second has a new disk.
+fn before_an_upgrade_with_a_host_that_missed_a_whole_record() -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::start(5);
     finish(&cluster, RUN);
     let absent = (1..5).find(|&machine| has_file(&cluster, machine, &RUN["/runs/".len()..])).unwrap();
@@ -450,8 +450,21 @@ fn an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole
     cluster.kill_together(others.clone());
     (0..5).for_each(|machine| as_an_earlier_build_left_it(&cluster, machine));
     fs::remove_dir_all(cluster.data(others[1])).unwrap();
+    (cluster, others)
+}
 
-    let mut cluster = cluster.booted();
+#[test]
+fn an_upgrade_keeps_a_deletion_though_a_new_disk_takes_a_run_before_the_last_host_is_up() {
+    let (mut cluster, others) = before_an_upgrade_with_a_host_that_missed_a_whole_record();
+    (0..5).filter(|&machine| machine != others[3]).for_each(|machine| cluster.boot(machine));
+    finish_with(&cluster, "/runs/00000000000000cc", submission(&[], &Settings { copies: 4, ..settings() }));
+    cluster.boot(others[3]);
+    eventually("the deletion to hold", || is_deleted(&cluster, RUN).filter(|&is_deleted| is_deleted));
+}
+
+#[test]
+fn an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record() {
+    let mut cluster = before_an_upgrade_with_a_host_that_missed_a_whole_record().0.booted();
     (0..5).for_each(|machine| await_verdict(&mut cluster, machine));
     eventually("the deletion to hold", || is_deleted(&cluster, RUN).filter(|&is_deleted| is_deleted));
     assert_eq!(status_of(&cluster, OTHER), StatusCode::OK);
@@ -551,4 +564,36 @@ fn an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upg
     let mut first = first.booted();
     (0..2).for_each(|machine| await_verdict(&mut first, machine));
     assert_eq!([RUN, OTHER].map(|run| status_of(&first, run)), [StatusCode::OK; 2]);
+}
+
+#[test]
+fn an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade() {
+    let cluster = with_strays_that_have_deleted_its_run();
+    (0..3).for_each(|machine| as_an_earlier_build_left_it(&cluster, machine));
+    assert_only_the_other_is_deleted(&cluster.booted());
+}
+
+#[test]
+fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled_host_that_is_down() {
+    const KEPT: &str = "/runs/00000000000000cc";
+    let mut first = Cluster::start(3);
+    // It was once upgraded itself.
+    fs::write(first.data(2).join("saved/heir-of-0000000000000007"), "").unwrap();
+    finish_with(&first, RUN, submission(&[], &on_every_machine()));
+    first.kill_together(0..3);
+    let mut second = first.beside(2);
+    second.api.addresses[..2].clone_from_slice(&first.api.addresses[..2]);
+    let mut second = second.booted();
+    [RUN, OTHER, KEPT].iter().for_each(|run| finish(&second, run));
+    [RUN, OTHER].iter().for_each(|run| command(&second, Method::DELETE, run, Vec::new()));
+    second.kill_together(0..2);
+    for machine in 0..2 {
+        as_an_earlier_build_left_it(&second, machine);
+        move_disk((&second, machine), (&first, machine));
+        first.boot(machine);
+    }
+
+    assert_eq!(status_of(&first, KEPT), StatusCode::OK);
+    first.boot(2);
+    assert_only_the_other_is_deleted(&first);
 }

@@ -17,7 +17,9 @@ use crate::coordinator::Coordinator;
 use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
-use crate::{AgentConfig, AgentOutput, LeaderHeartbeat, Message, Record, Turn, UnusableRecord, timing};
+use crate::{
+    AgentConfig, AgentOutput, Census, LeaderHeartbeat, Message, Record, Turn, UnusableRecord, timing,
+};
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -44,7 +46,7 @@ pub struct Election {
     patience: Option<Duration>,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
-    /// Whether it has abdicated since it last helped to save a checkpoint.
+    /// Whether it has abdicated since it last took a census or helped to save a checkpoint.
     has_had_turn: bool,
     /// Since when it has let pass a chance to take office.
     deferring_since: Option<Duration>,
@@ -174,8 +176,10 @@ impl Election {
         if (is_suspicious || self.would_do_better(now)) && self.request.is_none() && now >= self.next_request
         {
             self.next_request = now + timing::HEARTBEAT;
-            self.next_hail.get_or_insert(now + timing::HAIL);
             self.read(outbox);
+        }
+        if self.request.is_some() {
+            self.next_hail.get_or_insert(now + timing::HAIL);
         }
         self.next_hail.take_if(|_| !is_suspicious);
         self.hail_if_due(now, outbox);
@@ -440,7 +444,12 @@ impl Election {
         }
         let holder = |record: &Record| (record.term, record.coordinator.clone(), record.incarnation);
         match record.filter(|record| holder(record) == holder(&leadership.recorded)) {
-            Some(record) => (leadership.recorded, leadership.recorded_at) = (record, now),
+            Some(record) => {
+                // No run is tried before the census, so to have given way until then was no turn.
+                self.has_had_turn &=
+                    leadership.recorded.census != Census::NotTaken || record.census == Census::NotTaken;
+                (leadership.recorded, leadership.recorded_at) = (record, now)
+            }
             None => self.resign(outbox),
         }
     }
@@ -453,5 +462,24 @@ impl Election {
             leadership.coordinator.resign(outbox);
             self.leader = None;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::config;
+
+    #[test]
+    fn a_guest_hails_the_hosts_while_its_claim_goes_unanswered() {
+        let mut election = Election::new(AgentConfig { address: "guest".into(), ..config() });
+        let mut outbox = Outbox::new("guest".into());
+        election.tick(Duration::ZERO, &mut outbox);
+        election.take_read(Duration::ZERO, Ok(None), &mut outbox);
+        assert!(matches!(election.request, Some(Request::Claim(_))));
+        (0..2).for_each(|ticks| election.tick(timing::HAIL * ticks, &mut outbox));
+        assert!(
+            outbox.outputs.iter().any(|it| matches!(it, AgentOutput::Send { message: Message::Hail, .. }))
+        );
     }
 }

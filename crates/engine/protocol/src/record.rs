@@ -254,6 +254,19 @@ impl Entry {
         self.history.run
     }
 
+    /// Whether this record set the run going, and no manifest that was `found` was saved since. If it was written for other
+    /// builds, only such a manifest shows whether that was a resumption, which lifts the cancels, or a submission, which does not.
+    pub(crate) fn may_hide_a_resumption(
+        &self,
+        mut found: impl Iterator<Item = EpochId>,
+        present: Lineage,
+    ) -> bool {
+        self.outcome == Outcome::Running
+            && self.decided_in.lineage == present
+            && self.cancels == Cancels::default()
+            && !found.any(|decided_in| decided_in.lineage == present && decided_in >= self.decided_in)
+    }
+
     pub fn is_queued(&self) -> bool {
         self.outcome == Outcome::Running && self.turn == Turn::Queued
     }

@@ -125,7 +125,7 @@ pub const STANDING_ASIDE: Duration = ms(10_000);
 pub const GREETINGS: Duration = ms(15_000);
 /// A submission that has not begun after this long must give way, if its room is needed.
 pub const SLOW_SUBMISSION: Duration = ms(10_000);
-/// Added to a run's patience while its recoveries leave out a machine that is alive.
+/// Added to a run's patience while its recoveries leave out a machine that is alive, or the office is contested.
 pub const FURTHER_TRIES: Duration = ms(15_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
 pub const DISK_RETRY: Duration = ms(5000);

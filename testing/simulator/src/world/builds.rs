@@ -62,13 +62,17 @@ impl World<'_> {
 
     /// Whether the usual build surely has more of the listed hosts than any other.
     pub(super) fn is_usual_build_ahead(&self) -> bool {
-        let hosts = &self.machines[..self.plan.cluster.machines];
         // One that is being restarted on that build may still be counted by its fellow.
-        let is_restarting = |it: &Machine| {
-            it.agent.is_none() && it.other_build_seen_at.is_some_and(|then| self.now < then + SETTLING)
-        };
-        let others =
-            || hosts.iter().filter(|it| it.runs_other_build() || is_restarting(it)).map(|it| it.other_build);
+        self.outnumbers(|it| it.runs_other_build() || (it.agent.is_none() && self.lately_ran_other_build(it)))
+    }
+
+    fn lately_ran_other_build(&self, machine: &Machine) -> bool {
+        machine.other_build_seen_at.is_some_and(|then| self.now < then + SETTLING)
+    }
+
+    fn outnumbers(&self, is_other: impl Fn(&Machine) -> bool) -> bool {
+        let hosts = &self.machines[..self.plan.cluster.machines];
+        let others = || hosts.iter().filter(|it| is_other(it)).map(|it| it.other_build);
         let rival = others().map(|build| others().filter(|&it| it == build).count()).max().unwrap_or(1);
         hosts.iter().filter(|machine| self.is_sound(machine)).count() > rival
     }
@@ -99,8 +103,9 @@ impl World<'_> {
             && count(&self.machines) < *self.copies_of(run).end()
     }
 
+    /// A lead that comes of a machine's leaving the other build has as long to take effect as one that a fault brings.
     fn should_have_taken_office(&self) -> bool {
-        self.is_usual_build_ahead()
+        self.outnumbers(|it| it.runs_other_build() || self.lately_ran_other_build(it))
             && self.now > self.injector.struck_at.max(self.register.troubled_until()) + SETTLING
     }
 }

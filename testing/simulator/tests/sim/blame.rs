@@ -88,3 +88,25 @@ fn several_runs_that_each_need_all_the_memory_take_turns() {
         assert!(story.marks.contains_key(&Mark::Queued) && !needed_an_operator(&story), "{story:?}");
     }
 }
+
+/// Tasks are so slow that the harmless run cannot save a checkpoint within its turn.
+#[test]
+fn a_slow_run_is_not_stopped_beside_one_that_ends_coordinators() {
+    for seed in 0..6 {
+        let story = finish_after(seed, 3, &[(Fault::DeadlyRun, 0, 1000, 120_000)], |plan| {
+            plan.cluster.task_time = Duration::from_secs(1);
+        });
+        assert!(!needed_an_operator(&story), "the harmless run was stopped in seed {seed}");
+    }
+}
+
+#[test]
+fn a_register_that_keeps_failing_does_not_put_off_a_stop_for_ever() {
+    for seed in 0..6 {
+        let blows = [(Fault::PowerCut, 2, 1000, 60_000), (Fault::FlakyRegister, 0, 0, 60_000)];
+        let story = finish_after(seed, 3, &blows, |plan| {
+            (plan.settings.patience, plan.settings.copies) = (Duration::from_secs(3), 3);
+        });
+        assert!(needed_an_operator(&story), "it waited for a minute in seed {seed}");
+    }
+}

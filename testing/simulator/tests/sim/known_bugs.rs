@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Case, Fault};
+use tidewarp_simulator::Fault;
 
 use crate::wire::{finish_after, needed_an_operator};
 
@@ -13,31 +13,12 @@ fn a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached() {
     finish_after(0, 12, &blows, |plan| plan.settings.machines = Some(2));
 }
 
-/// Tasks are so slow that the harmless run cannot save a checkpoint within its turn.
 #[test]
-#[should_panic(expected = "the harmless run was stopped")]
-fn a_slow_run_is_not_stopped_beside_one_that_ends_coordinators() {
+#[should_panic(expected = "it waited for a minute")]
+fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_fails() {
     for seed in 0..6 {
-        let story = finish_after(seed, 3, &[(Fault::DeadlyRun, 0, 1000, 120_000)], |plan| {
-            plan.cluster.task_time = Duration::from_secs(1);
-        });
-        assert!(!needed_an_operator(&story), "the harmless run was stopped in seed {seed}");
+        let blows = [(Fault::PowerCut, 1, 1000, 60_000), (Fault::FlakyRegister, 0, 0, 60_000)];
+        let story = finish_after(seed, 2, &blows, |plan| plan.settings.patience = Duration::from_secs(3));
+        assert!(needed_an_operator(&story), "it waited for a minute in seed {seed}");
     }
-}
-
-fn keeps_the_promises(case: &str) {
-    let case = Case::parse(case).unwrap();
-    (0..16).for_each(|attempt| _ = case.attempt(attempt, false));
-}
-
-#[test]
-#[should_panic(expected = "stopped for a reason that is not so")]
-fn a_build_that_ties_leaves_a_run_to_the_one_that_has_its_pieces() {
-    keeps_the_promises(include_str!("../../open-cases/tied-build-stops-a-run.ron"));
-}
-
-#[test]
-#[should_panic(expected = "a minority on another build shuts out the rest")]
-fn a_minority_build_does_not_keep_coming_back_to_office() {
-    keeps_the_promises(include_str!("../../open-cases/minority-build-keeps-the-office.ron"));
 }

@@ -4,13 +4,14 @@
 //! would spread to every disk, and destroy any run that has the same id here. They are set aside until it returns, or until
 //! most of the first hosts turn out to have come with it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, DiskSummary, Lineage, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones,
+    Address, DiskSummary, HistoryId, Lineage, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones,
 };
 use tidewarp_protocol::Brought;
 
@@ -63,10 +64,8 @@ pub fn cluster_of(disk: &dyn Storage) -> io::Result<Option<ClusterId>> {
     Ok(marked(&disk.list()?, LABEL).last())
 }
 
-fn has_served_before(names: &[String], present: ClusterId) -> bool {
-    [CAME_FROM, HEIR_OF, ONCE_IN]
-        .into_iter()
-        .any(|mark| marked(names, mark).any(|cluster| cluster == present))
+fn has_served_before(names: &[String], cluster: ClusterId) -> bool {
+    [CAME_FROM, HEIR_OF, ONCE_IN].into_iter().any(|mark| marked(names, mark).any(|it| it == cluster))
 }
 
 pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Option<Origin>> {
@@ -82,14 +81,22 @@ pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Optio
     Ok(find(HEIR_OF, true).or(find(CAME_FROM, false)))
 }
 
-/// Whether the disk has runs, and has never served elsewhere or under an earlier build.
-pub(crate) fn is_native(disk: &dyn Storage, present: ClusterId) -> io::Result<bool> {
+/// Whether the disk has never served that other cluster, and has runs of this one's own from before the present `record`.
+/// Later ones show nothing, since a new disk gets those in an upgrade too.
+pub(crate) fn is_native(
+    disk: &dyn Storage,
+    present: ClusterId,
+    other: ClusterId,
+    record: Option<Lineage>,
+) -> io::Result<bool> {
     let names = disk.list()?;
-    let has_moved =
-        [CAME_FROM, HEIR_OF, ONCE_IN].into_iter().any(|mark| marked(&names, mark).next().is_some());
-    Ok(!has_moved
-        && marked(&names, LABEL).eq([present])
-        && !PieceStore(disk).contents()?.manifests.is_empty())
+    let is_later = |&(run, id): &_| {
+        PieceStore(disk).manifest(run, id).is_ok_and(|it| Some(it.submitted_in.lineage) == record)
+    };
+    Ok(marked(&names, LABEL).eq([present])
+        && !has_served_before(&names, other)
+        && brought_runs::read(disk, None)?.lineages.is_empty()
+        && !PieceStore(disk).contents()?.manifests.iter().all(is_later))
 }
 
 /// Makes the disk this cluster's. It may be cut short at any point.
@@ -218,6 +225,7 @@ pub(crate) fn brought(disk: &dyn Storage, present: ClusterId) -> io::Result<Brou
 
 /// What the manifests that a disk has brought show of it.
 pub(crate) struct Past {
+    pub runs: BTreeSet<HistoryId>,
     /// That shows that it has moved, as a disk with no label cannot otherwise.
     pub had_other_address: bool,
     /// Those that it last worked with, unless that was here.
@@ -226,10 +234,11 @@ pub(crate) struct Past {
 
 pub(crate) fn past(summary: &DiskSummary, brought: &Brought) -> Past {
     let manifests = summary.shares.iter().map(|share| &share.manifest);
-    let mut manifests = manifests.filter(|manifest| brought.origins(manifest).is_some()).peekable();
+    let manifests = Vec::from_iter(manifests.filter(|manifest| brought.origins(manifest).is_some()));
     let latest = summary.latest.as_ref().filter(|latest| brought.origins(&latest.summary()).is_some());
     Past {
-        had_other_address: manifests.peek().is_some() && manifests.all(|manifest| manifest.has_moved),
+        runs: manifests.iter().map(|manifest| manifest.history).collect(),
+        had_other_address: !manifests.is_empty() && manifests.iter().all(|manifest| manifest.has_moved),
         machines: latest.map(|latest| latest.scenario.holders.clone()).unwrap_or_default(),
     }
 }

@@ -15,9 +15,9 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{Address, HistoryId, Storage, Tombstone, Tombstones};
+use tidewarp_checkpoint::{Address, HistoryId, Lineage, Storage, Tombstone, Tombstones};
 use tidewarp_format::TOMBSTONES;
-use tidewarp_protocol::{AgentInput, Brought, Census, Findings, Inquiry, Record};
+use tidewarp_protocol::{AgentInput, Brought, Census, Entry, Findings, Inquiry, Record};
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Failure, Shared};
@@ -45,11 +45,15 @@ pub(super) async fn demand_own(State(api): Shared, request: Request, next: Next)
     response
 }
 
+fn parse_cluster(name: &str) -> Result<ClusterId, Failure> {
+    ClusterId::parse(name).ok_or_else(|| Failure::not_found("there is no such cluster"))
+}
+
 pub(super) async fn tombstones_set_aside(
     State(api): Shared,
     Path(cluster): Path<String>,
 ) -> Result<Vec<u8>, Failure> {
-    let cluster = ClusterId::parse(&cluster).ok_or_else(|| Failure::not_found("there is no such cluster"))?;
+    let cluster = parse_cluster(&cluster)?;
     let read = api.on_disk(move |disk| moved_disk::tombstones_set_aside(disk, cluster));
     let tombstones = read.await.map_err(Failure::unsure)?;
     Ok(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter())))
@@ -63,9 +67,14 @@ pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, F
     api.on_disk(move |disk| moved_disk::origin(disk, cluster)).await.map(Json).map_err(Failure::unsure)
 }
 
-pub(super) async fn is_native(State(api): Shared) -> Result<Json<bool>, Failure> {
-    let cluster = api.context.identity.cluster;
-    api.on_disk(move |disk| moved_disk::is_native(disk, cluster)).await.map(Json).map_err(Failure::unsure)
+pub(super) async fn is_native(State(api): Shared, Path(other): Path<String>) -> Result<Json<bool>, Failure> {
+    let (cluster, other) = (api.context.identity.cluster, parse_cluster(&other)?);
+    let record =
+        timeout(ASKING_INTERVAL, api.record()).await.ok().and_then(Result::ok).map(|it| it.lineage());
+    api.on_disk(move |disk| moved_disk::is_native(disk, cluster, other, record))
+        .await
+        .map(Json)
+        .map_err(Failure::unsure)
 }
 
 /// The disks that came with this one.
@@ -102,9 +111,13 @@ impl Api {
         };
         let is_upgrade = former.lineage().is_some()
             && !past.had_other_address
-            && (origin.is_inherited || timeout(ANSWER_LIMIT, self.await_a_native_host()).await != Ok(true));
+            && (origin.is_inherited
+                || timeout(ANSWER_LIMIT, self.await_a_native_host(former, &[])).await != Ok(true));
         let deleted = match () {
             () if are_back => deleted,
+            () if is_upgrade && !origin.is_inherited && !self.has_the_record_of(former).await => {
+                self.after_an_upgrade_in_doubt(former, deleted, &past).await
+            }
             () if is_upgrade => self.sparing_runs_of_this_record(deleted).await,
             () => self.sparing_listed_runs(deleted, &past).await,
         };
@@ -113,15 +126,88 @@ impl Api {
         if !origin.is_inherited {
             self.on_disk(move |disk| moved_disk::become_heir(disk, former, &deleted)).await.ok();
         }
-        // The disk has never left, so an upgrade need not wait for a host that is down.
         if is_upgrade && !origin.is_inherited {
-            self.settle_with(BTreeSet::new()).await;
+            self.settle_at_once(&past).await;
         }
     }
 
+    /// The disk has never left, so an upgrade need not wait for a host that is down.
+    async fn settle_at_once(&self, past: &Past) {
+        let record = self.await_record(|_| true).await;
+        let is_shadowed = |own: &HistoryId| record.entry(own.run).is_some_and(|entry| entry.history != *own);
+        self.settle_with(past.runs.iter().copied().filter(is_shadowed).collect()).await;
+    }
+
+    /// Only its runs show that an unlabelled disk served here, and only with the machines that they name. The other hosts may
+    /// have runs of their own. So the disk's runs are served at once, but a deletion that may be of another's waits for those hosts.
+    async fn after_an_upgrade_in_doubt(
+        &self,
+        former: ClusterId,
+        deleted: Tombstones,
+        past: &Past,
+    ) -> Tombstones {
+        let has_stayed = async {
+            let has_stranger = tokio::select! {
+                biased;
+                has_stranger = self.await_a_native_host(former, &past.machines) => has_stranger,
+                _ = self.await_census(past) => {
+                    timeout(ANSWER_LIMIT, self.await_a_native_host(former, &past.machines)).await == Ok(true)
+                }
+            };
+            !has_stranger && !past.runs.is_empty()
+        };
+        let inherited = async {
+            if has_stayed.await {
+                self.sparing_runs_of_this_record(deleted.clone()).await
+            } else {
+                let unlisted = self.sparing_listed_runs(deleted.clone(), past).await;
+                unlisted.iter().chain(self.of_its_own_runs(former, &deleted, past).await.iter()).collect()
+            }
+        };
+        let meanwhile = async {
+            let mut is_settled = false;
+            loop {
+                let own = self.of_its_own_runs(former, &deleted, past).await;
+                self.context.agent.tell(AgentInput::Inherited(own)).await;
+                if !std::mem::replace(&mut is_settled, true) {
+                    self.settle_at_once(past).await;
+                }
+                sleep(SETTLING_INTERVAL).await;
+            }
+        };
+        tokio::select! { inherited = inherited => inherited, never = meanwhile => never }
+    }
+
+    /// The deletions of runs that the disk has brought, or that were submitted under the record that it last worked for.
+    async fn of_its_own_runs(&self, former: ClusterId, deleted: &Tombstones, past: &Past) -> Tombstones {
+        let (record, mut own) = (self.await_record(|_| true).await, Tombstones::default());
+        for tombstone in deleted.iter() {
+            let is_own = match record.entry(tombstone.run) {
+                Some(entry) => self.submitted_under(entry).await.is_some_and(|it| {
+                    Some(it) == former.lineage()
+                        || (it != record.lineage() && past.runs.contains(&entry.history))
+                }),
+                None => past.runs.iter().any(|history| history.run == tombstone.run),
+            };
+            if is_own {
+                own.insert(tombstone);
+            }
+        }
+        own
+    }
+
+    async fn submitted_under(&self, entry: &Entry) -> Option<Lineage> {
+        Some(self.manifest(entry.run(), entry.manifest).await.ok()?.submitted_in.lineage)
+    }
+
     /// The other hosts may have served this cluster before the disks came, and have runs of their own with those ids.
-    /// A machine that was left behind has none, and may never be heard.
     async fn sparing_listed_runs(&self, deleted: Tombstones, past: &Past) -> Tombstones {
+        let record = self.await_census(past).await;
+        deleted.iter().filter(|it| record.entry(it.run).is_none()).collect()
+    }
+
+    /// A machine that was left behind has no run from here, and may never be heard.
+    async fn await_census(&self, past: &Past) -> Record {
         let was_left_behind =
             |it: &Address| past.machines.contains(it) && !self.context.identity.hosts.contains(it);
         let has_heard_all = |record: &Record| match &record.census {
@@ -129,8 +215,7 @@ impl Api {
             Census::Incomplete { unheard } => !unheard.is_empty() && unheard.iter().all(was_left_behind),
             Census::NotTaken => false,
         };
-        let record = self.await_record(has_heard_all).await;
-        deleted.iter().filter(|it| record.entry(it.run).is_none()).collect()
+        self.await_record(has_heard_all).await
     }
 
     /// A record that lists a run which was submitted under it has never deleted that. A cluster that the earlier build ran
@@ -140,10 +225,7 @@ impl Api {
         let lineage = record.lineage();
         for tombstone in deleted.iter() {
             let is_spared = match record.entry(tombstone.run).filter(|it| it.decided_in.lineage == lineage) {
-                Some(entry) => {
-                    let manifest = self.manifest(tombstone.run, entry.manifest).await.ok();
-                    manifest.is_none_or(|manifest| manifest.submitted_in.lineage == lineage)
-                }
+                Some(entry) => self.submitted_under(entry).await.is_none_or(|it| it == lineage),
                 None => false,
             };
             if !is_spared {
@@ -162,13 +244,14 @@ impl Api {
         }
     }
 
-    /// Whether one of the first hosts has a disk that came from nowhere else, and so may have runs that these disks never knew.
-    async fn await_a_native_host(&self) -> bool {
+    /// Whether one of the first hosts was at home here without these disks, and so may have runs that they never knew.
+    async fn await_a_native_host(&self, former: ClusterId, except: &[Address]) -> bool {
         let identity = &self.context.identity;
-        let others = identity.hosts.iter().take(FIRST_HOSTS).filter(|&host| *host != identity.address);
+        let others = identity.hosts.iter().take(FIRST_HOSTS);
+        let others = others.filter(|&host| *host != identity.address && !except.contains(host));
         let is_native = async |host: &Address| loop {
             let decode = |body: Bytes| serde_json::from_slice::<bool>(&body).ok();
-            match self.fetch_from_any(vec![host.clone()], "/native", decode).await {
+            match self.fetch_from_any(vec![host.clone()], &format!("/native/{former}"), decode).await {
                 Some(is_native) => return is_native,
                 None => sleep(ASKING_INTERVAL).await,
             }

@@ -106,7 +106,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/pieces/{name}", get(pieces::serve))
         .route("/tombstones/{cluster}", get(clusters::tombstones_set_aside))
         .route("/origin", get(clusters::origin))
-        .route("/native", get(clusters::is_native))
+        .route("/native/{cluster}", get(clusters::is_native))
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))

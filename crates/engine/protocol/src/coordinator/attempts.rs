@@ -73,6 +73,16 @@ pub fn begins_a_turn(record: &Record, run: RunId, roster: &Roster) -> bool {
     !is_under_way && losses(record, run, roster) >= LOSSES_OF_A_SUSPECT
 }
 
+/// For when the next suspect's turn begins. One that has outlasted its own may be too slow to clear itself, and must not be stopped
+/// for what the next one does.
+pub fn spare_those_at_stake(record: &mut Record, roster: &Roster) {
+    for run in BTreeSet::from_iter(record.attempts.iter().map(|it| it.run)) {
+        if losses(record, run, roster) + 1 == MOST_LOSSES {
+            yield_turn(record, run);
+        }
+    }
+}
+
 /// A coordinator whose process is still heard from only lost its office, and does not count. Nor does one that greets this
 /// one from another build, and so cannot say which process it is.
 fn losses(record: &Record, run: RunId, roster: &Roster) -> usize {
@@ -111,6 +121,29 @@ mod tests {
         assert!(must_wait(&record, HEALTHY, &roster));
         yield_turn(&mut record, BROKEN);
         assert!(!must_wait(&record, HEALTHY, &roster));
+    }
+
+    /// The fourth coordinator is lost in the second run's turn.
+    fn verdicts_after_turns(order: [RunId; 2]) -> [bool; 2] {
+        let (mut record, roster) = after(&["b", "c", "d"]);
+        (record.coordinator, record.incarnation) = ("e".into(), 4);
+        for run in order {
+            spare_those_at_stake(&mut record, &roster);
+            note(&mut record, run);
+        }
+        (record.coordinator, record.incarnation) = ("a".into(), 5);
+        [HEALTHY, BROKEN].map(|run| check(&record, run, &roster).is_ok())
+    }
+
+    #[test]
+    fn a_run_that_outlasts_its_last_turn_is_not_blamed_for_the_next_one() {
+        assert_eq!(verdicts_after_turns([HEALTHY, BROKEN]), [true, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the wrong run is stopped")]
+    fn a_run_is_not_blamed_for_one_that_is_slow_to_end_its_coordinator() {
+        assert_eq!(verdicts_after_turns([BROKEN, HEALTHY]), [true, false], "the wrong run is stopped");
     }
 
     #[test]

@@ -149,12 +149,16 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Whether a disk shows a cancel which such a record may have lifted, and the other disks are about to be heard. A recovery
-    /// would not go on meanwhile unless it found the resumption.
+    /// Whether a disk shows a cancel which such a record may have lifted, and a disk that would tell is yet to be heard. A
+    /// recovery would not go on meanwhile unless it found the resumption.
     pub(super) fn may_hear_of_a_resumption(&self, now: Duration, run: RunId) -> bool {
-        self.roster.is_new(now)
-            && self.roster.manifests(run).any(|it| it.cancels.is_in_force())
-            && self.record.unfinished().any(|it| it.run() == run && it.cancels == Cancels::default())
+        let found = || self.roster.manifests(run);
+        let is_in_doubt = |entry: &Entry| {
+            (self.roster.is_new(now) && entry.cancels == Cancels::default())
+                || entry.may_hide_a_resumption(found().map(|it| it.decided_in), self.record.lineage())
+        };
+        found().any(|it| it.cancels.is_in_force())
+            && self.record.unfinished().any(|it| it.run() == run && is_in_doubt(it))
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {

@@ -472,6 +472,7 @@ impl Coordinator {
             JobEvent::LeftOutMachine => self.repairs.note_exclusion(run),
             JobEvent::Attempt => {
                 if attempts::begins_a_turn(&self.record, run, &self.roster) {
+                    attempts::spare_those_at_stake(&mut self.record, &self.roster);
                     self.suspects_turn_ends = now + timing::SUSPECTS_TURN;
                 }
                 attempts::note(&mut self.record, run);

@@ -478,6 +478,10 @@ impl Roster {
         1 + self.hosts.iter().filter(|&host| host != own && self.heartbeat(host).is_some()).count()
     }
 
+    pub fn hears_most_hosts(&self) -> bool {
+        2 * self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count() > self.hosts.len()
+    }
+
     pub fn hosts(&self) -> &[Address] {
         &self.hosts
     }

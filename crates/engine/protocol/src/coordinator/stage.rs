@@ -83,8 +83,10 @@ impl Stage {
             context.events.push(JobEvent::Resign);
             return true;
         }
-        let extension = if left_out > 0 { timing::FURTHER_TRIES } else { Duration::ZERO };
-        context.now < deadline + extension || context.roster.is_contested(context.now)
+        let is_contested = context.roster.is_contested(context.now);
+        let extension = if left_out > 0 || is_contested { timing::FURTHER_TRIES } else { Duration::ZERO };
+        // If it may be the one that is cut off, the others need a register that works to show it, however long that takes.
+        context.now < deadline + extension || (is_contested && !context.roster.hears_most_hosts())
     }
 
     /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.

@@ -130,7 +130,6 @@ fn a_lifted_cancel_does_not_win_by_being_heard_first() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel has come back")]
 fn a_lifted_cancel_does_not_win_while_the_disks_with_the_resumption_are_away() {
     assert_goes_on_at(2 * timing::BRIEF_GRACE);
 }
