@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
+use rustix::time::{ClockId, clock_gettime};
 use tidewarp_checkpoint::{Manifest, Outcome, Settings};
 use tidewarp_format::MANIFEST;
 
@@ -53,6 +54,20 @@ fn the_rows_of_one_checkpoint_stay_within_the_budget() {
     assert!(growth < 64, "{growth} MiB");
 }
 
+/// Allows the rig's usual 3 s, on the clock of a thread that is busy meanwhile. That stands still only while the machine
+/// withholds its processors.
+fn promptly<T: Send>(step: impl FnOnce() -> reqwest::Result<T> + Send) -> Result<T, String> {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let began = now();
+    let result = std::thread::scope(|scope| {
+        let step = scope.spawn(step);
+        while !step.is_finished() {}
+        step.join().unwrap().map_err(|error| format!("{error:?}"))
+    })?;
+    let took = now() - began;
+    if took < Duration::from_secs(3) { Ok(result) } else { Err(format!("it took {took:?}")) }
+}
+
 /// It is saved, served by an agent that has it and by one that does not, loaded after a loss, and copied again.
 fn state_stays_within_the_budget(mut cluster: Cluster) {
     let before = peak_mib(&cluster);
@@ -64,10 +79,13 @@ fn state_stays_within_the_budget(mut cluster: Cluster) {
     let stopped = await_manifest(&cluster, 1, |manifest| manifest.outcome != Outcome::Running);
     let piece = &stopped.state[0].piece;
     for machine in 0..3 {
-        // The rig's usual limit is for small answers.
         let request = || cluster.api.request(Method::GET, machine, &format!("/pieces/{}", piece.id));
-        let answer = || request().timeout(Duration::from_secs(30)).send().ok()?.error_for_status().ok();
-        let bytes = eventually("the state", || answer()?.bytes().ok());
+        let download = || {
+            let request = request().timeout(Duration::from_secs(30));
+            let answer = promptly(|| request.send()?.error_for_status())?;
+            promptly(|| answer.bytes())
+        };
+        let bytes = eventually("the state", || download().inspect_err(|error| println!("{error}")).ok());
         assert!(piece.id.matches(&bytes) && bytes.len() as u64 > 32 << 20, "{} bytes", bytes.len());
     }
     let (holder, peak) = (cluster.api.machine_at(&piece.holders[0]), peak_mib(&cluster));
@@ -112,13 +130,27 @@ fn the_scenarios_that_a_new_coordinator_takes_up_stay_within_the_budget() {
         assert_eq!(put(&cluster, &format!("/runs/{run}"), body.clone()).0, StatusCode::NO_CONTENT)
     });
     // Agents that start afresh have nothing of the submissions in their peaks.
-    let epoch = (1..=RUNS).map(|run| await_manifest(&cluster, run, |_| true).id.epoch).max().unwrap();
+    let last_epoch = |cluster: &Cluster| {
+        (1..=RUNS).map(|run| await_manifest(cluster, run, |_| true).id.epoch).max().unwrap()
+    };
+    let go_on_after = |cluster: &Cluster, epoch| {
+        for run in 1..=RUNS {
+            await_manifest(cluster, run, |manifest| manifest.id.epoch > epoch && manifest.id.sequence > 0);
+        }
+    };
+    let epoch = last_epoch(&cluster);
     cluster.kill_together(0..3);
-    let cluster = cluster.booted();
-    for run in 1..=RUNS {
-        await_manifest(&cluster, run, |manifest| manifest.id.epoch > epoch && manifest.id.sequence > 0);
-    }
+    let mut cluster = cluster.booted();
+    go_on_after(&cluster, epoch);
     let idle = peak_mib(&cluster_with(&["--memory", "64MiB"]));
     let growth = peak_mib(&cluster) - idle;
     assert!(growth < 64, "{growth} MiB");
+
+    // Its successor has workers of its own already.
+    let epoch = last_epoch(&cluster);
+    cluster.kill(cluster.coordinator());
+    let before = peak_mib(&cluster);
+    go_on_after(&cluster, epoch);
+    let growth = peak_mib(&cluster) - before;
+    assert!(growth < 64, "{growth} MiB in a survivor");
 }

@@ -1,5 +1,6 @@
 //! The client against agents of their own, with TLS and the real etcd.
 
+use std::process::Command;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use rustix::process::Signal;
@@ -14,15 +15,33 @@ pub struct Machines {
 
 impl Machines {
     pub fn start(rig: &Rig) -> Self {
+        Self::start_on(rig, Self::new_hosts(), "")
+    }
+
+    /// With an etcd that is not the agents' own, so that no loss of theirs can take the record with it.
+    fn with_operators_etcd(rig: &Rig) -> (Self, Running) {
+        let hosts = Self::new_hosts();
+        let [clients, peers] = [2379, 2380].map(|port| format!("http://{}:{port}", hosts[0]));
+        let options = format!(
+            "--initial-cluster default={peers} --listen-peer-urls {peers} --initial-advertise-peer-urls {peers} \
+             --listen-client-urls {clients} --advertise-client-urls {clients}"
+        );
+        let mut etcd = Command::new(tidewarp_register::find_etcd().unwrap());
+        etcd.env_clear();
+        (Self::start_on(rig, hosts, &format!("--etcd {clients}")), rig.start_as(etcd, &options))
+    }
+
+    fn new_hosts() -> [String; 3] {
         static CLUSTERS: AtomicU8 = AtomicU8::new(0);
         let [.., high, low] = std::process::id().to_be_bytes();
         let first = 3 * CLUSTERS.fetch_add(1, Ordering::Relaxed);
-        let hosts = [1, 2, 3].map(|host| format!("127.{}.{low}.{}", high | 0x80, first + host));
+        [1, 2, 3].map(|host| format!("127.{}.{low}.{}", high | 0x80, first + host))
+    }
+
+    fn start_on(rig: &Rig, hosts: [String; 3], options: &str) -> Self {
         rig.ok("credentials keys");
-        let all = hosts.join(",");
-        let agent = |host| {
-            rig.start(&format!("agent --hosts {all} --address {host} --data {host} --credentials keys"))
-        };
+        let common = format!("--hosts {} --credentials keys {options}", hosts.join(","));
+        let agent = |host| rig.start(&format!("agent {common} --address {host} --data {host}"));
         Self { agents: hosts.iter().map(agent).collect(), hosts }
     }
 
@@ -107,4 +126,13 @@ fn a_folder_leads_to_its_cluster_without_the_machine_that_was_named() {
     let shows_it = |line: &str| line.contains(&format!("{run:016x}")) && line.contains("finished");
     let look = || rig.start("runs out").wait().stdout.lines().any(shows_it).then_some(());
     machines.agents[0].wait_until("the run is listed as finished", look);
+}
+
+#[test]
+fn it_leads_to_the_whole_list_at_once_if_the_record_has_outlived_that_machine() {
+    let rig = Rig::new();
+    let (mut machines, _etcd) = Machines::with_operators_etcd(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
+    drop(machines.agents.remove(0));
+    assert!(rig.ok("runs out").contains("finished"));
 }

@@ -28,7 +28,12 @@ fn a_damaged_copy_is_passed_over_and_a_lost_part_is_listed() {
     rig.ok("salvage out/machines/0 out/machines/1 --out all");
     // The stop may have overtaken a checkpoint that was on the disks, and not yet published.
     let (all, out, salvaged) = (rig.summary("all"), rig.summary("out"), rig.parts("all", "events").len());
-    assert!(all.digest == out.digest || all.salvaged_gvt > out.published_gvt && salvaged >= saved);
+    if all.salvaged_gvt > out.published_gvt {
+        assert!(salvaged >= saved);
+        assert!(rig.start("follow all").wait().stdout.starts_with(&rig.start("follow out").wait().stdout));
+    } else {
+        assert_eq!((all.salvaged_gvt, all.digest, salvaged), (out.published_gvt, out.digest, saved));
+    }
     rig.ok("verify all");
 
     fs::remove_file(&copies[0]).unwrap();

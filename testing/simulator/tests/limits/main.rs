@@ -32,9 +32,15 @@ fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
     }
 }
 
-fn keeps_to_its_budget(trial: Trial) -> Findings {
+/// Only a run that does not stop is held to the oracle's results.
+fn finishes(trial: &Trial) -> Findings {
     let findings = trial.run();
     assert_eq!(findings.stop, None);
+    findings
+}
+
+fn keeps_to_its_budget(trial: Trial) -> Findings {
+    let findings = finishes(&trial);
     assert!(PROGRAM_BYTES + findings.peak_bytes <= trial.settings.memory * 5 / 4, "{findings:?}");
     findings
 }
@@ -167,7 +173,7 @@ fn deep_rollbacks_add_nothing_to_the_state() {
 fn slow_events_keep_no_poll_waiting_whether_they_are_run_or_undone() {
     let takes = Duration::from_millis(5);
     let model = Heavy { tokens_each: 100, roaming_ppm: 10_000, takes, ..tokens(2, 10 * DELAY) };
-    let findings = Trial { most_rounds: 10_000, ..trial(model, &[1, 200]) }.run();
+    let findings = finishes(&Trial { most_rounds: 10_000, ..trial(model, &[1, 200]) });
     assert!(findings.longest_silence < 10 * takes && findings.counters.events_undone > 100, "{findings:?}");
 }
 
@@ -175,7 +181,7 @@ fn slow_events_keep_no_poll_waiting_whether_they_are_run_or_undone() {
 fn a_wary_worker_keeps_no_poll_waiting_when_events_suddenly_turn_slow() {
     let takes = Duration::from_secs(1);
     let model = Heavy { opens: 10_000 * DELAY, takes, ..tokens(1, 10_100 * DELAY) };
-    let findings = Trial { is_wary: true, ..trial(model, &[8]) }.run();
+    let findings = finishes(&Trial { is_wary: true, ..trial(model, &[8]) });
     assert!(findings.longest_silence < 2 * takes, "{findings:?}");
 }
 
@@ -183,7 +189,8 @@ fn a_wary_worker_keeps_no_poll_waiting_when_events_suddenly_turn_slow() {
 fn a_sweep_is_given_up_when_the_step_is_cut() {
     let model = Heavy { roaming_ppm: 300_000, takes: Duration::from_micros(20), ..tokens(256, 400 * DELAY) };
     let counters =
-        Trial { steps: [1 << 30, DELAY / 10], most_rounds: 10_000, ..trial(model, &[2, 2]) }.run().counters;
+        finishes(&Trial { steps: [1 << 30, DELAY / 10], most_rounds: 10_000, ..trial(model, &[2, 2]) })
+            .counters;
     assert!(counters.events_undone < 500, "{counters:?}");
 }
 
@@ -191,7 +198,7 @@ fn a_sweep_is_given_up_when_the_step_is_cut() {
 fn with_no_pacing_a_rollback_brings_the_horizon_down() {
     let model = Heavy { roaming_ppm: 200_000, takes: Duration::from_micros(20), ..tokens(8, 1000 * DELAY) };
     let settings = Settings { pacing: Pacing::Off, ..Settings::default() };
-    let counters = Trial { settings, steps: [DELAY; 2], ..trial(model, &[20, 200]) }.run().counters;
+    let counters = finishes(&Trial { settings, steps: [DELAY; 2], ..trial(model, &[20, 200]) }).counters;
     assert!(counters.events_undone < counters.events_executed / 2, "{counters:?}");
 }
 

@@ -37,3 +37,15 @@ fn every_kept_case_takes_its_path_and_keeps_the_promises() {
         failures.join("\n")
     );
 }
+
+/// Their bugs were looked for in so many attempts while they were open.
+#[test]
+fn the_cases_of_runs_that_wait_keep_the_promises_for_twice_as_many_attempts() {
+    for text in [
+        include_str!("../../cases/waiting-run-holds-the-queue.ron"),
+        include_str!("../../cases/manifest-waits-on-one-copy.ron"),
+    ] {
+        let case = Case::parse(text).unwrap();
+        (LEAST_ATTEMPTS..2 * LEAST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
+    }
+}

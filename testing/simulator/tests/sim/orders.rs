@@ -41,6 +41,16 @@ fn a_finished_run_takes_the_copies_that_it_is_resumed_with() {
     }
 }
 
+#[test]
+fn so_does_one_that_has_only_just_finished() {
+    for seed in 0..4 {
+        let story = finish_after(seed, 4, &[(Fault::ResumeWithOtherCopies, 0, 1000, 1)], |plan| {
+            plan.faults[0].after = Some(Mark::Finish);
+        });
+        assert!(story.marks.contains_key(&Mark::CopiesChanged));
+    }
+}
+
 /// Machines 0 to 2 have all the pieces, and so have 3 to 5. The first three miss the resumption, and are then alone.
 #[test]
 fn a_cancelled_run_keeps_the_copies_that_it_was_last_resumed_with() {

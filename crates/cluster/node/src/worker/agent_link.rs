@@ -113,3 +113,24 @@ impl AgentLink {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_protocol::WorkerCut;
+
+    use super::*;
+
+    #[test]
+    fn saved_state_is_queued_once_and_without_being_copied() {
+        let states = [Bytes::from(vec![1; 3 << 20]), Bytes::from(vec![2; 5])];
+        let tiles = (0..).zip(states.clone().map(Into::into)).collect();
+        let (rows, sums, took) = Default::default();
+        let mut link = AgentLink::new(UnixStream::pair().unwrap().0.into());
+        link.queue(Notice::Cut(WorkerCut { tiles, rows, sums, took })).unwrap();
+
+        let place = |bytes: &Bytes| bytes.as_ptr_range();
+        let frame = link.unsent.pop_front().unwrap();
+        assert!(frame.len() < 300, "the frame has {} bytes", frame.len());
+        assert_eq!(Vec::from_iter(link.unsent.iter().map(place)), states.each_ref().map(place));
+    }
+}
