@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
@@ -167,11 +167,16 @@ fn crowds_and_floods_are_dropped_with_bounded_memory() {
     let mut crowd = Vec::new();
     for listener in listeners.iter().skip(1).chain([&api]) {
         flood(connect(listener), "\x16\x03\x01\x3f\x7f\x01\x7f\x7f\x7f");
+        let (first, began) = (crowd.len(), Instant::now());
         crowd.extend(
             (0..CROWD)
                 .map(|_| connect(listener))
                 .inspect(|mut socket| _ = socket.write_all(&unfinished_record)),
         );
+        // So few would fit in the memory. But some must go for want of places, and not only when their 10 s are up.
+        let (came_in, is_all_in) = (began.elapsed(), || crowd[first..].iter().all(is_open));
+        eventually("a stranger to be turned out", || (!is_all_in()).then_some(()));
+        assert!(began.elapsed() < came_in + Duration::from_secs(5), "{} let them all wait", listener.0);
     }
     let growth = [0, 1, 2].map(|process| peak_memory_mib(pids[process]) - before[process]);
     println!("the agent, etcd and the worker grew by {growth:?} MiB");
