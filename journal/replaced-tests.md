@@ -460,3 +460,34 @@ Someone who had changed none of them read these at `569a2a2`, and ran the reprod
 |---|---|---|
 | The simulator's `should_have_taken_office` | In seed 100805494 two builds tied, which lets either hold office. A host then changed sides, and the checker demanded a new coordinator 0.1 s later. A challenge takes over a second | A lead that arises so has the same 8 s to take effect as one that a fault brings |
 | The reproducer `unlabelled-strays-pass-for-an-upgrade` | It was right, and its case is mended | That case is `an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade`. The reproducer shows what is left, with the same verdict |
+
+Someone who had changed none of them read these at `1e2576f`. The first is looser only for 8 s after a host has left the other build, and never for a lead that there was already. The reproducer's old case is a test
+that demands the run. `a_slow_run_is_not_stopped...` moved word for word, and the split of `an_upgrade_with_a_new_disk...` keeps its steps and demands. The two cases of builds that contend had gone from 16 attempts to 8, and have 16 again.
+
+## Removed reproducers, moved cases and the simulator's rigs
+
+Someone who had changed none of them read these from `79c8876` to `04323e0`, and ran the two removed reproducers, whose bugs are gone.
+
+| test | is the new one as strict? | now |
+|---|---|---|
+| The reproducer `large-scenarios-restart-together`, for `the_scenarios_that_a_new_coordinator_takes_up...` | Stricter in its measure, which is from an idle agent and up to a checkpoint of every run. **Looser in its fault:** all agents restart, so no survivor with workers of its own takes office | It then kills the coordinator too, and allows the survivors the old 64 MiB |
+| The reproducer `study-converges-while-its-queue-shrinks`, for `they_share_themselves_out...` | Stricter. It demands convergence, and under 122.5 hours where the old rule allows 130. The links, trips and incident are the same, beside one unused link | Unchanged |
+| `two_good_machines_of_twelve_are_enough` and `half_of_the_relays_cannot_be_reached` | As strict. They moved to `blame.rs` word for word | Unchanged |
+| The open cases `waiting-run-holds-the-queue` and `manifest-waits-on-one-copy` | They gained a path, but were **looser**, with 8 attempts for 16 | Both get 16 |
+| `the_other_open_cases_keep_the_promises`, removed | Stricter for 24 of its 25 seeds, which are cases with a path and 8 attempts for 1. **Looser for 86003828:** `329de77` changed its case's seed and latency, so the plan that showed the bug was no longer run | Both are kept |
+| `a_finished_run_takes_the_copies_that_it_is_resumed_with`, in `329de77` | **Another test.** Its resumption came 1 s after the finish, and now at 120 s | Both are kept |
+| `limits/rig.rs` | **Looser**, though it was judged as strict above. A trial that stops is not held to the oracle, and four older tests did not forbid a stop. Two of those would have passed with one at the first event | All four forbid it |
+| `limits/model.rs` | As strict. Each new field does nothing unless it is set. The second cell only adds to the state | Unchanged |
+| The simulator's `agents.rs` and `workers.rs` | As strict. They follow interfaces, add a mark, and panic at two more things. A worker's lack of room is judged as any such stop is | Unchanged |
+| Its `clients.rs` | As strict. The same condition, with a part of it named | Unchanged |
+| Its `builds.rs` | It holds no check, but two conditions of excuses. `is_ruling_build_short` and `is_other_build_in_office` are as narrow as their verdicts above say | Unchanged |
+
+Earlier readers had found these looser than what they replaced. Whoever read the above tightened them, and those changes need a second reader of their own.
+
+| test | what had been lost | now |
+|---|---|---|
+| The download of large state in `cluster/passage.rs` (`7fe5d13`) | It had 30 s for 3, and a failure did not say why. From a store it takes about 1.4 s, so the old limit was too short for half a machine | The head and the body have 3 s each again, on the clock of a thread that is busy meanwhile. That differs from the wall only by time that the machine withholds. Each error is printed. It fails with a delay of 4 s planted |
+| `a_damaged_copy_is_passed_over_and_a_lost_part_is_listed` (`04323e0`) | With the same digest, any count of parts would do | Unless the disks were ahead it demands the same GVT, digest and count. If they were, the salvaged rows must begin with the folder's |
+| `a_folder_leads_to_its_cluster_without_the_machine_that_was_named` (`e00794c`) | Exit code 0 at the first try, which is not promised if the record goes with the machine | A second test makes the old demand word for word, with an etcd that is not the agents' own |
+| `the_pieces_make_the_ordinary_frame_and_share_their_memory` (`7d0a6bf`) | That a worker queues its saved state without copying it | `saved_state_is_queued_once_and_without_being_copied` demands the very same buffers, and a small frame |
+| `crowds_and_floods_are_dropped_with_bounded_memory` | It [passed without the limit on strangers](bugs/crowd-was-too-small-to-fail.md) | It fails without it |

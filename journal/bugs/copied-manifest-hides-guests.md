@@ -9,3 +9,5 @@
 **The test.** `a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_with` in `crates/engine/protocol/src/task/tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** Only by simulation: about 120 variants of `manifest-waits-on-one-copy` kept the promises. None of their added faults brought a guest.

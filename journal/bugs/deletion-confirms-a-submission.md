@@ -9,3 +9,6 @@
 **The test.** `a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion` in `crates/engine/protocol/src/coordinator/commands/tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** About 60 variants of the simulated case had up to three more faults, among them deletions, cancels, slow disks and lost records. None broke a promise about acknowledgements. Seven ended early at the
+check of [waiting runs](waiting-run-holds-back-the-crowded-out.md), since that case is short of memory.

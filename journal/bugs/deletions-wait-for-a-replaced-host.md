@@ -9,3 +9,6 @@
 **The test.** `the_deletions_do_not_wait_for_a_host_that_has_been_replaced`, in `crates/cli/tests/cluster/two_clusters.rs`.
 
 **The cost.** None.
+
+**Tried against it.** With real agents: two hosts of five were replaced, one of three was dropped, one was replaced after a last run on two machines, and one after the only run had been deleted.
+Each time the deleted run got 404, a repeat of its submission 409, and any kept run was served.

@@ -14,3 +14,6 @@ and the trips in `final` took 872.
 **What is left.** A run has that total only with `output.delays`, which the imports of `bd93a2d` did not set. Driving the loading once more to check it would
 serve those too, and was not tried. `testing/known-bugs/traffic/earlier-sample-ends-with-other-traffic` is expected to fail. Nor is a comparison checked, whose effect
 does not come from its `base` and `project` folders.
+
+**Tried against it.** The new check refused none of this build's own studies, with an early end, one iteration, only the table of trips, or no delays. No sample was tried. For the `--recompute` that it advises,
+see [what that did to a finished study](resume-undoes-an-earlier-study.md).

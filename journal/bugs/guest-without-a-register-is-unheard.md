@@ -14,3 +14,5 @@ A guest that no host's disk names, and that can reach neither, cannot be known o
 **Tried against it.** With real agents, a guest lost its cluster, and another that had deleted its run's id took its hosts' addresses. The guest was refused, and kept its files.
 One of [the variants with more commands and builds](cancel-is-taken-for-a-repeat.md) still had a list leave out a run. The guest was the lost record's coordinator, and hails only once it has left office, which was after the census.
 So a guest in office now hails too, once the register has been silent for half a second, and a new record waits for any machine that has hailed it. The kept case is `deposed-guest-does-not-hail`.
+
+**Tried against it again.** Of about 60 variants of `deposed-guest-does-not-hail`, **one still had a list leave out a run**, at `04323e0`. Both hosts came back with old disks, and the guest had left office 0.3 s before the new record was made.

@@ -9,3 +9,6 @@
 **The test.** `a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same` in `crates/engine/protocol/src/agent/silence_tests.rs`.
 
 **The cost.** None.
+
+**Tried against it.** With three real agents, one disk refused a scenario of 2 MiB, and another delayed each sync and removal by up to 0.4 or 1.5 s. Seven refused submissions left no file. Seven more were repeated
+as soon as they had been refused, and each finished with its scenario on all three disks. The two kept cases of repeated refusals passed in about 120 variants with up to three more faults.

@@ -11,3 +11,5 @@ and stops only when its patience ends. A first form of this waited for one secon
 **The test.** `a_lifted_cancel_does_not_win_by_being_heard_first` and `a_lifted_cancel_does_not_win_while_the_disks_with_the_resumption_are_away` in `crates/engine/protocol/src/coordinator/commands/tests.rs`, and the kept case `lifted-cancel-is-heard-first`.
 
 **The cost.** If a cancelled run was submitted again under a new record, and every disk with that submission is away, the cancel is shown only when one returns or the patience ends.
+
+**Tried against it.** Against the first form, about 180 variants of the kept case had up to three more faults or commands. In two the cancel came back, while other hosts were down or on another build.

@@ -12,3 +12,6 @@ labels leave. Anything else in `local/register/record` is set aside, since a reg
 which this build does not know are left behind.
 
 **Tried against it.** The case that showed it was run again. It puts ten files in every folder of a stopped local study, and none of the 140 was lost to `resume`, with or without `--recompute`.
+
+**Tried against it again.** Fourteen names near the agents' own were put in each of six folders of a stopped local study, which was then resumed. Links to a folder outside were refused, and nothing behind them was touched.
+At `04323e0` two of the 84 files were lost: an agent took `1-2.epoch` and `01-00000002.epoch` in `saved` for old epochs.

@@ -11,3 +11,5 @@ machine of the command, even if a cluster did the run. And after a run of 18 mil
 `after_ctrl_c_a_run_is_not_driven_again_for_its_report` in `stopping.rs` beside it.
 
 **Cost.** A vast city with few trips is without those waits again.
+
+**Tried against it.** A run of 15 s got SIGINT or SIGTERM just after its summary was written. It ended within 0.1 s, and a later `report` succeeded. `report` itself ended at once at either, and left the earlier page whole. No vast city was tried.

@@ -13,3 +13,7 @@ The three now keep their digests and files. They are judged by the present rule,
 
 **Cost.** None. A comparison has no such record of its steps, so the column `step` of one that changed builds is the later build's reckoning. So is
 a study's, if `resume` is killed while it goes through the finished runs.
+
+**Tried against it.** Two finished studies each of `bd93a2d`, `79c8876` and `04323e0` were resumed, also after a resumption that was interrupted or killed, and two after losing `final` or its summary. Ten more were
+stopped at random. All kept their digests and hours. But Ctrl-C changes the column `step` as a kill does, and edited steps are believed. And at `04323e0` **`resume --recompute` ruined a finished study** of either earlier build:
+it replaced the iterations, stopped at `final`, and no build could finish it afterwards.

@@ -9,3 +9,5 @@
 **The test.** The kept case `finished-run-is-resumed-under-another-build`.
 
 **The cost.** Such a resumption is not answered until the upgrade is over.
+
+**Tried against it.** About 180 variants of the kept case had up to three more faults or commands, among them other builds, lost records and deletions. All kept the promises.

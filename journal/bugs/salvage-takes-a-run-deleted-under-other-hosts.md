@@ -10,3 +10,6 @@ took the deleted run, and exited with 0, in each of ten tries (C24). It came wit
 **The test.** `it_is_not_a_deleted_run_while_one_of_the_new_hosts_is_down` in `crates/cli/tests/cluster/salvaging.rs`.
 
 **The cost.** None.
+
+**Tried against it.** With real agents, the hosts were changed once and twice with one down, with disks of `bd93a2d`, and without ever starting the disk that knew. `salvage` took the kept run each time,
+and exited with 3 when the deleted one was named. Beside two strays, of which one had another cluster's run with its id and one that run's deletion, it took the run at home.

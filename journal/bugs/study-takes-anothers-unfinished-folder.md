@@ -11,3 +11,5 @@ This was what was left of [a wider one](study-takes-anothers-results-folder.md).
 **The tests.** `a_study_is_not_reported_on_from_another_studys_folder` and, in Python, `test_another_runs_folder_is_not_taken_for_a_studys_own`.
 
 **The cost.** A study's own folder that has lost its summary, or is half mended, is refused too until `resume` has mended it. It can still be read by its own path.
+
+**Tried against it.** A study's `final`, and a comparison's `base` and `project`, were each replaced by another's with no summary or a stopped one. `report` refused all six. A comparison from such a study had the right digest.

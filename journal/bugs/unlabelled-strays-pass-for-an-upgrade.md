@@ -34,3 +34,6 @@ Both are mended. A host now counts as at home only if its disk has a manifest, t
 unlabelled one that was taken for a stray. Both cases then passed with the real builds. The test is `an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record`.
 It takes 16 s, and with the agents of `b4ec8a7` it was still waiting after 100 s, three times of three. Real builds then broke that change twice, with a host that had once been upgraded, and with a new disk
 that had taken a run. Those are among what was mended next.
+
+**Tried against it again.** `GET /native` was broken in two ways with real agents, at `04323e0`. A disk that had ever been upgraded, or whose hosts had ever changed, never counted as at home, so two strays **destroyed its run** though it
+was up and labelled. And a new disk counted as at home once a run had been submitted, so **the deleted run came back** in an upgrade with a late host.

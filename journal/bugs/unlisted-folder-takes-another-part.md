@@ -13,3 +13,6 @@ This bug is mended for a folder whose summary lists nothing as missing, and open
 
 **What is left.** A killed command leaves no summary, and a count does not tell a stray from a part that was missing. `report` does not make the new check.
 `verify` compares the rows themselves. The reproducer, of a folder with no summary, is `testing/known-bugs/saving/unlisted-folder-takes-another-part`.
+
+**Tried against it.** In stopped folders of `bd93a2d`, sequential and local, `follow` refused a copy of the last part or of the tail under the next name, with `--from` too, and read the unharmed ones whole.
+But **a copy in the place of a counted part** was printed as that part, at `04323e0`.

@@ -13,3 +13,6 @@ full disk. The same run now finishes in 7 s, with the sequential digests.
 `a_piece_gets_through_at_the_second_try_though_the_file_gives_nothing_back` in `node/src/os/spool.rs`. Both fail without the fix.
 
 **The cost.** For those ten minutes the agent may exceed its budget, and it logs that. A disk that stays so costs a recovery each time that it is tried again.
+
+**Tried against it.** Four real agents had 1 MiB each. Every 2 ms all their spools were emptied, or had bytes overwritten, and one agent was killed in the run's midst. Each logged a loss, and both runs finished within 30 s
+with the sequential digests. Their scenario was small, so [the coordinator's copy of it](large-scenarios-restart-together.md) was not tried.

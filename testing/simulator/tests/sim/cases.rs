@@ -40,10 +40,12 @@ fn every_kept_case_takes_its_path_and_keeps_the_promises() {
 
 /// Their bugs were looked for in so many attempts while they were open.
 #[test]
-fn the_cases_of_runs_that_wait_keep_the_promises_for_twice_as_many_attempts() {
+fn four_cases_keep_the_promises_for_twice_as_many_attempts() {
     for text in [
         include_str!("../../cases/waiting-run-holds-the-queue.ron"),
         include_str!("../../cases/manifest-waits-on-one-copy.ron"),
+        include_str!("../../cases/tied-build-stops-a-run.ron"),
+        include_str!("../../cases/minority-build-keeps-the-office.ron"),
     ] {
         let case = Case::parse(text).unwrap();
         (LEAST_ATTEMPTS..2 * LEAST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
