@@ -16,3 +16,4 @@ One of [the variants with more commands and builds](cancel-is-taken-for-a-repeat
 So a guest in office now hails too, once the register has been silent for half a second, and a new record waits for any machine that has hailed it. The kept case is `deposed-guest-does-not-hail`.
 
 **Tried against it again.** Of about 60 variants of `deposed-guest-does-not-hail`, **one still had a list leave out a run**, at `04323e0`. Both hosts came back with old disks, and the guest had left office 0.3 s before the new record was made.
+That [has been mended](guest-is-silent-while-it-claims.md), and the variant passes.

@@ -13,3 +13,4 @@ and stops only when its patience ends. A first form of this waited for one secon
 **The cost.** If a cancelled run was submitted again under a new record, and every disk with that submission is away, the cancel is shown only when one returns or the patience ends.
 
 **Tried against it.** Against the first form, about 180 variants of the kept case had up to three more faults or commands. In two the cancel came back, while other hosts were down or on another build.
+With the present form, at `1e2576f`, one of those passes, and **in the other the cancel still comes back**.

@@ -37,3 +37,4 @@ that had taken a run. Those are among what was mended next.
 
 **Tried against it again.** `GET /native` was broken in two ways with real agents, at `04323e0`. A disk that had ever been upgraded, or whose hosts had ever changed, never counted as at home, so two strays **destroyed its run** though it
 was up and labelled. And a new disk counted as at home once a run had been submitted, so **the deleted run came back** in an upgrade with a late host.
+At `1e2576f` the same three stories all end rightly.
