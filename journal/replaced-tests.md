@@ -459,6 +459,7 @@ Someone who had changed none of them read these at `569a2a2`, and ran the reprod
 | test | why it was wrong | what replaced it |
 |---|---|---|
 | The simulator's `should_have_taken_office` | In seed 100805494 two builds tied, which lets either hold office. A host then changed sides, and the checker demanded a new coordinator 0.1 s later. A challenge takes over a second | A lead that arises so has the same 8 s to take effect as one that a fault brings |
+| The simulator's `check_stop_is_final` | In seed 130102732 a resumption reached the coordinator just as its client was told of an earlier try's stop. The checker forgot that resumption on seeing the run go, and then blamed that very entry for its rows | It forgets the resumption after judging that entry |
 | The reproducer `unlabelled-strays-pass-for-an-upgrade` | It was right, and its case is mended | That case is `an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade`. The reproducer shows what is left, with the same verdict |
 
 Someone who had changed none of them read these at `1e2576f`. The first is looser only for 8 s after a host has left the other build, and never for a lead that there was already. The reproducer's old case is a test

@@ -52,7 +52,8 @@ def checked(folder: Path, rows: int | None, is_finished: bool) -> tuple[list[Pat
         return files[:-1], f"{folder / part_name(len(files) - 1)} is missing"
     if rows is not None and (found < rows or (is_finished and found > rows)):
         # A tail that does not follow the last part must not be joined to it.
-        return [file for file in files if file.name != TAIL], f"{folder} has {found:,} rows, and not {rows:,}"
+        follows = before is not None and not is_finished
+        return [file for file in files if follows or file.name != TAIL], f"{folder} has {found:,} rows, and not {rows:,}"
     return files, None
 
 

@@ -64,6 +64,19 @@ fn no_file_is_joined_to_rows_that_it_does_not_follow() {
     }
 }
 
+/// As `salvage` leaves it, if a later checkpoint lacks the part that the tail grew into.
+#[test]
+fn a_tail_that_follows_the_last_part_is_read_though_the_summary_counts_further_parts() {
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
+    let rows = rig.start("follow out").exits_with(3).stdout;
+    let path = rig.path("out").join(Folder::SUMMARY);
+    let mut summary: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    summary["rows"]["events"] = (10 * summary["rows"]["events"].as_u64().unwrap()).into();
+    fs::write(path, summary.to_string()).unwrap();
+    assert!(rig.start("follow out").exits_with(3).says("missing").stdout == rows);
+}
+
 #[test]
 fn a_stopped_folder_without_checksums_is_held_to_its_summary() {
     let rig = Rig::new();

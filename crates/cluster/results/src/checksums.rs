@@ -98,7 +98,7 @@ impl Folder {
     }
 
     /// Earlier builds did not say.
-    pub(crate) fn parts_before_tail(&self, name: &Path, bytes: &[u8]) -> Result<Option<usize>, Error> {
+    pub fn parts_before_tail(&self, name: &Path, bytes: &[u8]) -> Result<Option<usize>, Error> {
         let start = format!("{} after ", Checksum::of(bytes).line(name).trim());
         Ok(self.checksums()?.lines().rev().find_map(|line| line.strip_prefix(&start)?.parse().ok()))
     }

@@ -151,11 +151,12 @@ fn print_folder(
         }
         if has_stopped
             && let Some(tail) = folder.read_tail_after(&table.name, index)?
-            && !folder.lacks(spec, summary.as_ref())?.contains(&format!(
-                "{}/{}",
-                table.name,
-                part_name(index)
-            ))
+            && (folder.parts_before_tail(&Path::new(&table.name).join(Folder::TAIL), &tail)? == Some(index)
+                || !folder.lacks(spec, summary.as_ref())?.contains(&format!(
+                    "{}/{}",
+                    table.name,
+                    part_name(index)
+                )))
         {
             folder.check_tail(&table.name, index, &tail).map_err(stop_if_flawed)?;
             printer.take(tail.into())?;

@@ -246,11 +246,11 @@ impl World<'_> {
     /// finding of an earlier record's can change that.
     fn check_stop_is_final(&mut self, old: &Entry, new: &Entry, record: &Record) {
         let run = new.run();
+        let is_stopped =
+            matches!(old.outcome, Outcome::Stopped { .. }) && !self.checker.may_be_resumed.contains(&run);
         if new.outcome == Outcome::Running && !self.is_resuming(run) {
             self.checker.may_be_resumed.remove(&run);
         }
-        let is_stopped =
-            matches!(old.outcome, Outcome::Stopped { .. }) && !self.checker.may_be_resumed.contains(&run);
         if !is_stopped || new.gvt <= old.gvt || new.manifest.epoch.lineage != record.lineage() {
             return;
         }

@@ -119,7 +119,9 @@ pub fn choose(
 
     let (manifest, outcome) = match (goal, choices.best) {
         (_, Some(best)) if best.is_final() => (Some(best), Outcome::Finished),
-        (Goal::Repair, _) => choices.for_repair(entry).map(|(manifest, stop)| (Some(manifest), stop))?,
+        (Goal::Repair, _) => {
+            choices.for_repair(entry, manifests).map(|(manifest, stop)| (Some(manifest), stop))?
+        }
         (_, Some(best)) if may_go_on_from(best) => (Some(best), Outcome::Running),
         (Goal::Begin(_), _) => (None, Outcome::Running),
         (Goal::Recompute, best) if has_scenario => {
@@ -164,11 +166,23 @@ impl<'a> Choices<'a> {
     }
 
     /// For a run with no whole final checkpoint. One that is stopped keeps what it has, even if that is not all.
-    fn for_repair(&self, entry: Option<&Entry>) -> Result<(&'a Arc<Manifest>, Outcome), NoBase> {
+    fn for_repair(
+        &self,
+        entry: Option<&Entry>,
+        manifests: &[Arc<Manifest>],
+    ) -> Result<(&'a Arc<Manifest>, Outcome), NoBase> {
         let wanted = self.wanted.ok_or(NoBase::MissingManifest)?;
         match entry {
-            Some(Entry { outcome: stop @ Outcome::Stopped { .. }, gvt, .. }) => {
-                let whole = self.best.filter(|best| best.gvt >= wanted.gvt.min(*gvt));
+            Some(Entry { outcome: stop @ Outcome::Stopped { .. }, gvt, standing, .. }) => {
+                // A new record may have found a checkpoint that a stop overtook. Nobody has looked after that one's copies.
+                let overtook = |it: &&Arc<Manifest>| {
+                    *standing == Standing::CatchingUp
+                        && it.id > wanted.id
+                        && matches!(it.outcome, Outcome::Stopped { .. })
+                };
+                let least =
+                    manifests.iter().filter(overtook).max_by_key(|it| it.id).map_or(*gvt, |stop| stop.gvt);
+                let whole = self.best.filter(|best| best.gvt >= wanted.gvt.min(least));
                 Ok((whole.unwrap_or(wanted), stop.clone()))
             }
             _ if wanted.is_final() => Err(self.shortage()),

@@ -84,6 +84,28 @@ fn a_repair_never_goes_back_and_calls_nothing_finished_that_is_not() {
 }
 
 #[test]
+fn a_new_record_does_not_leave_a_stopped_runs_checkpoint_for_a_broken_one_that_the_stop_overtook() {
+    let found = Entry { outcome: cancelled(), ..entry(&manifest(2, 70), CatchingUp) };
+    let choice = |stopped_in| {
+        let stop = Manifest { outcome: cancelled(), ..manifest(stopped_in, 50) };
+        let is_held = |id: &PieceId| stop.pieces().any(|piece| piece.id == *id);
+        summarise(choose(
+            Repair,
+            Some(&found),
+            &[stop.clone().into(), manifest(2, 70).into()],
+            is_held,
+            BUILD,
+        ))
+    };
+    assert_eq!(choice(3), Ok((Some(50), Some(70), CatchingUp)));
+    assert_eq!(
+        choice(1),
+        Ok((Some(70), None, CatchingUp)),
+        "it was resumed since, and may have published more"
+    );
+}
+
+#[test]
 fn another_build_may_repair_or_recompute_but_not_load() {
     let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
     let choice = |goal| summarise(choose_among(goal, &stopped, &[50], &[], BUILD + 1));

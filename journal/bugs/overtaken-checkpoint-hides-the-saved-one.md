@@ -1,0 +1,14 @@
+# A checkpoint that was never published took the place of a stopped run's own
+
+**How it showed.** Ctrl-C overtook a checkpoint, whose manifest stayed on the disks. One disk was lost and repaired, and later a second came back empty from a power cut. The cluster then gave 512 of the 647 saved rows,
+and so did the folder from `salvage`. Two more disks were replaced one at a time, and the saved tail and state were on none (B3, G7, G9).
+
+**The cause.** Nobody repairs an overtaken checkpoint. A new record took it for the run's, since it was the furthest, and then repaired only what was left of it. `salvage` did write the saved tail,
+but the readers dropped it, since the summary counted a further part.
+
+**The fix.** If the furthest checkpoint of a stopped run is broken, and a stop was saved after it, a new record keeps to that stop's checkpoint. The readers take a tail that was written to follow the last part.
+
+**The test.** `a_new_record_does_not_leave_a_stopped_runs_checkpoint_for_a_broken_one_that_the_stop_overtook` in `crates/engine/protocol/src/coordinator/recovery/base/tests.rs`, and
+`a_tail_that_follows_the_last_part_is_read_though_the_summary_counts_further_parts` in `crates/cli/tests/end_to_end/unfinished_folders.rs`.
+
+**The cost.** None.
