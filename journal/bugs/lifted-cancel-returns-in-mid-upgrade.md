@@ -13,5 +13,4 @@ and stops only when its patience ends, for a missing manifest. A first form of t
 **The cost.** If a cancelled run was submitted again under a new record, and every disk with that submission is away, the cancel is shown only when one returns or the patience ends.
 
 **Tried against it.** Against the first form, about 180 variants of the kept case had up to three more faults or commands. In two the cancel came back, while other hosts were down or on another build.
-With the present form, at `1e2576f`, one of those passes, and **in the other the cancel still comes back**.
-**Tried against it.** Two of about 180 variants of the kept case failed with the first form, with the other hosts down or on another build. Both pass now.
+At `1e2576f` one of those still failed, since the stop at the end of the patience named the cancel. It is now the kept case `lifted-cancel-outlasts-the-patience`.

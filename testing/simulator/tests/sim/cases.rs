@@ -40,12 +40,13 @@ fn every_kept_case_takes_its_path_and_keeps_the_promises() {
 
 /// Their bugs were looked for in so many attempts while they were open.
 #[test]
-fn four_cases_keep_the_promises_for_twice_as_many_attempts() {
+fn some_cases_keep_the_promises_for_twice_as_many_attempts() {
     for text in [
         include_str!("../../cases/waiting-run-holds-the-queue.ron"),
         include_str!("../../cases/manifest-waits-on-one-copy.ron"),
         include_str!("../../cases/tied-build-stops-a-run.ron"),
         include_str!("../../cases/minority-build-keeps-the-office.ron"),
+        include_str!("../../cases/lifted-cancel-outlasts-the-patience.ron"),
     ] {
         let case = Case::parse(text).unwrap();
         (LEAST_ATTEMPTS..2 * LEAST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
