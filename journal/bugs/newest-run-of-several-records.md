@@ -14,8 +14,7 @@ cannot be read, `cancel` refuses, and the others take the last in the list and s
 **The cost.** Up to eight manifests are read, or all of them if the present record has taken no run. In that case a cluster whose runs are from two earlier records
 mostly needs `--run`, even where the list was in the right order.
 
-**What is left.** The list itself, and so `tidewarp runs`, can still be out of order, since the record does not keep when a run was submitted.
-`runs_are_listed_oldest_first`, in the same file, is expected to fail.
+The list itself [was put in order later](runs-are-listed-out-of-order.md).
 
 **Tried against it.** With real agents, two runs were submitted under two records. The record was then lost twice more, once with a disk, and the older run was given more copies. `status URL` took the
 newer or asked for `--run`, and never took the older. A third run was then taken for the newest, though its coordinator had been killed.

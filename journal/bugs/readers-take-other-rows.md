@@ -15,8 +15,8 @@ checksums is held to its digest, for which Python asks the program. `report` of 
 `verify_checks_the_count_of_rows_and_refuses_a_later_part`, and the last three of `test_folders.py`.
 
 **The cost.** Python reads each file through once, even for `dataset`. In a finished folder with no checksums, `follow` and Python
-first wait while every table is decoded and encoded. The parts of an earlier build's unfinished run are checked only by `verify`
-and `resume`.
+first wait while every table is decoded and encoded. The parts of an earlier build's unfinished run
+[are checked in another way](unlisted-folder-takes-another-part.md).
 
 **Tried against it.** Parts were listed only just before a summary, so `follow` and `report` still took other rows from a run that was
 killed. Each part is now listed before it is named, which costs one small write that is not synced. The test is

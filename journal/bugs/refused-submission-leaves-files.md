@@ -6,7 +6,7 @@ remove.
 **The cause.** Only a run with a manifest could be deleted.
 
 **The fix.** When a submission is refused or called off before any manifest was sent, the coordinator has its last epoch's machines remove
-the scenario, unless they hold anything else of the run. A machine that is down just then still keeps its copy.
+the scenario, unless they hold anything else of the run. A machine that is down just then [removes its copy later](refused-scenario-stays-on-an-absent-machine.md).
 
 **The tests.** `a_submission_that_is_refused_leaves_no_files` in `crates/cli/tests/cluster/disks.rs`, and one in
 `crates/engine/protocol/src/task/tests.rs`.

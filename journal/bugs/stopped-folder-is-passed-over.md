@@ -14,4 +14,4 @@ answer. The first five hosts are added to the folder's URLs before the run is su
 
 **Tried against it.** `follow` gave every row of the folder when the run was deleted after a kill, and when the cluster was off, wiped, wiped with a host unheard, or had older disks or no parts.
 `status`, `cancel` and `resume` worked with the named machine down. But a run that [stops while it is followed](followed-run-stops-behind-its-folder.md) still ended short of the folder.
-With the cluster off `status` exits with 3, and without the credentials `follow` exits with 2. Both say why, and neither reads the folder.
+With the cluster off `status` exited with 3, and without the credentials `follow` exited with 2. [Both now read the folder](folder-is-unread-without-its-cluster.md).

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import warnings
+from contextlib import nullcontext
 from pathlib import Path
 
 import pyarrow.parquet
@@ -148,3 +150,54 @@ def test_a_stopped_folder_without_checksums_is_held_to_its_summary(stopped):
     shutil.copy(parts[0], following)
     with pytest.raises(tidewarp.TidewarpError, match="more rows than"):
         run.table("link_stats")
+
+
+@pytest.mark.parametrize("has_summary", [True, False])
+def test_a_folder_without_checksums_or_a_digest_takes_no_stray(town, has_summary):
+    run = tidewarp.run(town, out="out", sequential=True)
+    tidewarp.run(town, out="other", sequential=True, set={"seed": 2})
+    shutil.rmtree("out/.made")
+    Path("out/.tidewarp-checksums").unlink()
+    first, second, *lost = sorted(Path("out/link_stats").iterdir())
+    lost[1].rename("later")
+    for part in lost:
+        part.unlink(missing_ok=True)
+    if has_summary:
+        missing = [f"link_stats/{part.name}" for part in lost]
+        Path("out/summary.json").write_text(json.dumps(run.summary | {"state": "stopped", "missing": missing}))
+    else:
+        Path("out/summary.json").unlink()
+    with pytest.warns(tidewarp.ResultWarning) if has_summary else nullcontext():
+        assert run.table("link_stats") == pyarrow.parquet.read_table([first, second])
+    for stray in [second, "later", f"other/link_stats/{lost[0].name}"]:
+        shutil.copy(stray, lost[0])
+        with warnings.catch_warnings(action="ignore"), pytest.raises(tidewarp.TidewarpError, match=lost[0].name):
+            run.table("link_stats")
+
+
+def test_the_rows_of_another_programs_model_are_held_to_their_order(stopped):
+    run, parts, following = stopped
+    shutil.rmtree("out/.made")
+    Path("out/.tidewarp-checksums").unlink()
+    request = json.loads(Path("out/run.json").read_text())
+    request["scenario"]["model"] = "epidemic"
+    Path("out/run.json").write_text(json.dumps(request))
+    with pytest.warns(tidewarp.ResultWarning, match="only the program that made it"):
+        run.table("link_stats")
+    shutil.copy(parts[-1], following)
+    with pytest.raises(tidewarp.TidewarpError, match=following.name):
+        run.table("link_stats")
+
+
+@pytest.mark.parametrize("has_checksums", [True, False])
+def test_another_studys_record_is_not_taken_for_a_studys_own(town, has_checksums):
+    study = tidewarp.assign(town, out="study", gap=0.9, sequential=True)
+    tidewarp.assign(town, out="other", gap=0.9, sequential=True, set={"seed": 2})
+    if not has_checksums:
+        shutil.rmtree("study/.made")
+        Path("study/.tidewarp-checksums").unlink()
+    gap = study.gap
+    shutil.copy("other/study.json", "study")
+    with pytest.raises(tidewarp.TidewarpError, match="study.json"):
+        study.gap
+    assert tidewarp.resume("study").gap == gap

@@ -134,6 +134,9 @@ class Results:
             flaw = f"{changed} is not as it was written" if changed else None
         else:
             files, flaw = parts.checked(self.path / name, self._rows(name), self.finished)
+            gap = f"{name}/{parts.part_name(len(files) - 1)}"
+            if not flaw and files and files[-1].name == parts.TAIL and gap in self.summary.get("missing", []):
+                files, flaw = files[:-1], f"{self.path / gap} is missing"
             if not flaw and not self.summary.get("missing") and parts.has_uncounted(files, self._rows(name)):
                 flaw = f"{self.path / name} has more rows than the summary counts"
         if flaw and any(missing.startswith(f"{name}/") for missing in self.summary.get("missing", [])):
@@ -142,11 +145,13 @@ class Results:
             raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
         elif not (self.path / self.RECORD).exists() and (file := parts.lacking(self.path / name, files)):
             warnings.warn(f"{file} is missing, so only the rows before it are given", ResultWarning, stacklevel=3)
-        self._check_digest(name, files)
+        if doubt := self._check_unproved(name, files):
+            warnings.warn(doubt, ResultWarning, stacklevel=3)
         return files
 
-    def _check_digest(self, name: str, files: list[Path]) -> None:
-        """Only a run's record has a digest of its tables."""
+    def _check_unproved(self, name: str, files: list[Path]) -> str | None:
+        """Only a run's tables can be checked without checksums. Returns any doubt that is left."""
+        return None
 
     def _rows(self, name: str) -> int | None:
         """How many rows of a table the record says are saved."""
@@ -235,9 +240,12 @@ class Run(Results):
         """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
         return file.exists() and (self.path / "scenario-files.bin").exists()
 
-    def _check_digest(self, name: str, files: list[Path]) -> None:
-        if self.finished and (rows := self._rows(name)) is not None:
+    def _check_unproved(self, name: str, files: list[Path]) -> str | None:
+        if not self.finished and (self.path / name).is_dir():
+            return parts.vet(self.path, name, files)
+        if (rows := self._rows(name)) is not None:
             parts.check_digest(self.path, name, rows, files)
+        return None
 
     def _rows(self, name: str) -> int | None:
         rows: dict[str, int] = self.summary.get("rows", {})
@@ -247,7 +255,22 @@ class Run(Results):
         return ", ".join(f"{rows:,} rows of {table}" for table, rows in self.summary["rows"].items())
 
 
-class Study(Results):
+class Chain(Results):
+    """The results of several runs."""
+
+    @property
+    def summary(self) -> dict[str, Any]:
+        summary, file = super().summary, self.path / self.RECORD
+        if parts.first_changed(self.path, [file]):
+            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
+        # Earlier builds listed no checksums.
+        if summary["state"] == "finished" and file not in parts.checksums(self.path):
+            if summary["digest"] != digest_of_runs(self.path):
+                raise TidewarpError(f"{file} describes other runs; tidewarp.resume({str(self.path)!r}) mends it")
+        return summary
+
+
+class Study(Chain):
     """Route choice, iterated to equilibrium. Among its tables are `iterations` and `skims`."""
 
     RECORD = "study.json"
@@ -285,7 +308,7 @@ class Interval(NamedTuple):
     high: float
 
 
-class Comparison(Results):
+class Comparison(Chain):
     """A project against a study. The table `link_changes` says where traffic moved."""
 
     RECORD = "comparison.json"
@@ -336,13 +359,29 @@ def open(folder: StrPath) -> Run | Study | Comparison:
 
 def chained_run(chain: Path, name: str) -> Run:
     """A results folder in that of a study or a comparison, held to its record."""
-    run, record = Run(chain / name), chain / "chain-record.json"
-    entries = json.loads(record.read_bytes())["runs"] if record.exists() else []
-    digest = {entry["name"]: entry["digest"] for entry in entries}.get(name)
+    run, digest = Run(chain / name), dict(runs_of(chain)).get(name)
     if not digest or (run.finished and run.summary["digest"] == digest):
         return run
     held = "another run's results" if run.finished else "unfinished results, though its run had finished"
     raise TidewarpError(f"{run.path} holds {held}; move them away, and tidewarp.resume mends it")
+
+
+def runs_of(chain: Path) -> list[tuple[str, str]]:
+    """The name and the digest of each that has finished."""
+    record = chain / "chain-record.json"
+    entries = json.loads(record.read_bytes())["runs"] if record.exists() else []
+    return [(entry["name"], entry["digest"]) for entry in entries]
+
+
+def digest_of_runs(chain: Path) -> str:
+    """As the program makes it, by SplitMix64."""
+    value = 0
+    for byte in "".join(digest for name, digest in runs_of(chain) if not name.startswith("adopted-")).encode():
+        value = ((value ^ byte) + 0x9E3779B97F4A7C15) % 2**64
+        value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+        value = (value ^ value >> 27) * 0x94D049BB133111EB % 2**64
+        value ^= value >> 31
+    return f"{value:016x}"
 
 
 def read_links(folder: Path) -> pd.DataFrame:

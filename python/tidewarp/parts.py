@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from . import program
-from .errors import BadInput
+from .errors import BadInput, TidewarpError
 
 Stamp = tuple[int, int, int]
 
@@ -132,6 +132,35 @@ def check_digest_when(run: Path, table: str, rows: int, _stamps: tuple[Stamp, ..
     # It refuses the folder of a model that only another program has.
     with suppress(BadInput):
         program.call("follow", [run], {"table": table, "from": rows}, progress=False)
+
+
+def vet(run: Path, table: str, files: list[Path]) -> str | None:
+    """Refuses a stray among an unfinished run's files for which no checksums were listed. Returns any doubt that is left."""
+    if checksums(run).keys() >= set(files):
+        return None
+    try:
+        return vet_when(run, table, tuple(map(stamp, files)))
+    except BadInput:
+        if misfit := first_misfit(files):
+            raise TidewarpError(f"{misfit} does not fit its place in the table; move it away") from None
+        return f"{run} has no checksums, and only the program that made it can check its rows, with `verify`."
+
+
+@lru_cache
+def vet_when(run: Path, table: str, _stamps: tuple[Stamp, ...]) -> str | None:
+    return program.call("vet", [run, table], {}, progress=False).strip() or None
+
+
+def first_misfit(files: list[Path]) -> Path | None:
+    """The first file whose rows begin before those of the file before it end."""
+    last: tuple[int, ...] = ()
+    for file in files:
+        keys = pyarrow.parquet.read_table(file, columns=["time", "lp"])
+        if keys.num_rows:
+            if tuple(column[0].as_py() for column in keys.columns) < last:
+                return file
+            last = tuple(column[-1].as_py() for column in keys.columns)
+    return None
 
 
 def stamp(file: Path) -> Stamp:

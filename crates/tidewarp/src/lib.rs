@@ -27,6 +27,7 @@ mod progress;
 mod request;
 mod sequential;
 mod succession;
+mod vetting;
 
 use std::process::ExitCode;
 

@@ -30,7 +30,8 @@ pub struct Options {
 
 pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(std::path::absolute(&options.dir)?);
-    let (study, scenario) = (StudyRecord::of_finished(&folder)?, Chain::scenario_in(&folder)?);
+    let study = StudyRecord::of_finished(&folder).map_err(Exit::BadInput.mark())?;
+    let scenario = Chain::scenario_in(&folder)?;
     // A record that names a place outside the study is refused before anything is written.
     Chain::purpose_in::<Purpose>(&folder)?;
     let purpose = Purpose::Comparison(Box::new(Comparison {

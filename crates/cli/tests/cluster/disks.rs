@@ -259,3 +259,20 @@ fn a_submission_that_is_refused_leaves_no_files() {
     let is_left = || (0..2).flat_map(|machine| saved_files(&cluster.data(machine))).any(is_scenario);
     eventually("the scenario to go", || (!is_left()).then_some(()));
 }
+
+#[test]
+fn a_machine_that_was_down_for_a_refusal_removes_the_scenario_when_it_is_back() {
+    let mut cluster = Cluster::with_operators_etcd(2);
+    let run = crate::salvaging::finished(&cluster, &[]);
+    let is_scenario = |file: &PathBuf| file.extension().is_some_and(|it| it == "scenario");
+    let kept = saved_files(&cluster.data(1)).into_iter().find(is_scenario).unwrap();
+
+    // As if it had saved the scenario of run 7, and been killed before it was told of the refusal.
+    cluster.kill(1);
+    let left =
+        kept.with_file_name(kept.file_name().unwrap().to_str().unwrap().replace(&run, "0000000000000007"));
+    fs::copy(&kept, &left).unwrap();
+    cluster.boot(1);
+    eventually("the scenario to go", || (!left.exists()).then_some(()));
+    assert!(kept.exists());
+}

@@ -47,9 +47,7 @@ fn status_does_not_take_an_older_run_that_was_found_late() {
     assert!(has_later(&said.stdout) || said.status.code() == Some(2) && has_later(&said.stderr), "{said:?}");
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "the older run is listed last")]
 fn runs_are_listed_oldest_first() {
     let (cluster, later) = with_an_older_run_found_late();
     assert!(both_runs(&cluster)[1] == later, "the older run is listed last");

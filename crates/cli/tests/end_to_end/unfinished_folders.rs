@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 
+use serde_json::Value;
 use tidewarp_results::{Folder, part_name};
 
 use crate::cluster::Machines;
 use crate::rig::{PHOLD, Rig, SLOWLY};
+use crate::unproved_files::strip;
 
 const ENDLESS: &str = "--set phold.end=1000000000000";
 
@@ -91,6 +93,87 @@ fn a_stopped_folder_without_checksums_is_held_to_its_summary() {
     let printed = rig.start("follow out").exits_with(3);
     assert!(rows.starts_with(&printed.stdout));
     printed.says(&part_name(next));
+    rig.start("report out").exits_with(1).says(&part_name(next));
+
+    // The count of rows does not show this one.
+    fs::rename(part(&rig, "out", next), part(&rig, "out", 1)).unwrap();
+    assert!(rows.starts_with(&rig.start("follow out").exits_with(3).says(&part_name(1)).stdout));
+    rig.start("report out").exits_with(1).says(&part_name(1));
+}
+
+/// Leaves `out` as an earlier build would that had saved so many parts of a table, and then was killed or could fetch no more.
+fn cut_short(rig: &Rig, out: &str, table: &str, parts: usize, has_summary: bool) {
+    strip(rig, out);
+    let lost = rig.parts(out, table).split_off(parts);
+    lost.iter().for_each(|part| fs::remove_file(part).unwrap());
+    rig.edit(&format!("{out}/summary.json"), |summary| {
+        let missing = (parts..parts + lost.len()).map(|index| format!("{table}/{}", part_name(index)));
+        (summary["state"], summary["reason"]) = ("stopped".into(), "no copy is left".into());
+        summary["missing"] = missing.collect();
+    });
+    if !has_summary {
+        fs::remove_file(rig.path(out).join(Folder::SUMMARY)).unwrap();
+    }
+}
+
+#[test]
+fn a_folder_without_checksums_or_a_digest_takes_no_stray() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --sequential --out whole"));
+    rig.ok(&format!("run {PHOLD} --set seed=2 --sequential --out other"));
+    // A copy, a part of the same run from further on, and another run's part with the right name and size.
+    let strays = [part(&rig, "whole", 1), part(&rig, "whole", 3), part(&rig, "other", 2)];
+    for has_summary in [true, false] {
+        let out = &has_summary.to_string();
+        rig.copy("whole", out);
+        cut_short(&rig, out, "events", 2, has_summary);
+        let rows = rig.start(&format!("follow {out}")).exits_with(3).stdout;
+        assert!(rows.lines().count() > 1);
+        rig.ok(&format!("report {out}"));
+        rig.ok(&format!("verify {out}"));
+        for stray in &strays {
+            fs::copy(stray, part(&rig, out, 2)).unwrap();
+            assert!(rig.start(&format!("follow {out}")).exits_with(3).says(&part_name(2)).stdout == rows);
+            rig.start(&format!("report {out}")).exits_with(1).says(&part_name(2));
+            rig.start(&format!("verify {out}")).exits_with(4);
+        }
+        fs::rename(part(&rig, out, 2), tail(&rig, out)).unwrap();
+        assert!(rig.start(&format!("follow {out}")).exits_with(3).stdout == rows);
+    }
+}
+
+/// Another seed stands for an earlier build.
+#[test]
+fn an_earlier_builds_sample_stays_readable_though_this_one_gives_other_rows() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("run town/scenario.toml --set network.sample=0.5 --sequential --out out");
+    fs::copy(&rig.parts("out", "link_stats")[4], rig.path("later")).unwrap();
+    cut_short(&rig, "out", "link_stats", 3, false);
+    let follow = || rig.start("follow out --table link_stats").exits_with(3);
+    let (rows, next) = (follow().stdout, rig.path("out/link_stats").join(part_name(3)));
+    fs::copy(rig.path("later"), &next).unwrap();
+    assert!(follow().says(&part_name(3)).stdout == rows);
+    fs::remove_file(&next).unwrap();
+
+    rig.edit("out/run.json", |it| it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into()));
+    assert!(follow().says("does not compute the same rows").stdout == rows);
+    rig.start("report out").exits_with(0).says("does not compute the same rows");
+
+    fs::copy(&rig.parts("out", "link_stats")[2], &next).unwrap();
+    assert!(follow().says(&part_name(3)).stdout == rows);
+    rig.start("report out").exits_with(1).says(&part_name(3));
+}
+
+#[test]
+fn a_resumed_run_that_stops_again_does_not_report_on_a_stray() {
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
+    // With no checkpoints left, it stops at once.
+    fs::remove_dir_all(rig.path("out/machines")).unwrap();
+    fs::copy(part(&rig, "out", 0), part(&rig, "out", parts(&rig, "out"))).unwrap();
+    rig.start("resume out").exits_with(3).says("there is no report");
+    assert!(!rig.path("out").join(Folder::REPORT).exists());
 }
 
 #[test]
@@ -133,6 +216,30 @@ fn a_stopped_folder_is_read_though_its_cluster_has_less() {
     assert_eq!(rig.status("out")["state"], "stopped");
     drop(machines);
     assert!(rig.start("follow out --wait 1s").exits_with(3).stdout == rows);
+}
+
+#[test]
+fn a_stopped_folder_is_read_without_its_cluster_or_its_credentials() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} {} --out out", machines.through(0)), 2);
+    let (rows, summary) = (rig.start("follow out").exits_with(3).stdout, rig.json("out/summary.json"));
+    drop(machines);
+    let is_read = |why| {
+        let status = rig.start("status out --json --wait 1s").exits_with(0);
+        let status: Value = serde_json::from_str(&status.says("may have gone on").says(why).stdout).unwrap();
+        assert!(status["state"] == "stopped" && status["rows"] == summary["rows"]);
+        assert!(rig.start("follow out --wait 1s").exits_with(3).says(why).stdout == rows);
+    };
+    is_read("no agent could answer");
+    let credentials = rig.json("out/run.json")["engine"]["cluster"]["credentials"].clone();
+    fs::remove_dir_all(credentials.as_str().unwrap()).unwrap();
+    is_read("without its credentials");
+
+    // The run of a command that was killed may be in any state.
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    rig.start("status out").exits_with(2).says("without its credentials");
+    assert!(rig.start("follow out").exits_with(3).stdout == rows);
 }
 
 #[test]

@@ -358,3 +358,56 @@ fn a_study_that_is_resumed_replaces_a_foreign_layer() {
     assert!(fs::read(rig.path("study/final/links.fgb")).unwrap() == own);
     assert_kept(&rig, "study/final/set-aside/links.fgb");
 }
+
+#[test]
+fn resume_leaves_no_layer_missing_or_foreign() {
+    let rig = town_with_study();
+    rig.ok("run town/scenario.toml --sequential --out run");
+    for (resumed, folder) in [("study", "study/final"), ("run", "run")] {
+        let layer = format!("{folder}/links.fgb");
+        let own = fs::read(rig.path(&layer)).unwrap();
+        let is_mended = || {
+            rig.ok(&format!("resume {resumed}"));
+            assert!(fs::read(rig.path(&layer)).unwrap() == own);
+        };
+        fs::remove_file(rig.path(&layer)).unwrap();
+        is_mended();
+        plant(&rig, &layer);
+        rig.ok(&format!("resume {resumed} --no-report"));
+        assert!(!rig.path(&layer).exists());
+        rig.ok(&format!("report {folder}"));
+        strip(&rig, folder);
+        plant(&rig, &layer);
+        is_mended();
+    }
+}
+
+#[test]
+fn a_study_or_a_comparison_is_not_reported_on_from_anothers_record() {
+    let rig = town_with_study();
+    rig.ok(&format!("{STUDY} --set seed=2 --sequential --out other"));
+    let compare = |study, out| {
+        format!(
+            "compare {study} --project town/project.toml --seeds 2 --iterations 4 --sequential --out {out}"
+        )
+    };
+    rig.ok(&compare("study", "comparison"));
+    rig.ok(&compare("other", "another"));
+    for (out, other, name) in [("study", "other", "study.json"), ("comparison", "another", "comparison.json")]
+    {
+        let digest = rig.json(&format!("{out}/{name}"))["digest"].clone();
+        for has_checksums in [true, false] {
+            if !has_checksums {
+                strip(&rig, out);
+            }
+            rig.ok(&format!("report {out}"));
+            fs::copy(rig.path(other).join(name), rig.path(out).join(name)).unwrap();
+            rig.start(&format!("report {out}")).exits_with(1).says(name);
+            if out == "study" {
+                rig.refuses(&compare("study", "never"), name);
+            }
+            rig.ok(&format!("resume {out}"));
+            assert_eq!(rig.json(&format!("{out}/{name}"))["digest"], digest);
+        }
+    }
+}

@@ -189,6 +189,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     if !brought.lineages.is_empty() {
         transfer.spawn(server.clone().settle_brought_runs());
     }
+    transfer.spawn(server.clone().look_for_leftovers());
     let mut agent = Agent::new(config, summary, Duration::ZERO);
     agent.handle(Duration::ZERO, AgentInput::Brought(brought));
     main.block_on(async {

@@ -87,14 +87,14 @@ impl Folder {
     }
 
     /// The same for a tail that was found after so many parts. One that follows fewer repeats their rows.
-    pub fn check_tail(&self, table: &str, parts: usize, bytes: &[u8]) -> Result<(), Error> {
+    pub fn check_tail(&self, table: &str, parts: usize, bytes: &[u8]) -> Result<bool, Error> {
         let name = Path::new(table).join(Self::TAIL);
-        self.check_as_written(&name, bytes)?;
+        let is_proved = self.check_as_written(&name, bytes)?;
         if self.parts_before_tail(&name, bytes)?.is_some_and(|before| before < parts) {
             let flaw = format!("{} is that of an earlier stop", name.display());
             return Err(Error::Flawed { folder: self.path().into(), flaw });
         }
-        Ok(())
+        Ok(is_proved)
     }
 
     /// Earlier builds did not say.

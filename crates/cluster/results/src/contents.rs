@@ -61,12 +61,13 @@ impl Folder {
         }
     }
 
-    /// By the footers of the files that it has.
+    /// Of all its tables.
     pub fn rows_held(&self, spec: &ModelSpec) -> Result<u64, Error> {
         spec.tables.iter().map(|table| self.rows_of(&table.name)).sum()
     }
 
-    fn rows_of(&self, table: &str) -> Result<u64, Error> {
+    /// By the footers of the files that it has.
+    pub fn rows_of(&self, table: &str) -> Result<u64, Error> {
         let names = self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]);
         names.map(|name| Ok(self.rows_in(&Path::new(table).join(name))?.unwrap_or(0))).sum()
     }
@@ -104,7 +105,7 @@ impl Folder {
         }
         // Read after the listing, since a resumed run removes the tail before it adds a part.
         let tail = self.read(Path::new(table).join(Self::TAIL))?;
-        tail.map_or(Ok(()), |tail| self.check_tail(table, parts.len(), &tail))
+        tail.map_or(Ok(()), |tail| self.check_tail(table, parts.len(), &tail).map(drop))
     }
 
     /// Whether a part's bytes are those that its rows give. Damage to a footer leaves the rows as they are, and yet

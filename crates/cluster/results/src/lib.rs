@@ -11,6 +11,7 @@ mod tables;
 mod taking;
 mod timeline;
 mod trace;
+mod unproved;
 mod verify;
 mod writer;
 

@@ -55,6 +55,18 @@ impl<'a> Verifier<'a> {
         Ok(Self { spec, summary, tables, complete_before })
     }
 
+    /// Checks only the [files that readers take](Folder::unbroken_files) of some tables, and nothing of the summary.
+    pub fn of_unbroken_files(folder: &'a Folder, spec: &'a ModelSpec, of: &[Table]) -> Result<Self, Error> {
+        let saved = |table: &'a Table| {
+            let (mut saved, taken) =
+                (SavedTable::new(folder, table, true)?, folder.unbroken_files(&table.name)?);
+            saved.unread.retain(|name| of.contains(table) && taken.contains(name));
+            Ok(saved)
+        };
+        let tables = spec.tables.iter().map(saved).collect::<Result<_, Error>>()?;
+        Ok(Self { spec, summary: None, tables, complete_before: 0 })
+    }
+
     /// Checks a little more, and says whether to call again.
     pub fn step(&mut self, oracle: &mut dyn Sequential) -> Result<bool, Unverified> {
         let advanced = oracle.advance(EVENTS_IN_A_STEP);
@@ -78,6 +90,11 @@ impl<'a> Verifier<'a> {
     /// The rows found equal so far.
     pub fn rows(&self) -> u64 {
         self.tables.iter().map(|table| table.checked.rows).sum()
+    }
+
+    /// Whether the difference that it found is in the very first row of a file, after others that were right.
+    pub fn has_found_a_break(&self) -> bool {
+        self.tables.iter().any(|table| table.differs && table.position == 0 && table.checked.rows > 0)
     }
 
     pub fn is_finished_run(&self) -> bool {
@@ -124,6 +141,7 @@ struct SavedTable<'a> {
     /// The next word to check.
     position: usize,
     checked: RowDigest,
+    differs: bool,
 }
 
 impl<'a> SavedTable<'a> {
@@ -136,7 +154,18 @@ impl<'a> SavedTable<'a> {
             if file.ends_with(Folder::TAIL) { tail.is_some() } else { Some(file) <= last.as_ref() }
         });
         let (part, words, checked) = Default::default();
-        Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
+        Ok(Self {
+            folder,
+            table,
+            unread,
+            tail,
+            is_as_written: true,
+            part,
+            words,
+            position: 0,
+            checked,
+            differs: false,
+        })
     }
 
     fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Unverified> {
@@ -145,7 +174,10 @@ impl<'a> SavedTable<'a> {
             match self.next_row()? {
                 Some(saved) if saved == row => self.position += width,
                 None if row[0] >= complete_before => break,
-                _ => return Err(self.difference(Some(row))),
+                _ => {
+                    self.differs = true;
+                    return Err(self.difference(Some(row)));
+                }
             }
             self.checked = self.checked.then(RowDigest::of_rows(width, row));
         }

@@ -180,6 +180,12 @@ impl<'a> Chain<'a> {
         serde_json::from_value(Record::load(folder)?.purpose).map_err(Exit::BadInput.mark())
     }
 
+    /// The runs that the chain in this folder has carried out, in the order in which they finished.
+    pub fn runs_in(folder: &Folder) -> anyhow::Result<Vec<ChainedRun>> {
+        let own = Record::load(folder)?.runs.into_iter().filter(|entry| !entry.name.starts_with(ADOPTED));
+        Ok(own.map(|entry| entry.run).collect())
+    }
+
     /// The scenario that the chain in this folder was started with.
     pub fn scenario_in(folder: &Folder) -> anyhow::Result<Scenario> {
         Ok(Request::load_from(folder, Folder::CHAIN)?.scenario)

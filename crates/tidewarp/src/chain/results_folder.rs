@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tidewarp_model::{ModelSpec, Scenario};
-use tidewarp_results::{Error, Folder, State, Summary, Writer};
+use tidewarp_results::{Error, Folder, State, Summary};
 use tidewarp_web::report::Run;
 
 use super::record::{Entry, Place};
 use super::{Chain, ChainedRun};
+use crate::commands::report::set_aside_stale_report;
 use crate::distributed::Tables;
 use crate::earlier_runs::with_attached_runs;
 use crate::exit::Exit;
@@ -49,10 +50,10 @@ impl Chain<'_> {
             && summary.digest == run.digest
             && folder.append_finished_parts(&spec.tables, summary)?
         {
-            let had_foreign =
-                set_aside_foreign(&folder, self.models.hooks(&request.scenario).report_files())?;
+            let is_stale =
+                set_aside_stale_report(&folder, self.models.hooks(&request.scenario).report_files())?;
             unless_stopped(complete(&folder, &spec, summary.clone())?)?;
-            if had_foreign {
+            if is_stale {
                 self.report_on(&folder, request.scenario, spec);
             }
             return Ok(run.clone());
@@ -120,19 +121,6 @@ impl Chain<'_> {
         };
         if is_own { Ok(Some(saved)) } else { Err(taken()) }
     }
-}
-
-/// For the files that go with a report. Returns whether any was not as it was written.
-fn set_aside_foreign(folder: &Writer, beside: &[&str]) -> Result<bool, Error> {
-    let mut had_foreign = false;
-    for name in beside.iter().chain([&Folder::REPORT]) {
-        let check = folder.read(name)?.map(|bytes| folder.check_as_written(name.as_ref(), &bytes));
-        if let Some(Err(Error::Flawed { .. })) = check {
-            folder.remove(name)?;
-            had_foreign = true;
-        }
-    }
-    Ok(had_foreign)
 }
 
 fn inputs_of(request: &Request) -> impl Iterator<Item = &str> {

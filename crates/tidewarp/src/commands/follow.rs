@@ -1,3 +1,4 @@
+use std::fmt::Display;
 use std::io::{self, Stdout, Write};
 use std::path::Path;
 
@@ -15,6 +16,7 @@ use crate::exit::{Exit, from_client};
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target, folder_knows_more};
 use crate::progress::note;
 use crate::request::{Engine, Request};
+use crate::vetting::{Vetted, vet};
 use crate::{Models, interrupt};
 
 #[derive(clap::Args)]
@@ -50,6 +52,10 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
         {
             return follow_folder(&folder, options, models);
         }
+        if let Some((folder, lack)) = options.target.folder_without_credentials()? {
+            tell_of_going_by_folder(lack);
+            return follow_folder(&folder, options, models);
+        }
         match options.target.find(Doubt::Tell).await? {
             Place::Agents(run) => follow_run(&run, options, models).await,
             Place::Folder(folder) => follow_folder(&folder, options, models),
@@ -64,7 +70,7 @@ async fn follow_run(run: &Run, options: &Options, models: &Models) -> anyhow::Re
     let watch = Watch::start(run).await;
     if let Some(folder) = options.target.idle_folder_of(run)? {
         if let Err(failure @ (ClientError::Stopped(_) | ClientError::Unanswered(_))) = &watch {
-            note(format_args!("Going by the folder, though more may have been saved: {failure}"));
+            tell_of_going_by_folder(failure);
             return follow_folder(&folder, options, models);
         }
         if folder_knows_more(&folder, watch.as_ref().map(Watch::manifest).as_deref().map_err(|it| *it))? {
@@ -77,42 +83,55 @@ async fn follow_run(run: &Run, options: &Options, models: &Models) -> anyhow::Re
     let columns = &manifest.spec.tables[table];
     let mut printer = Printer::new(columns, options)?;
     printer.position = options.from;
-    while watch.wait_for_row(table, printer.position).await {
-        let SavedRows { first_row, kind, bytes } =
-            watch.fetch(table, printer.position).await.map_err(from_client)?;
+    let end = loop {
+        if !watch.wait_for_row(table, printer.position).await {
+            break watch.end().await;
+        }
+        let SavedRows { first_row, kind, bytes } = match watch.fetch(table, printer.position).await {
+            Ok(rows) => rows,
+            Err(failure) => break Err(failure),
+        };
         // A part begins with the rows of the tail that it replaces, which may have been printed.
         (printer.from, printer.position) = (printer.position, first_row);
         match kind {
             PieceKind::Part => printer.print(bytes)?,
             _ => printer.print_batch(&Tail::decode(&bytes)?.to_batch(columns, 0)?)?,
         }
-    }
-    let end = watch.end().await;
-    if end.is_err()
+    };
+    if let Err(failure) = &end
         && let Some(folder) = options.target.idle_folder_of(run)?
-        && folder_knows_more(&folder, Ok(&watch.manifest()))?
+        && folder.rows_of(&columns.name)? > printer.position
     {
+        if !folder_knows_more(&folder, Ok(&watch.manifest()))? {
+            tell_of_going_by_folder(failure);
+        }
         (printer.from, printer.position) = (printer.position, 0);
-        return print_folder(&folder.pinned()?, &manifest.spec, columns, printer);
+        return print_folder(&folder.pinned()?, &manifest.spec, columns, models, printer);
     }
     end.map_err(from_client)?;
     printer.finish()
+}
+
+fn tell_of_going_by_folder(why: impl Display) {
+    note(format_args!("Going by the folder, though more may have been saved: {why}"));
 }
 
 fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = &folder.pinned()?;
     let spec = models.build(&Request::load(folder)?.scenario)?.spec();
     let table = &spec.tables[options.table_in(&spec)?];
-    print_folder(folder, &spec, table, Printer::new(table, options)?)
+    print_folder(folder, &spec, table, models, Printer::new(table, options)?)
 }
 
 fn print_folder(
     folder: &Folder,
     spec: &ModelSpec,
     table: &Table,
+    models: &Models,
     mut printer: Printer,
 ) -> anyhow::Result<()> {
     let (mut index, mut has_checked_digest) = (0, false);
+    let mut unproved = Unproved { folder, spec, table, models, files_vetted: 0, stray: None };
     let surplus =
         || Exit::Stopped.because(format!("the folder has rows of {} that are not the run's", table.name));
     loop {
@@ -146,7 +165,11 @@ fn print_folder(
             {
                 folder.check_digest(spec).map_err(stop_if_flawed)?;
             }
-            printer.take(part.into())?;
+            let part = Bytes::from(part);
+            if !is_proved && !is_finished {
+                unproved.admit(index, printer.position, &part)?;
+            }
+            printer.take(part)?;
             index += 1;
         }
         if has_stopped
@@ -158,8 +181,11 @@ fn print_folder(
                     part_name(index)
                 )))
         {
-            folder.check_tail(&table.name, index, &tail).map_err(stop_if_flawed)?;
-            printer.take(tail.into())?;
+            let tail = Bytes::from(tail);
+            if !folder.check_tail(&table.name, index, &tail).map_err(stop_if_flawed)? {
+                unproved.admit(index, printer.position, &tail)?;
+            }
+            printer.take(tail)?;
         }
         match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
             None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
@@ -172,6 +198,36 @@ fn print_folder(
             Some(_) => {
                 return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name)));
             }
+        }
+    }
+}
+
+/// Stands between the files that have no checksums and the printer.
+struct Unproved<'a> {
+    folder: &'a Folder,
+    spec: &'a ModelSpec,
+    table: &'a Table,
+    models: &'a Models,
+    files_vetted: usize,
+    /// The first row that is not the run's, and what to say of it.
+    stray: Option<(u64, String)>,
+}
+
+impl Unproved<'_> {
+    fn admit(&mut self, index: usize, first_row: u64, file: &Bytes) -> anyhow::Result<()> {
+        if index >= self.files_vetted {
+            self.files_vetted = self.folder.unbroken_files(&self.table.name)?.len();
+            match vet(self.folder, self.spec, std::slice::from_ref(self.table), self.models)? {
+                Vetted::Proved => {}
+                Vetted::Plausible(doubt) => note(format_args!("warning: {doubt}")),
+                Vetted::Stray { good_rows, flaw } => self.stray = Some((good_rows, flaw)),
+            }
+        }
+        match &self.stray {
+            Some((row, flaw)) if !count_rows(file.clone()).is_ok_and(|rows| first_row + rows <= *row) => {
+                Err(Exit::Stopped.because(flaw))
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -12,6 +12,7 @@ mod runs;
 mod salvage;
 mod status;
 mod verify;
+mod vet;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -66,6 +67,9 @@ enum Command<C: Commands> {
     /// What a coordinator starts
     #[command(hide = true)]
     Builder,
+    /// What the Python package asks of a table that has no checksums
+    #[command(hide = true)]
+    Vet(vet::Options),
 }
 
 impl<C: Commands> CommandLine<C> {
@@ -81,6 +85,7 @@ impl<C: Commands> CommandLine<C> {
             Command::Delete(options) => delete::delete(&options),
             Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => verify::verify(options, &models),
+            Command::Vet(options) => vet::vet(&options, &models),
             Command::Own(command) => command.carry_out(&models),
             Command::Report(options) => report::report::<C>(&options, &models),
             Command::Completions(options) => completions::completions(&options, Self::command()),

@@ -2,13 +2,15 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Instant;
 
-use tidewarp_results::{Folder, State, Summary};
+use anyhow::ensure;
+use tidewarp_results::{Error, Folder, State, Summary, Writer};
 use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 
 use crate::exit::Exit;
 use crate::finish::tell_of_set_aside;
 use crate::progress::{note, say};
 use crate::request::open_folder;
+use crate::vetting::vet;
 use crate::{Chain, Commands, Models};
 
 /// Planning a report takes memory in proportion to the model, so for one that the cluster may refuse it waits for the end.
@@ -41,7 +43,9 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         let mut missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
         missing.extend(folder.lacks_by_its_list(&run.spec)?);
         missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
-        anyhow::Ok(run)
+        let doubt = vet(folder, &run.spec, &run.spec.tables, models)?.doubt()?;
+        doubt.iter().for_each(|doubt| note(format_args!("warning: {doubt}")));
+        anyhow::Ok((run, doubt))
     };
     if options.against.is_none() && Chain::is_in(folder) {
         if options.geometry {
@@ -56,13 +60,15 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         return say(C::report_chain(folder, models)?.display());
     }
     loop {
-        let (summary, run) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(folder)?);
+        let (summary, (run, doubt)) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(folder)?);
         let beside = models.hooks(&run.scenario).report_files();
         beside.iter().try_for_each(|name| folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let baseline = options.against.as_deref().map(|dir| open_run(&open_folder(dir)?)).transpose()?;
+        let (baseline, baselines_doubt) = baseline.unzip();
+        let doubts = Vec::from_iter(doubt.into_iter().chain(baselines_doubt.flatten()));
         let options = report::Options { baseline, geometry: options.geometry || has_geometry(&run, models) };
         let written = plan(&run, &options, models)
-            .and_then(|own| report::write(&run, &options, own, &warnings(&run, models)?))
+            .and_then(|own| report::write(&run, &options, own, &[warnings(&run, models)?, doubts].concat()))
             .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
         // If the run has ended meanwhile, these files would pass for those of all its rows.
         if folder.summary()? == summary {
@@ -71,9 +77,36 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
     }
 }
 
+/// A resumed run that stops again may not have come to a stray file. Nobody would wait here for rows to be computed again.
+fn check_if_stopped(Run { folder, spec, .. }: &Run) -> anyhow::Result<()> {
+    if folder.summary()?.is_some_and(|summary| summary.state == State::Stopped) {
+        folder.check_digest(spec)?;
+        ensure!(
+            !folder.has_unproved_files(&spec.tables)? || folder.has_summarys_digest(spec)? == Some(true),
+            "some parts have no checksums; `tidewarp report` checks them, and makes one"
+        );
+    }
+    Ok(())
+}
+
 /// If so it is made again with the page, so that the two agree.
 fn has_geometry(run: &Run, models: &Models) -> bool {
     models.hooks(&run.scenario).report_files().iter().any(|name| run.folder.place(name).exists())
+}
+
+/// Sets aside a page, or a file beside it, that is not as it was written. Returns whether they need making again, as they
+/// also do if one is missing or has no checksum.
+pub fn set_aside_stale_report(folder: &Writer, beside: &[&str]) -> Result<bool, Error> {
+    let mut is_stale = false;
+    for name in beside.iter().chain([&Folder::REPORT]) {
+        is_stale |= match folder.read(name)?.map(|bytes| folder.check_as_written(name.as_ref(), &bytes)) {
+            Some(Err(Error::Flawed { .. })) => folder.remove(name).map(|()| true)?,
+            Some(is_proved) => !is_proved?,
+            // Not every report has files beside it.
+            None => *name == Folder::REPORT || folder.owns(name)?,
+        };
+    }
+    Ok(is_stale)
 }
 
 fn lacking(folder: &Folder, name: &str) -> String {
@@ -139,13 +172,13 @@ impl AfterRun {
     ) -> anyhow::Result<()> {
         let outcome = simulate();
         let options = report::Options { baseline: None, geometry: has_geometry(run, models) };
-        self.conclude(run, models, || plan(run, &options, models));
+        self.conclude(run, models, || check_if_stopped(run).and_then(|()| plan(run, &options, models)));
         outcome
     }
 
     /// For a run within a chain, which has a report and warnings of its own.
     pub fn write_quietly(&self, run: &Run, models: &Models) {
-        let options = report::Options::default();
+        let options = report::Options { baseline: None, geometry: has_geometry(run, models) };
         let write = || report::write(run, &options, plan(run, &options, models)?, &warnings(run, models)?);
         if let Some(Err(error)) = (!self.no_report).then(write) {
             note(format_args!("warning: {} has no report: {error:#}", run.folder.path().display()));

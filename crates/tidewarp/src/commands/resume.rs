@@ -4,7 +4,7 @@ use std::sync::Arc;
 use tidewarp_results::{Folder, State, Writer};
 use tidewarp_web::report::Run;
 
-use super::report::AfterRun;
+use super::report::{AfterRun, set_aside_stale_report};
 use crate::chain::Resumption;
 use crate::distributed::{self, Cluster, Start, local_files};
 use crate::earlier_runs::with_attached_runs;
@@ -112,6 +112,9 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         if !folder.has(Folder::SUMMARY)? && !folder.has(Folder::TIMELINE)? {
             // The command was killed just before it wrote them.
             folder.write_timeline(&[])?;
+        }
+        if options.report.no_report {
+            set_aside_stale_report(&folder, models.hooks(&run.scenario).report_files())?;
         }
         options.report.wait_for(&run, models, || finish(&folder, &spec, reviewer.add_warnings(summary)))?;
         if has_errand {

@@ -6,7 +6,7 @@ use tidewarp_results::Folder;
 
 use crate::Models;
 use crate::distributed::block_on;
-use crate::exit::from_client;
+use crate::exit::{Exit, from_client};
 use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target, folder_knows_more};
 use crate::progress::{Sample, note, say, share_done};
@@ -22,10 +22,19 @@ pub struct Options {
 }
 
 pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (text, json) = block_on(options.target.ask(Doubt::Tell, async |place| match place {
-        Place::Agents(run) => of_run(&run, &options.target, models).await,
-        Place::Folder(folder) => of_folder(&folder, models),
-    }))?;
+    let target = &options.target;
+    let (text, json) = match target.folder_without_credentials()? {
+        Some((folder, lack)) => without_cluster(&folder, Exit::BadInput.because(lack), models)?,
+        None => block_on(target.ask(Doubt::Tell, async |place| match place {
+            Place::Agents(run) => match (of_run(&run, target, models).await, target.idle_folder_of(&run)?) {
+                (Err(failure), Some(folder)) if Exit::of(&failure) == Some(Exit::Stopped) => {
+                    without_cluster(&folder, failure, models)
+                }
+                (answer, _) => answer,
+            },
+            Place::Folder(folder) => of_folder(&folder, models),
+        }))?,
+    };
     say(if options.json { format!("{json:#}") } else { text })
 }
 
@@ -81,6 +90,19 @@ fn without_manifest(status: RunStatus) -> anyhow::Result<(String, serde_json::Va
     lines.extend(status.published_gvt.map(|gvt| format!("saved    up to time {gvt}")));
     lines.extend(status.reason.as_ref().map(|reason| format!("because  {reason}")));
     Ok((lines.join("\n  "), serde_json::to_value(status)?))
+}
+
+/// A cluster's run outlives its command, so only a summary can stand in for the cluster's word.
+fn without_cluster(
+    folder: &Folder,
+    failure: anyhow::Error,
+    models: &Models,
+) -> anyhow::Result<(String, serde_json::Value)> {
+    if folder.summary()?.is_none() {
+        return Err(failure);
+    }
+    note(format_args!("Going by the folder, though the run may have gone on since: {failure:#}"));
+    of_folder(folder, models)
 }
 
 fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {

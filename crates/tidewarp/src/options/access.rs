@@ -37,6 +37,12 @@ impl Access {
         std::path::absolute(folder).map_err(Exit::BadInput.mark())
     }
 
+    /// Why the credentials cannot be read, if they cannot.
+    pub fn lack_of_credentials(&self, recorded: &Path) -> Option<String> {
+        let lack = ClientCredentials::load(self.credentials.as_deref().unwrap_or(recorded)).err()?;
+        Some(format!("{:#}", Exit::BadInput.mark()(lack)))
+    }
+
     pub fn cluster_agents(&self, urls: &[String], credentials: &Path) -> anyhow::Result<Agents> {
         let credentials = ClientCredentials::load(credentials).map_err(Exit::BadInput.mark())?;
         Agents::new(urls, Trust::Cluster(credentials), self.wait, tell_of_delay).map_err(from_client)

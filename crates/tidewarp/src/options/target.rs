@@ -122,6 +122,20 @@ impl Target {
         !self.agents.access.cluster.is_empty()
     }
 
+    /// The target's folder, if its cluster would be asked about its run and there are no credentials for that, and why not.
+    pub fn folder_without_credentials(&self) -> anyhow::Result<Option<(Folder, String)>> {
+        let Some(folder) = self.folder() else { return Ok(None) };
+        let lack = match &Request::load(&folder)?.engine {
+            engine @ Engine::Cluster { credentials, .. }
+                if !self.names_another_run(engine) && !is_finished(&folder)? =>
+            {
+                self.agents.access.lack_of_credentials(credentials)
+            }
+            _ => None,
+        };
+        Ok(lack.map(|lack| (folder, format!("the cluster cannot be asked without its credentials: {lack}"))))
+    }
+
     /// The target's folder, if its run is this one and no command is at work on it.
     pub fn idle_folder_of(&self, run: &Run) -> anyhow::Result<Option<Folder>> {
         let Some(folder) = self.folder() else { return Ok(None) };

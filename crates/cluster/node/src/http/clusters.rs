@@ -323,7 +323,7 @@ impl Api {
         timeout(ANSWER_LIMIT, self.fetch_from_any(vec![host.clone()], &path, decode)).await.ok()?
     }
 
-    async fn on_disk<T: Send + 'static>(
+    pub(super) async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&dyn Storage) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {

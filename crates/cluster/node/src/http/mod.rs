@@ -6,6 +6,7 @@ mod clusters;
 mod commands;
 mod failure;
 mod ipc;
+mod leftovers;
 mod metrics;
 mod peers;
 mod pieces;

@@ -86,6 +86,10 @@ impl Server {
         self.api.inquire(inquiry).await;
     }
 
+    pub(crate) async fn look_for_leftovers(self: Arc<Self>) {
+        self.api.look_for_leftovers().await;
+    }
+
     pub(crate) async fn settle_brought_runs(self: Arc<Self>) {
         self.api.settle_brought_runs().await;
     }

@@ -58,6 +58,11 @@ pub enum AgentInput {
     /// It replaces what was said before, and must come before the first tick.
     Brought(Brought),
     Findings(Findings),
+    /// Scenarios that the disk had without a manifest, and the record as it was read since.
+    Leftovers {
+        scenarios: Vec<HistoryId>,
+        record: Box<Record>,
+    },
     Message {
         from: Address,
         message: Message,
@@ -274,6 +279,7 @@ impl Agent {
                     coordinator.take_findings(findings);
                 }
             }
+            AgentInput::Leftovers { scenarios, record } => self.discard_leftovers(&scenarios, &record),
             AgentInput::DamageFound { piece } => {
                 // The reader's failure may have been a passing one, which the next scrub will show.
                 self.holdings.note_doubt(FileId::Piece(piece));
@@ -548,12 +554,26 @@ impl Agent {
     /// A write may outlast the refusal of its submission too.
     fn discard_again(&mut self, written: Option<RunId>) {
         if let Some(&history) = self.discarded.iter().find(|it| Some(it.run) == written) {
-            self.tidying.push(history.run);
-            self.outbox.push(Task::Discard(history).for_epoch(self.epoch));
+            self.discard(history);
         }
         if self.outbox.writes.are_done() {
             self.discarded.clear();
         }
+    }
+
+    /// A submission that may yet be saved has an attempt in the record by the time that it has an epoch.
+    fn discard_leftovers(&mut self, scenarios: &[HistoryId], record: &Record) {
+        let knows_all = record.census == Census::Complete && self.epoch <= record.epoch;
+        for &history in scenarios.iter().filter(|_| knows_all) {
+            if record.entry(history.run).is_none() && record.attempts.iter().all(|it| it.run != history.run) {
+                self.discard(history);
+            }
+        }
+    }
+
+    fn discard(&mut self, history: HistoryId) {
+        self.tidying.push(history.run);
+        self.outbox.push(Task::Discard(history).for_epoch(self.epoch));
     }
 
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.

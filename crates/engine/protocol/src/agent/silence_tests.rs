@@ -8,11 +8,12 @@ use tidewarp_model::LpId;
 
 use super::local_workers::LocalWorkers;
 use super::{Agent, Usage};
-use crate::fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
+use crate::fixtures::{FINAL, Files, HISTORY, config, entry, epoch, manifest};
 use crate::outbox::Outbox;
 use crate::timing::TICK;
 use crate::tree::Tree;
 use crate::{AgentInput, AgentOutput, Broadcast, Message, Pace, Poll, ToAgent, Work};
+use crate::{Attempt, Census, Record, Standing};
 
 /// Polls a worker that never answers and uses no core, and gives the complaint and its time.
 fn complaint(
@@ -98,4 +99,31 @@ fn a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same() {
         agent.handle(Duration::ZERO, AgentInput::TaskDone(task.run(&disk, &catalog)));
     }
     assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".scenario")));
+}
+
+#[test]
+fn a_leftover_scenario_is_removed_only_if_no_run_can_need_it() {
+    let whole = Record { census: Census::Complete, epoch: epoch(3), ..Record::default() };
+    let attempt = Attempt { run: HISTORY.run, coordinator: "b".into(), incarnation: 1 };
+    let cases = [
+        (Record { runs: vec![entry(&manifest(1, 0), Standing::Current)], ..whole.clone() }, false),
+        (Record { attempts: vec![attempt], ..whole.clone() }, false),
+        (Record { census: Census::Incomplete { unheard: vec!["c".into()] }, ..whole.clone() }, false),
+        // The submission may have been repeated since this was read.
+        (Record { epoch: epoch(2), ..whole.clone() }, false),
+        (whole, true),
+    ];
+    for (record, is_removed) in cases {
+        let mut agent =
+            Agent::new(config(), DiskSummary { epoch: epoch(3), ..DiskSummary::default() }, Duration::ZERO);
+        agent.handle(
+            Duration::ZERO,
+            AgentInput::Leftovers { scenarios: vec![HISTORY], record: record.into() },
+        );
+        let mut outputs = std::iter::from_fn(|| agent.poll_output());
+        assert_eq!(
+            outputs.any(|it| matches!(it, AgentOutput::BlockingTask(task) if task.changes_disk())),
+            is_removed
+        );
+    }
 }

@@ -3,6 +3,7 @@
 //! An old disk cannot be told from a current one, so no number of disks can prove how far a run had got. A run that is
 //! found here therefore catches up in silence, unless enough disks show that it had reached its end.
 
+mod order;
 mod quarantine;
 
 use std::collections::BTreeSet;
@@ -34,7 +35,7 @@ pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTree
         Some((submitted_in, entry))
     };
     let entries = runs.into_iter().filter_map(revise).collect();
-    let changed = enter_in_order(record, entries);
+    let changed = enter_in_order(record, roster, entries);
     roster.quarantine.runs.extend(brought);
     roster.quarantine.has_heard_all = record.census == Census::Complete;
 
@@ -61,10 +62,12 @@ fn from_before(roster: &Roster, run: RunId, lineage: Lineage) -> impl Iterator<I
 }
 
 /// Each entry comes with the epoch of its submission.
-fn enter_in_order(record: &mut Record, mut entries: Vec<(EpochId, Entry)>) -> Vec<RunId> {
+fn enter_in_order(record: &mut Record, roster: &Roster, mut entries: Vec<(EpochId, Entry)>) -> Vec<RunId> {
     entries.sort_by_key(|&(submitted_in, _)| submitted_in);
     let entered = entries.iter().map(|(_, entry)| entry.run()).collect();
+    let first_new = record.runs.len();
     entries.into_iter().for_each(|(_, entry)| record.enter(entry));
+    order::put_in_place(record, roster, first_new);
     entered
 }
 

@@ -8,7 +8,7 @@ use crate::network::{Imported, open};
 /// By the time at which they leave.
 #[derive(Default)]
 pub struct TripCounts {
-    before: u64,
+    pub before: u64,
     pub within: u64,
     after: u64,
 }

@@ -16,6 +16,7 @@ const ROWS_IN_A_BATCH: usize = 16_384;
 
 pub struct Parts {
     folder: Folder,
+    table: String,
     columns: &'static [&'static str],
     /// How many parts, or `None` once the tail has been taken.
     taken: Mutex<Option<usize>>,
@@ -23,7 +24,7 @@ pub struct Parts {
 
 impl Parts {
     pub fn new(folder: &Folder, table: &str, columns: &'static [&'static str]) -> Self {
-        Self { folder: folder.within(table), columns, taken: Mutex::new(Some(0)) }
+        Self { folder: folder.clone(), table: table.into(), columns, taken: Mutex::new(Some(0)) }
     }
 
     pub fn has_next(&self) -> bool {
@@ -45,12 +46,11 @@ impl Parts {
     }
 
     fn next(&self, taken: Option<usize>) -> Option<PathBuf> {
-        let (part, tail) = (PathBuf::from(part_name(taken?)), PathBuf::from(Folder::TAIL));
-        // If that cannot be told, reading it says why.
-        let exists = |name: &PathBuf| self.folder.has(name).unwrap_or(true);
-        // A tail is written after the parts before it, so it is looked for first.
-        let tail = Some(tail).filter(exists);
-        Some(part).filter(exists).or(tail)
+        let (parts, table) = (taken?, Path::new(&self.table));
+        // A tail is written after the parts before it, so it is looked for first. If that fails, reading it says why.
+        let tail =
+            self.folder.has_tail_after(&self.table, parts).unwrap_or(true).then(|| table.join(Folder::TAIL));
+        Some(table.join(part_name(parts))).filter(|part| self.folder.has(part).unwrap_or(true)).or(tail)
     }
 
     fn read(&self, path: &Path, mut add: impl FnMut(&RecordBatch) -> Result<()>) -> Result<()> {

@@ -17,6 +17,7 @@ use crate::changed_links::ChangedLink;
 use crate::comparison::{BASE, ComparisonRecord, PROJECT};
 use crate::counts::Counts;
 use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, ORIGIN_WAITS, link_confidence};
+use crate::runner::check_own;
 use crate::study::{FINAL, StudyRecord};
 
 const GAP_PERIOD_MS: i64 = 900_000;
@@ -41,6 +42,7 @@ pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
     let record = record.ok_or_else(|| {
         Exit::BadInput.because("the comparison has not finished; `tidewarp resume` carries it on")
     })?;
+    check_own(folder, ComparisonRecord::NAME, &record.digest)?;
     let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.within(case)));
     let (project, base) = (project?, base?);
     let traffic = Summed::read(&project, Some(&base))?;

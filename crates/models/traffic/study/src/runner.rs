@@ -1,7 +1,7 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
-use anyhow::Result;
-use tidewarp::{Chain, Scenario};
+use anyhow::{Result, ensure};
+use tidewarp::{Chain, Folder, Scenario};
 use tidewarp_assign::{FinishedRun, Iteration, Runner};
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
@@ -41,8 +41,26 @@ impl<'a> ChainRunner<'a> {
     }
 
     fn absorb(&mut self, digest: &str) {
-        self.digest = digest.bytes().fold(self.digest, |hash, byte| mix(hash ^ u64::from(byte)));
+        self.digest = then(self.digest, digest);
     }
+}
+
+fn then(so_far: u64, digest: &str) -> u64 {
+    digest.bytes().fold(so_far, |hash, byte| mix(hash ^ u64::from(byte)))
+}
+
+/// Refuses the record of a finished study or comparison, which claims this digest, unless it is the folder's own.
+pub fn check_own(folder: &Folder, name: &str, digest: &str) -> Result<()> {
+    // Earlier builds listed no checksums.
+    if !folder.check_as_written(name.as_ref(), &folder.read(name)?.unwrap_or_default())? {
+        let own = Chain::runs_in(folder)?.iter().fold(0, |so_far, run| then(so_far, &run.digest));
+        let path = folder.path().display();
+        ensure!(
+            hex(own) == digest,
+            "in {path}, {name} describes other runs; `tidewarp resume {path}` mends it"
+        );
+    }
+    Ok(())
 }
 
 impl Runner for ChainRunner<'_> {

@@ -8,7 +8,7 @@ use tidewarp::{Chain, Exit, Folder, Scenario, Time, note};
 use tidewarp_assign::{Equilibrium, Iteration, Rule};
 use tidewarp_import::{Provenance, TripCounts};
 
-use crate::runner::ChainRunner;
+use crate::runner::{ChainRunner, check_own};
 use crate::{outputs, page};
 
 /// The results folder of the last loading.
@@ -72,7 +72,9 @@ impl StudyRecord {
         let path = folder.path().display();
         let record = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
         match record {
-            Some(record) if record.state == State::Finished => Ok(record),
+            Some(record) if record.state == State::Finished => {
+                check_own(folder, Self::NAME, &record.digest).map(|()| record)
+            }
             Some(_) => Err(Exit::BadInput.because(format!(
                 "the study in {path} has not finished; `tidewarp resume {path}` carries it on"
             ))),

@@ -75,6 +75,7 @@ impl Coordinator {
                 self.enter_tombstone(Tombstone { run, copies });
             }
         }
-        super::enter_in_order(&mut self.record, entries).into_iter().for_each(|run| self.note_found(run));
+        let entered = super::enter_in_order(&mut self.record, &self.roster, entries);
+        entered.into_iter().for_each(|run| self.note_found(run));
     }
 }

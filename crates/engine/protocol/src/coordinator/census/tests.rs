@@ -92,6 +92,28 @@ fn a_late_disk_silences_an_entry_and_overrules_only_what_an_earlier_record_decid
 }
 
 #[test]
+fn runs_are_entered_oldest_first_whichever_disk_is_heard_first() {
+    let of_run = |run, (number, submitted_under), saved_under| {
+        let mut manifest = manifest(9, FINAL);
+        manifest.pieces_mut().for_each(|piece| piece.id.history.run = tidewarp_checkpoint::RunId(run));
+        (manifest.submitted_in, manifest.id.epoch.lineage) =
+            (EpochId { number, lineage: submitted_under }, saved_under);
+        manifest
+    };
+    // The second record used lower numbers, and then came upon the first one's runs.
+    let (first, second) = (Lineage(8), Lineage(7));
+    let disks =
+        [of_run(1, (4, first), second), of_run(2, (5, first), second), of_run(3, (1, second), second)];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let disks = order.map(|at| disks[at].clone());
+        for heard_at_first in 1..=3 {
+            let record = census(census(Record::new(NEW), &disks[..heard_at_first]), &disks);
+            assert_eq!(Vec::from_iter(record.runs.iter().map(|entry| entry.run().0)), [1, 2, 3], "{order:?}");
+        }
+    }
+}
+
+#[test]
 fn a_run_is_denied_only_once_every_host_has_been_heard() {
     let absence = |disks: usize| {
         census(Record::new(NEW), &vec![manifest(2, 50); disks]).explain_absence(tidewarp_checkpoint::RunId(1))

@@ -1,0 +1,49 @@
+//! Where a run that has been found belongs in the record's list, which is oldest first.
+
+use std::collections::BTreeSet;
+
+use tidewarp_checkpoint::{EpochId, Lineage};
+
+use crate::coordinator::roster::Roster;
+use crate::{Entry, Record};
+
+/// When a run was submitted. A new record may use the numbers of epochs again.
+struct Age {
+    submitted_in: EpochId,
+    /// The records that the run is known to have come before.
+    precedes: BTreeSet<Lineage>,
+}
+
+impl Age {
+    fn of(entry: &Entry, roster: &Roster, present: Lineage) -> Self {
+        let found = || roster.manifests(entry.run()).filter(|it| it.history == entry.history);
+        let submitted_in = found().next().map_or(entry.decided_in, |it| it.submitted_in);
+        let later = found().map(|it| it.id.epoch.lineage).chain([present]);
+        let is_own = submitted_in.lineage == present;
+        Self { submitted_in, precedes: later.filter(|&it| !is_own && it != submitted_in.lineage).collect() }
+    }
+
+    fn is_surely_before(&self, other: &Self) -> bool {
+        self.precedes.contains(&other.submitted_in.lineage)
+    }
+
+    /// Between two records that nothing orders, the numbers are the best guess.
+    fn seems_before(&self, other: &Self) -> bool {
+        self.submitted_in < other.submitted_in && !other.is_surely_before(self)
+    }
+}
+
+/// Moves each entry from this position on ahead of those that were submitted after it.
+pub fn put_in_place(record: &mut Record, roster: &Roster, first_new: usize) {
+    if first_new == record.runs.len() {
+        return;
+    }
+    let mut ages = Vec::from_iter(record.runs.iter().map(|entry| Age::of(entry, roster, record.lineage())));
+    for from in first_new..ages.len() {
+        let age = &ages[from];
+        let latest = ages[..from].iter().position(|other| age.is_surely_before(other)).unwrap_or(from);
+        let to = ages[..latest].iter().rposition(|other| !age.seems_before(other)).map_or(0, |at| at + 1);
+        ages[to..=from].rotate_right(1);
+        record.runs[to..=from].rotate_right(1);
+    }
+}

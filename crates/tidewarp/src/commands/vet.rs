@@ -1,0 +1,19 @@
+use std::path::PathBuf;
+
+use crate::progress::say;
+use crate::request::{Request, open_folder};
+use crate::{Models, vetting};
+
+#[derive(clap::Args)]
+pub struct Options {
+    dir: PathBuf,
+    table: String,
+}
+
+/// Fails if the table has a stray file, and prints any doubt that is left.
+pub fn vet(options: &Options, models: &Models) -> anyhow::Result<()> {
+    let folder = open_folder(&options.dir)?;
+    let spec = models.build(&Request::load(&folder)?.scenario)?.spec();
+    let tables = Vec::from_iter(spec.tables.iter().filter(|table| table.name == options.table).cloned());
+    vetting::vet(&folder, &spec, &tables, models)?.doubt()?.map_or(Ok(()), say)
+}

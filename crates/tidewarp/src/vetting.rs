@@ -1,0 +1,88 @@
+//! Stands in for the checksums that an unfinished folder lacks, if an earlier build made it or it was copied without its
+//! hidden files. Another run's part can have the right name, size and times, so the rows are computed again.
+
+use anyhow::anyhow;
+use tidewarp_model::{ModelSpec, Table};
+use tidewarp_results::{Folder, Unverified, Verifier};
+
+use crate::Models;
+use crate::models::AnyModel;
+use crate::progress::note;
+use crate::request::Request;
+
+/// What is known of the files that readers take.
+pub enum Vetted {
+    Proved,
+    /// They could be the run's, and nothing can show more. This says so.
+    Plausible(String),
+    /// If one table was looked at, it is good for so many rows.
+    Stray {
+        good_rows: u64,
+        flaw: String,
+    },
+}
+
+impl Vetted {
+    /// Refuses a stray, and gives any doubt.
+    pub fn doubt(self) -> anyhow::Result<Option<String>> {
+        match self {
+            Self::Proved => Ok(None),
+            Self::Plausible(doubt) => Ok(Some(doubt)),
+            Self::Stray { flaw, .. } => Err(anyhow!(flaw)),
+        }
+    }
+}
+
+pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models) -> anyhow::Result<Vetted> {
+    if !folder.has_unproved_files(tables)? {
+        return Ok(Vetted::Proved);
+    }
+    let has_digest = folder.has_summarys_digest(spec)?;
+    if has_digest == Some(true) {
+        return Ok(Vetted::Proved);
+    }
+    let (path, scenario) = (folder.path().display(), Request::load(folder)?.scenario);
+    // `follow` can read a cluster's run of a model that only another program has.
+    if let Ok(model) = models.build(&scenario) {
+        note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
+        let may_differ = has_digest.is_none() && models.hooks(&scenario).had_other_rows(&scenario);
+        if let Some(vetted) = compute_again(folder, &*model, tables, may_differ)? {
+            return Ok(vetted);
+        }
+    }
+    for table in tables {
+        if let Some((name, good_rows)) = folder.first_misfit(spec, table)? {
+            let flaw = format!("{path}/{} does not fit its place in the table; move it away", name.display());
+            return Ok(Vetted::Stray { good_rows, flaw });
+        }
+    }
+    Ok(Vetted::Plausible(format!(
+        "{path} has no checksums, and this build does not compute the same rows. Either another build made them, or \
+         another run's file is among them."
+    )))
+}
+
+/// `None` if the rows differ as another build's might.
+fn compute_again(
+    folder: &Folder,
+    model: &dyn AnyModel,
+    tables: &[Table],
+    may_differ: bool,
+) -> anyhow::Result<Option<Vetted>> {
+    let spec = model.spec();
+    let mut verifier = Verifier::of_unbroken_files(folder, &spec, tables)?;
+    let mut oracle = model.start_sequential()?;
+    loop {
+        match verifier.step(&mut *oracle) {
+            Ok(true) => {}
+            Ok(false) => return Ok(Some(Vetted::Proved)),
+            Err(Unverified::Unread(error)) => return Err(error.into()),
+            // Two builds would hardly part ways just where a file begins.
+            Err(Unverified::Difference(_)) if may_differ && !verifier.has_found_a_break() => return Ok(None),
+            Err(Unverified::Difference(difference)) => {
+                let flaw = format!("a file is not the run's, and must be moved away: {difference}");
+                return Ok(Some(Vetted::Stray { good_rows: verifier.rows(), flaw }));
+            }
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# An older run was listed after a newer one
+
+**How it showed.** A new record took a run while the only disk with an older one was away. Once that was back, `runs` and `GET /runs` listed the older run last.
+
+**The cause.** A run that was found on a disk went to the end of the list. Those that were found together went by the numbers of their epochs, which a new record may use again.
+
+**The fix.** It goes ahead of every run that was submitted under the present record, or under another record that has saved it again, or in a later epoch of its own
+(`crates/engine/protocol/src/coordinator/census/order.rs`).
+
+**The tests.** `runs_are_listed_oldest_first` in `crates/cli/tests/cluster/newest_run.rs`, and `runs_are_entered_oldest_first_whichever_disk_is_heard_first`.
+
+**The cost.** None. A queued run that is found late now keeps its place in the queue too.
