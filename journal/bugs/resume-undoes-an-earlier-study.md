@@ -11,9 +11,11 @@ The three now keep their digests and files. They are judged by the present rule,
 
 **Test.** `a_study_that_ended_by_other_rules_is_resumed_to_the_same_end`, in `crates/cli/tests/end_to_end/studies.rs`. The six studies were resumed again by hand.
 
-**Cost.** None. A comparison has no such record of its steps, so the column `step` of one that changed builds is the later build's reckoning. So is
-a study's, if `resume` is killed while it goes through the finished runs.
+**Cost.** None. A comparison has no such record of its steps, so the column `step` of one that changed builds is the later build's reckoning.
 
 **Tried against it.** Two finished studies each of `bd93a2d`, `79c8876` and `04323e0` were resumed, also after a resumption that was interrupted or killed, and two after losing `final` or its summary. Ten more were
-stopped at random. All kept their digests and hours. But Ctrl-C changes the column `step` as a kill does, and edited steps are believed. And at `04323e0` **`resume --recompute` ruined a finished study** of either earlier build:
+stopped at random. All kept their digests and hours. But Ctrl-C or a kill of a resumption changed the column `step`, and edited steps were believed. And at `04323e0` **`resume --recompute` ruined a finished study** of either earlier build:
 it replaced the iterations, stopped at `final`, and no build could finish it afterwards.
+
+[That is mended](recompute-ruins-an-earlier-builds-study.md), and so are the steps. `study.json` now stands until its iterations have been gone through again, and one that fails its checksum gives no steps. The test is
+`a_resumption_neither_takes_edited_steps_nor_cuts_a_studys_record_short`.

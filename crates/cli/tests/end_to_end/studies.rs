@@ -234,3 +234,43 @@ fn a_study_does_not_end_with_other_traffic_than_its_last_iteration_had() {
     rig.ok("resume out --recompute");
     assert_eq!(digest(&rig, "out"), whole);
 }
+
+/// Another seed stands for another build.
+#[test]
+fn a_study_that_comes_out_otherwise_is_computed_again_whole_and_keeps_its_earlier_results() {
+    for engine in ["--sequential", "--workers 2"] {
+        let rig = Rig::new();
+        rig.ok("example town");
+        rig.ok(&format!("assign town/scenario.toml --iterations 2 {engine} --out out"));
+        rig.ok("assign town/scenario.toml --iterations 2 --set seed=9 --sequential --out other");
+        let earlier = rig.summary("out/final").digest;
+        rig.edit("out/chain.json", |it| {
+            it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into())
+        });
+        rig.start("resume out --recompute").exits_with(0).says("set-aside/final");
+        assert_eq!(digest(&rig, "out"), digest(&rig, "other"));
+        assert_eq!(rig.summary("out/set-aside/final").digest, earlier);
+        ["verify out/final", "verify out/set-aside/final", "report out"]
+            .iter()
+            .for_each(|it| drop(rig.ok(it)));
+    }
+}
+
+#[test]
+fn a_resumption_neither_takes_edited_steps_nor_cuts_a_studys_record_short() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --gap 0 --iterations 3 --sequential --out out");
+    let history = rig.json("out/study.json")["history"].clone();
+    rig.edit("out/study.json", |study| study["history"][1]["step"] = 7.into());
+    rig.ok("resume out");
+    assert_eq!(rig.json("out/study.json")["history"], history);
+
+    // The second iteration cannot be gone through again, since one of its runs is forgotten and its input is gone.
+    let study = rig.json("out/study.json");
+    rig.edit("out/chain-record.json", |record| {
+        record["runs"].as_array_mut().unwrap().retain(|run| run["id"] != history[1]["loading"]["id"]);
+    });
+    assert!(rig.start("resume out").wait().code != Some(0));
+    assert_eq!(rig.json("out/study.json"), study);
+}

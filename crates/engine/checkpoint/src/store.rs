@@ -469,5 +469,17 @@ fn manifest_of(name: &str) -> Option<(RunId, CheckpointId)> {
 
 fn epoch_of(name: &str) -> Option<EpochId> {
     let (number, lineage) = name.strip_suffix(EPOCH)?.split_once('-')?;
-    Some(EpochId { number: number.parse().ok()?, lineage: lineage.parse().ok()? })
+    let epoch = EpochId { number: number.parse().ok()?, lineage: lineage.parse().ok()? };
+    (epoch_name(epoch) == name).then_some(epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_epochs_own_spelling_names_it() {
+        assert_eq!(epoch_of("1-00000002.epoch"), Some(EpochId { number: 1, lineage: crate::Lineage(2) }));
+        assert_eq!(["1-2.epoch", "01-00000002.epoch"].map(epoch_of), [None; 2]);
+    }
 }

@@ -101,6 +101,7 @@ impl<'a> Chain<'a> {
             wall_s: 0.0,
             runs: Vec::new(),
             forgotten: Vec::new(),
+            earlier_digests: Default::default(),
             has_finished: false,
         };
         folder.write_json(RECORD, &record)?;
@@ -217,6 +218,11 @@ impl<'a> Chain<'a> {
         Ok(self.record.runs.get(self.record.position(id)? + 1).map(|entry| &*entry.name))
     }
 
+    /// Whether it remembers a run with this id.
+    pub fn has_run(&self, id: &str) -> bool {
+        self.record.position(id).is_ok()
+    }
+
     /// Copies a run's tables into the folder, if they are not there, for the command to read.
     pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
         self.keep(id)?;
@@ -265,6 +271,7 @@ impl<'a> Chain<'a> {
     ) -> anyhow::Result<()> {
         self.begin_work()?;
         self.record.has_finished = true;
+        self.record.earlier_digests.clear();
         self.save()?;
         self.cluster.take();
         if matches!(self.request.engine, Engine::Local { .. }) {

@@ -51,6 +51,9 @@ pub struct Record {
     /// The ids that runs had before `--recompute`, by which the chain still knows the results folders that it began.
     #[serde(default)]
     pub forgotten: Vec<String>,
+    /// By name, the digests that the runs had then, until the chain has finished again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_digests: BTreeMap<String, String>,
     /// Whether a command has come to its end.
     #[serde(default)]
     pub has_finished: bool,
@@ -100,8 +103,18 @@ impl Record {
     /// Forgets every run but those that it has adopted and still has intact, since their own chain may be gone.
     pub fn start_again(&mut self, nonce: u64, chain: &Folder) {
         let is_lost = |entry: &mut Entry| !entry.name.starts_with(ADOPTED) || entry.read(chain).is_err();
-        self.forgotten.extend(self.runs.extract_if(.., is_lost).map(|entry| entry.run.id));
+        for Entry { name, run, .. } in self.runs.extract_if(.., is_lost) {
+            self.forgotten.push(run.id);
+            self.earlier_digests.entry(name).or_insert(run.digest);
+        }
         (self.nonce, self.has_finished) = (nonce, false);
+    }
+
+    /// Whether every run since `--recompute` has come out as before, so that the one of this name should too.
+    pub fn will_repeat(&self, name: &str) -> bool {
+        let mut own = self.runs.iter().filter(|entry| !entry.name.starts_with(ADOPTED));
+        self.earlier_digests.contains_key(name)
+            && own.all(|entry| self.earlier_digests.get(&entry.name) == Some(&entry.run.digest))
     }
 
     pub fn position(&self, id: &str) -> anyhow::Result<usize> {

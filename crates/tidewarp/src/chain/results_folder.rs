@@ -30,6 +30,13 @@ impl Chain<'_> {
         let (id, stopwatch) = (self.id(name), Stopwatch::start());
         let finished = self.finished(id)?;
         let saved = self.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
+        let is_from_before =
+            |saved: &Request| inputs_of(saved).any(|id| self.record.forgotten.iter().any(|it| it == id));
+        if finished.is_none() && saved.as_ref().is_some_and(is_from_before) && !self.record.will_repeat(name)
+        {
+            // Another build made it, and its rows must be neither lost nor mixed with the new ones.
+            self.folder.set_aside(name.as_ref())?;
+        }
         let request = match saved.filter(|_| finished.is_some()) {
             Some(saved) => saved,
             None => {

@@ -62,10 +62,14 @@ pub struct StudyRecord {
 impl StudyRecord {
     pub const NAME: &str = "study.json";
 
-    /// The step that each of the recorded iterations took, by the id of its plans. Another build may have chosen it.
-    fn steps_in(folder: &Folder) -> HashMap<String, u32> {
-        let record = folder.read_json::<Self>(Self::NAME).ok().flatten();
-        record.into_iter().flat_map(|record| record.history).map(|it| (it.plans.id, it.step)).collect()
+    /// The step that each of the chain's recorded iterations took, by the id of its plans. Another build may have chosen it.
+    fn steps_in(chain: &Chain) -> HashMap<String, u32> {
+        let folder = chain.folder();
+        let is_sound = |bytes: &Vec<u8>| folder.check_as_written(Self::NAME.as_ref(), bytes).is_ok();
+        let bytes = folder.read(Self::NAME).ok().flatten().filter(is_sound);
+        let record = bytes.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
+        let history = record.into_iter().flat_map(|record| record.history);
+        history.filter(|it| chain.has_run(&it.replanning.id)).map(|it| (it.plans.id, it.step)).collect()
     }
 
     pub fn of_finished(folder: &Folder) -> Result<Self> {
@@ -88,12 +92,15 @@ impl StudyRecord {
 impl Study {
     pub(crate) fn carry_out(&self, chain: Chain) -> Result<()> {
         let (mut runner, mut history) = (ChainRunner::new(chain, self.keeps_iterations), Vec::new());
-        if let Err(error) = self.iterate(&mut runner, &mut history) {
+        let steps_taken = StudyRecord::steps_in(&runner.chain);
+        if let Err(error) = self.iterate(&mut runner, &mut history, &steps_taken) {
             if runner.chain.was_refused(&error) {
                 return runner.chain.abandon().and(Err(error));
             }
-            // A full disk may be why it stopped, and that is what to tell.
-            self.save(&runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
+            if history.len() >= steps_taken.len() {
+                // A full disk may be why it stopped, and that is what to tell.
+                self.save(&runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
+            }
             return Err(error);
         }
         let record = self.save(&runner, &history, State::Finished, None)?;
@@ -105,11 +112,21 @@ impl Study {
         )
     }
 
-    fn iterate(&self, runner: &mut ChainRunner, history: &mut Vec<Iteration>) -> Result<()> {
+    fn iterate(
+        &self,
+        runner: &mut ChainRunner,
+        history: &mut Vec<Iteration>,
+        steps_taken: &HashMap<String, u32>,
+    ) -> Result<()> {
         let scenario = runner.chain.scenario().clone();
         let expansion = Provenance::of(&scenario)?.expansion();
-        let steps_taken = StudyRecord::steps_in(runner.chain.folder());
-        self.save(runner, history, State::Running, None)?;
+        // The record stands until the iterations that it has have been gone through again.
+        let save = |runner: &ChainRunner, history: &[Iteration]| {
+            (history.len() >= steps_taken.len())
+                .then(|| self.save(runner, history, State::Running, None))
+                .transpose()
+        };
+        save(runner, history)?;
         let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
         for left in (0..self.most_iterations).rev() {
             let mut damping = equilibrium.damping(left);
@@ -119,7 +136,7 @@ impl Study {
             note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration, expansion)));
             let is_last = self.ends_with(&iteration, &runner.chain)?;
             history.push(iteration);
-            self.save(runner, history, State::Running, None)?;
+            save(runner, history)?;
             if is_last {
                 break;
             }

@@ -1,0 +1,5 @@
+# An agent removed a user's file that was named nearly like an epoch's
+
+A `1-2.epoch` in `saved/` was taken for an old epoch's file, and removed. A higher number would have been taken for the disk's last epoch.
+
+Only the exact spelling now counts. The test is `only_an_epochs_own_spelling_names_it`, in `crates/engine/checkpoint`. The fix cost nothing.
