@@ -12,7 +12,7 @@ cannot be read, `cancel` refuses, and the others take the last in the list and s
 **The test.** `status_does_not_take_an_older_run_that_was_found_late`, in `crates/cli/tests/cluster/newest_run.rs`.
 
 **The cost.** Up to eight manifests are read, or all of them if the present record has taken no run. In that case a cluster whose runs are from two earlier records
-mostly needs `--run`, even where the list was in the right order.
+mostly needed `--run`, until [manifests kept their order](salvage-asks-after-power-cuts.md).
 
 The list itself [was put in order later](runs-are-listed-out-of-order.md).
 

@@ -17,4 +17,4 @@ the disks of several clusters.
 
 **Tried against it.** With three disks and each two of them, after power cuts, wiped disks and a late one, it took the last run or asked. It took the last on disks that `bd93a2d` and `79c8876` had written.
 But it asks more often than is said above. A new record saves finished runs again and removes their old manifests, so one more power cut leaves no sign of which of two earlier
-records came first. With every disk intact it then exited with 2 in four tries of four, where `79c8876` took the right run.
+records came first. With every disk intact it then exited with 2 in four tries of four, where `79c8876` took the right run. [That is mended](salvage-asks-after-power-cuts.md).

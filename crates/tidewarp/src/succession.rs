@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{EpochId, Lineage, RunId};
+use tidewarp_checkpoint::{EpochId, Lineage, ManifestSummary, RunId};
 
 /// Pairs of records, of which the first is known to have come before the second.
 #[derive(Default)]
@@ -13,6 +13,11 @@ impl Succession {
     pub fn note(&mut self, epochs: impl IntoIterator<Item = EpochId>) {
         let lineages = Vec::from_iter(epochs.into_iter().map(|epoch| epoch.lineage));
         self.0.extend(lineages.windows(2).filter(|pair| pair[0] != pair[1]).map(|pair| (pair[0], pair[1])));
+    }
+
+    /// A run's submission came before all the records that have saved it again.
+    pub fn note_run(&mut self, manifest: &ManifestSummary) {
+        self.0.extend(manifest.later_records().map(|later| (manifest.submitted_in.lineage, later)));
     }
 
     /// Of runs with the epochs of their submissions, those that no other is known to follow.

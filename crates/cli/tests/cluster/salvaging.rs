@@ -12,7 +12,20 @@ pub fn finished(cluster: &Cluster, overrides: &[&str]) -> String {
     job.finish(cluster).run().to_string()
 }
 
-fn assert_salvages(mut cluster: Cluster, run: &str) {
+/// Waits until a new record has saved every run again, and the manifests of earlier ones are gone.
+pub fn after_a_power_cut(mut cluster: Cluster) -> Cluster {
+    let manifests = |cluster: &Cluster| {
+        let files = (0..3).flat_map(|machine| fs::read_dir(cluster.data(machine).join("saved")).unwrap());
+        let files = files.map(|file| file.unwrap().path());
+        Vec::from_iter(files.filter(|file| file.extension() == Some("manifest".as_ref())))
+    };
+    cluster.kill_together(0..3);
+    let (before, cluster) = (manifests(&cluster), cluster.booted());
+    eventually("every run to be saved again", || before.iter().all(|file| !file.exists()).then_some(()));
+    cluster
+}
+
+pub fn assert_salvages(mut cluster: Cluster, run: &str) {
     cluster.running().into_iter().for_each(|machine| cluster.kill(machine));
     let disks = (0..3).map(|machine| cluster.data(machine));
     let salvage =
@@ -38,6 +51,16 @@ fn it_is_not_an_older_run_that_was_repaired_since() {
     before.iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
     eventually("a repair", || manifests_of(&older).find(|manifest| !before.contains(manifest)));
     assert_salvages(cluster, &later);
+}
+
+#[test]
+fn it_is_the_last_run_after_any_number_of_power_cuts() {
+    let (mut cluster, mut last) = (Cluster::start(3), String::new());
+    for seed in ["seed=1", "seed=2", "seed=3"] {
+        last = finished(&cluster, &[seed]);
+        cluster = after_a_power_cut(cluster);
+    }
+    assert_salvages(cluster, &last);
 }
 
 #[test]

@@ -15,6 +15,9 @@ use crate::{
 pub struct Manifest {
     pub id: CheckpointId,
     pub submitted_in: EpochId,
+    /// Some of the later records that saved the run before this one did. Nothing else keeps their order once they are gone.
+    #[serde(default)]
+    pub saved_under: Vec<Lineage>,
     /// See [`Manifest::cut_under`]. It is kept for the opening manifests that restate a checkpoint.
     #[serde(default)]
     pub restated_from: Option<Lineage>,
@@ -92,6 +95,7 @@ impl Manifest {
             history: self.history(),
             id: self.id,
             submitted_in: self.submitted_in,
+            saved_under: self.saved_under.clone(),
             gvt: self.gvt,
             outcome: self.outcome.clone(),
             decision: self.decision(),
@@ -171,6 +175,7 @@ pub struct ManifestSummary {
     pub history: HistoryId,
     pub id: CheckpointId,
     pub submitted_in: EpochId,
+    pub saved_under: Vec<Lineage>,
     pub gvt: Time,
     pub outcome: Outcome,
     /// It is never [`Outcome::Finished`], which one manifest cannot prove.
@@ -182,6 +187,14 @@ pub struct ManifestSummary {
     pub has_moved: bool,
     /// If the disk brought it, and this cluster has not made it its own: the clusters whose deletions hold for it.
     pub brought_from: Option<Vec<u64>>,
+}
+
+impl ManifestSummary {
+    /// The records that are known to have followed the one under which the run was submitted.
+    pub fn later_records(&self) -> impl Iterator<Item = Lineage> {
+        let all = self.saved_under.iter().copied().chain([self.id.epoch.lineage]);
+        all.filter(|&lineage| lineage != self.submitted_in.lineage)
+    }
 }
 
 /// What a run asks of the cluster, as far as the queue must know it.

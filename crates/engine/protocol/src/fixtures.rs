@@ -42,6 +42,7 @@ pub fn manifest(epoch_number: u32, gvt: Time) -> Manifest {
     Manifest {
         id: CheckpointId { epoch, sequence: gvt as u32 },
         submitted_in: self::epoch(1),
+        saved_under: Vec::new(),
         restated_from: None,
         build: BUILD,
         scenario: piece(PieceKind::Scenario),

@@ -272,8 +272,11 @@ impl Disks {
         }
         for &(id, run) in listed {
             first_listed.entry(run).or_insert(id.epoch);
-            if !submitted.contains_key(&run) {
-                submitted.extend(self.manifest(run, id).map(|manifest| (run, manifest.submitted_in)));
+            if !submitted.contains_key(&run)
+                && let Some(manifest) = self.manifest(run, id)
+            {
+                submitted.insert(run, manifest.submitted_in);
+                succession.note_run(&manifest.summary());
             }
             succession.note(submitted.get(&run).copied().into_iter().chain([id.epoch]));
         }

@@ -280,22 +280,21 @@ async fn likeliest_run(agents: &Agents, doubt: Doubt) -> anyhow::Result<RunId> {
     }
 }
 
-/// Those that no other is known to follow. A record lists its own runs in order, but earlier ones as it finds them.
+/// Those that no other is known to follow. Where nothing orders two earlier records, the list only guesses.
 async fn newest_runs(agents: &Agents, listed: &[RunId]) -> Result<Vec<RunId>, Error> {
     let present = agents.lineage().await?;
-    let epochs_of = |id| async move {
-        let manifest = Run { agents: agents.clone(), id }.manifest().await?;
-        Ok::<_, Error>((id, manifest.submitted_in, manifest.id.epoch))
+    let manifest_of = |id| async move {
+        Ok::<_, Error>((id, Run { agents: agents.clone(), id }.manifest().await?.summary()))
     };
     let mut last_first =
-        stream::iter(listed.iter().rev().copied()).map(epochs_of).buffered(MANIFESTS_AT_ONCE);
+        stream::iter(listed.iter().rev().copied()).map(manifest_of).buffered(MANIFESTS_AT_ONCE);
     let (mut succession, mut earlier) = (Succession::default(), Vec::new());
-    while let Some((run, submitted_in, saved_in)) = last_first.try_next().await? {
-        if submitted_in.lineage == present {
+    while let Some((run, manifest)) = last_first.try_next().await? {
+        if manifest.submitted_in.lineage == present {
             return Ok(vec![run]);
         }
-        succession.note([submitted_in, saved_in]);
-        earlier.push((run, submitted_in));
+        succession.note_run(&manifest);
+        earlier.push((run, manifest.submitted_in));
     }
     Ok(succession.latest(earlier))
 }

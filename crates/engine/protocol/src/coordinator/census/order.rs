@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewarp_checkpoint::{EpochId, Lineage};
+use tidewarp_checkpoint::{EpochId, Lineage, ManifestSummary};
 
 use crate::coordinator::roster::Roster;
 use crate::{Entry, Record};
@@ -18,9 +18,8 @@ impl Age {
     fn of(entry: &Entry, roster: &Roster, present: Lineage) -> Self {
         let found = || roster.manifests(entry.run()).filter(|it| it.history == entry.history);
         let submitted_in = found().next().map_or(entry.decided_in, |it| it.submitted_in);
-        let later = found().map(|it| it.id.epoch.lineage).chain([present]);
-        let is_own = submitted_in.lineage == present;
-        Self { submitted_in, precedes: later.filter(|&it| !is_own && it != submitted_in.lineage).collect() }
+        let later = found().flat_map(ManifestSummary::later_records).chain([present]);
+        Self { submitted_in, precedes: later.filter(|_| submitted_in.lineage != present).collect() }
     }
 
     fn is_surely_before(&self, other: &Self) -> bool {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{
-    Address, Cancels, CheckpointId, EpochId, Manifest, Outcome, Parcel, PieceId, Settings, Statistics,
-    StopReason,
+    Address, Cancels, CheckpointId, EpochId, Lineage, Manifest, Outcome, Parcel, PieceId, Settings,
+    Statistics, StopReason,
 };
 use tidewarp_model::{TileGeometry, WorkerId};
 
@@ -20,6 +20,9 @@ use crate::{Record, Source, Standing, Turn, Work};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
+
+/// The first few are enough to lead to the next run's.
+const MOST_RECORDS_NOTED: usize = 16;
 
 /// What it takes to start workers.
 pub struct Launch {
@@ -93,6 +96,7 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
+    manifest.saved_under = records_since_submission(&manifest, findings);
     (manifest.outcome, manifest.cancellation, manifest.cancels) =
         (base.outcome, base.cancellation, base.cancels);
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
@@ -152,6 +156,19 @@ pub fn plan_epoch(
     })
 }
 
+/// If the run's own record is back, as from a backup, those that it had been saved under meanwhile are no longer later.
+fn records_since_submission(manifest: &Manifest, findings: &Findings) -> Vec<Lineage> {
+    let mut records = Vec::new();
+    let is_own = manifest.submitted_in.lineage == findings.epoch.lineage;
+    let found = findings.manifests.iter().filter(|it| !is_own && it.submitted_in == manifest.submitted_in);
+    for record in found.flat_map(|it| Vec::from_iter(it.summary().later_records())) {
+        if records.len() < MOST_RECORDS_NOTED && !records.contains(&record) {
+            records.push(record);
+        }
+    }
+    records
+}
+
 /// A decision made under this record is dated afresh, so that it outranks any from before that the machines know of. A
 /// submission that nothing has followed keeps its date, so that any stop outranks it, even under a record with lower numbers.
 fn date_of_decision(manifest: &Manifest, is_resumed: bool, findings: &Findings, record: &Record) -> EpochId {
@@ -178,6 +195,7 @@ fn first_manifest(
     let manifest = Manifest {
         id: CheckpointId::default(),
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
+        saved_under: Vec::new(),
         restated_from: None,
         build: 0,
         scenario: scenario.into(),
