@@ -75,3 +75,27 @@ impl Folder {
         self.set_aside.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn files_can_be_set_aside_at_the_same_moment() {
+        for _ in 0..200 {
+            let (place, names) = (tempfile::tempdir().unwrap(), ["a", "b", "c", "d"]);
+            let (folder, start) = (&Folder::at(place.path()), &Barrier::new(names.len()));
+            std::thread::scope(|scope| {
+                for name in names {
+                    scope.spawn(move || {
+                        fs::write(folder.place(name), name).unwrap();
+                        start.wait();
+                        folder.set_aside(name.as_ref()).unwrap();
+                    });
+                }
+            });
+        }
+    }
+}

@@ -225,7 +225,11 @@ impl Folder {
             return Ok(());
         }
         self.make_folders(parent_of(name))?;
-        fs::create_dir(self.place(name)).map_err(self.failed(name))?;
+        match fs::create_dir(self.place(name)) {
+            // A report's files are written side by side.
+            Err(_) if self.is_folder(name)? => {}
+            made => made.map_err(self.failed(name))?,
+        }
         self.sync_names(name)?;
         self.sync_names(parent_of(name))
     }
