@@ -98,7 +98,7 @@ pyarrow takes a stream that simply ceases for a finished one. So a stopped run's
 empty batch that carries the reason.
 
 A part is turned into compressed Arrow messages once, in a cache of 256 MiB, and every reader is sent the same bytes. As soon
-as a request turns out to be a stream, its whole connection moves to threads of low priority, encryption included. Readers
+as a request turns out to be a stream, its whole connection moves to threads that [give way to the run](bugs/reader-silences-its-agent.md), encryption included. Readers
 who wait are woken together, so they share one read of the record.
 
 `benchmarks/readers/run.py -- scenarios/tidewater.toml --workers 16 --memory 2GiB` runs the full job with and without fifty

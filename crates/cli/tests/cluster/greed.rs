@@ -31,6 +31,18 @@ fn begin(cluster: &Cluster, line: &str, length: usize) -> Tls {
     stream
 }
 
+/// Its threads share locks, and one that is set aside with a lock would silence the agent.
+#[test]
+fn no_reader_is_served_by_a_thread_that_a_busy_machine_starves() {
+    let cluster = Cluster::pair(&[]);
+    Job::submit(&cluster, &[], &settings()).finish(&cluster);
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.agent_pid(0).as_raw_nonzero())).unwrap();
+    let nice = |stat: String| stat.rsplit_once(')')?.1.split_whitespace().nth(16)?.parse::<i32>().ok();
+    let values = threads.filter_map(|it| nice(std::fs::read_to_string(it.ok()?.path().join("stat")).ok()?));
+    let values: Vec<_> = values.collect();
+    assert!(values.iter().max().unwrap() - values.iter().min().unwrap() <= 2, "{values:?}");
+}
+
 #[test]
 fn idle_connections_give_way_to_new_ones() {
     const PLACES: usize = 512;

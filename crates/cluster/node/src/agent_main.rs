@@ -16,7 +16,6 @@ use anyhow::Context as _;
 use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
-use tidewarp_process::Priority;
 use tidewarp_protocol::{Agent, AgentConfig, AgentInput, Brought};
 use tidewarp_register::Host;
 use tokio::runtime::Builder;
@@ -125,7 +124,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .thread_name("background")
         .worker_threads(cores.min(4))
         .max_blocking_threads(cores.min(4))
-        .on_thread_start(|| tidewarp_process::lower_priority(Priority::Background))
+        .on_thread_start(tidewarp_process::lower_priority)
         .enable_all()
         .build()?;
 

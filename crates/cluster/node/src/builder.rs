@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::Scenario;
-use tidewarp_process::Priority;
 use tidewarp_protocol::ModelInfo;
 
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME};
@@ -55,7 +54,7 @@ pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
         }
         std::process::exit(OUT_OF_MEMORY)
     })?;
-    tidewarp_process::lower_priority(Priority::Simulation);
+    tidewarp_process::lower_priority();
     let backstop =
         limits.bytes.saturating_mul(BACKSTOP).saturating_add(BYTES_FOR_A_TOKEN * scenario.text.len() as u64);
     for (resource, limit) in

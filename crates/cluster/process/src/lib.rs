@@ -14,19 +14,10 @@ pub const EXECUTABLE: &str = "/proc/self/exe";
 
 const BUDGET_FOR_AN_ARENA: u64 = 256 << 20;
 
-/// How far a thread gives way to others: its `nice` value, relative to the agent's.
-#[derive(Clone, Copy)]
-pub enum Priority {
-    /// A little below agents and etcd, whose silence would be taken for a failure.
-    Simulation = 2,
-    /// Work for readers, who must not slow a run.
-    Background = 12,
-}
-
-/// Lowers the calling thread only.
-pub fn lower_priority(priority: Priority) {
+/// Puts the calling thread a little below agents and etcd, whose silence would be taken for a failure.
+pub fn lower_priority() {
     // Where this is not allowed, everything still works at one priority.
-    process::nice(priority as i32).ok();
+    process::nice(2).ok();
 }
 
 /// Has the kernel kill this process when its parent ends, however that happens, and even while this one is stopped.

@@ -100,6 +100,19 @@ fn other_tenants_raise_no_false_alarm() {
 }
 
 #[test]
+fn a_short_pause_of_a_machine_that_the_run_needs_ends_no_epoch() {
+    let epochs = |seed, copies| {
+        let mut plan = plan(seed, Some(Fault::PausedMachine));
+        plan.settings.copies = copies;
+        finish(plan, &mut Victim { offset: 3, length: Duration::from_secs(1) }).marks[&Mark::Enrolment]
+    };
+    for seed in 1..=SEEDS {
+        assert_eq!(epochs(seed, MACHINES as u32), 1, "seed {seed}");
+        assert!(epochs(seed, MACHINES as u32 - 1) > 1, "a run that could go on waited, in seed {seed}");
+    }
+}
+
+#[test]
 fn timeouts_soon_follow_a_network_that_turns_bad() {
     let epochs: Vec<_> =
         stories(Fault::LossyNetwork, 0).map(|(_, story)| story.marks[&Mark::Enrolment]).collect();

@@ -134,7 +134,9 @@ impl Driver {
                 AgentOutput::Poll(epoch, poll) => io.workers.poll(epoch, &poll),
                 AgentOutput::StopWorkers { epoch, has_failed } => io.workers.stop(epoch, has_failed),
                 AgentOutput::TryWorker => {
-                    io.tell_when_done(async { AgentInput::WorkerTried(trial::try_worker().await) })
+                    // To start a process is to wait until it has had a core.
+                    let trial = io.transfer.spawn(trial::try_worker());
+                    io.tell_when_done(async { AgentInput::WorkerTried(trial.await.unwrap_or(Ok(0.0))) })
                 }
                 AgentOutput::LookAtWorkers(epoch) => self.agent.handle(
                     self.began.elapsed(),

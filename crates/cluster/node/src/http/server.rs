@@ -18,6 +18,7 @@ use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
 use crate::agent::moved_disk::{Origin, Past};
+use crate::os::courtesy;
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -133,7 +134,7 @@ impl Server {
                 let open_streams = self.api.open_streams.clone();
                 open_streams.inc();
                 self.api.context.background.spawn(async move {
-                    connection.await.ok();
+                    courtesy::give_way_between_polls(connection).await.ok();
                     open_streams.dec();
                 });
             }

@@ -28,6 +28,7 @@ use super::published::Published;
 use super::results::table_number;
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared, ipc};
+use crate::os::courtesy;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
@@ -188,10 +189,11 @@ impl Api {
             let bytes = self.piece(part, &turn).await.map_err(|failure| explain_gap(failure, outcome))?;
             let table = table.clone();
             let messages = self.context.background.spawn_blocking(move || {
-                turn.during(|| match part.kind {
+                let transcode = || match part.kind {
                     PieceKind::Part => transcode_part(bytes, skip as usize),
                     _ => transcode_tail(&table, &bytes, skip),
-                })
+                };
+                turn.during(|| courtesy::give_way_after(transcode))
             });
             let messages = messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)?;
             Ok(messages.iter().map(|message| self.budget.answers.count(message.clone())).collect())

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{LpId, Time, WorkerId};
-use tidewarp_process::Priority;
 use tidewarp_protocol::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
@@ -105,7 +104,7 @@ impl Invitation {
 }
 
 pub(crate) fn take_role() {
-    tidewarp_process::lower_priority(Priority::Simulation);
+    tidewarp_process::lower_priority();
     // Otherwise `top` would show the name of the link that it was started through.
     rustix::thread::set_name(c"tidewarp-worker").ok();
 }

@@ -118,13 +118,19 @@ impl Members {
         }
     }
 
-    pub fn check(&mut self, context: &JobContext) -> Result<(), EpochEnd> {
+    pub fn check(&self, context: &JobContext) -> Result<(), EpochEnd> {
         let members = self.tree.members.iter().zip(&self.incarnations).filter(|_| context.is_review_due);
+        let members = members.filter(|(machine, _)| !self.is_worth_awaiting(machine, context));
         let mut failures = members.filter_map(|(machine, &incarnation)| {
             context.roster.failure_of(machine, incarnation, self.epoch)
         });
-        let failure = self.failure.take().or_else(|| failures.next()).or_else(|| self.sickness(context));
+        let failure = self.failure.clone().or_else(|| failures.next()).or_else(|| self.sickness(context));
         failure.map(EpochEnd::Failure).map_or(Ok(()), Err)
+    }
+
+    /// If the run needs every machine that there is, no other epoch could begin before a silent one speaks again.
+    fn is_worth_awaiting(&self, member: &Address, context: &JobContext) -> bool {
+        context.roster.has_just_fallen_silent(member) && context.roster.known().count() <= self.least
     }
 
     /// How long to wait for the other members' troubles. Found one at a time, each would cost an epoch.

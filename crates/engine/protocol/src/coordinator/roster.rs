@@ -219,6 +219,12 @@ impl Roster {
         self.after_failures(learnt.max(MACHINE_SILENCE).max(self.machine_timeout))
     }
 
+    /// Whether it is taken for lost only because it is in an epoch, where less is borne.
+    pub fn has_just_fallen_silent(&self, machine: &Address) -> bool {
+        let is_recent = |it: &Machine| self.last_tick < it.heard_at + self.timeout();
+        self.machines.get(machine).is_some_and(|it| !it.is_alive && is_recent(it))
+    }
+
     /// How long the machine may be silent, if it is in an epoch.
     pub fn patience_with(&self, machine: &Address) -> Option<Duration> {
         self.hurried_timeout(self.machines.get(machine)?)
