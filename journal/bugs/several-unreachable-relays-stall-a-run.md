@@ -18,7 +18,6 @@ and unit tests of the relay, its sockets and `suspects.rs`.
 
 **The cost.** A heartbeat has a new kind of trouble, which only agents of the same build read. A relay with a failing dial opens a connection to every other.
 
-**Still open.** Only machines with workers have a relay. So a run that uses few of many machines finds only the filtered relays among those that it tries, at 9 s
-for each try. It does not stop. `a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached` is expected to fail.
+A run that uses few of many machines [needed a further fix](run-on-few-machines-tries-every-relay.md).
 
 **Tried against it.** It held in [plans that mix such relays with other faults](many-machines-kill-workers.md).

@@ -243,6 +243,8 @@ pub enum ToAgent {
     Rows {
         slices: Vec<(u32, Vec<Blocks>)>,
     },
+    /// Take connections where a relay would, until the epoch is over, and name the port.
+    OpenRelayPort,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -338,6 +340,8 @@ pub enum ToCoordinator {
     ManifestKept(CheckpointId),
     /// A worker that is silent has gone on from one LP to another.
     Headway,
+    /// See [`ToAgent::OpenRelayPort`].
+    RelayPort(u16),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -35,6 +35,14 @@ pub enum AgentOutput {
     TryWorker,
     /// Tell what the system knows of each worker of the epoch.
     LookAtWorkers(EpochId),
+    /// Tell the port of the epoch's relay. If there is none, listen where it would, until [`Self::StopWorkers`].
+    OpenRelayPort(EpochId),
+    /// Tell if that port takes a connection. Otherwise no answer is needed.
+    DialRelay {
+        epoch: EpochId,
+        machine: Address,
+        port: u16,
+    },
     /// Run it on another thread, in any order with others, and bring back the result.
     BlockingTask(BlockingTask),
     /// Each request to the register needs exactly one answer, and no other is made until that comes.

@@ -98,6 +98,10 @@ impl World<'_> {
                 AgentOutput::Inquire(_) => unreachable!("no disk has served another cluster"),
                 AgentOutput::TryWorker => self.try_worker(life),
                 AgentOutput::LookAtWorkers(epoch) => self.look_at_workers(life, epoch),
+                AgentOutput::OpenRelayPort(epoch) => {
+                    self.tell(Duration::ZERO, life, AgentInput::RelayPort { epoch, port: 1 })
+                }
+                AgentOutput::DialRelay { epoch, machine, .. } => self.knock(life, epoch, machine),
                 AgentOutput::BlockingTask(task) => self.queue_task(life, task),
                 AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
                 AgentOutput::SwapRegister { expected, new } => {

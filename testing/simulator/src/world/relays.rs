@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::EpochId;
+use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_protocol::{
     AgentInput, Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayFailure, RelayGreeting,
     Transmit, is_batch_ready,
@@ -296,6 +296,17 @@ impl World<'_> {
         } else if lasted >= LONGEST_DIALLING / 2 {
             relay.dial_all(now);
             self.wake_relay(id, now);
+        }
+    }
+
+    /// An agent finds out whether a relay's port takes a connection.
+    pub(super) fn knock(&mut self, agent: Life, epoch: EpochId, machine: Address) {
+        let (from, to) = (agent.machine, machine_at(&machine));
+        let is_open =
+            self.now >= self.machines[to].relay_filtered_until && self.machines[to].life().is_some();
+        if is_open && !self.is_cut(from, to) && !self.is_cut(to, from) {
+            let delay = self.latency(from, to) + self.latency(to, from);
+            self.tell(delay, agent, AgentInput::RelayReached { epoch, machine });
         }
     }
 

@@ -62,6 +62,22 @@ fn half_of_the_relays_cannot_be_reached() {
 }
 
 #[test]
+fn a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached() {
+    let blows = Vec::from_iter((1..11).map(|machine| (Fault::FilteredRelay, machine, 10, 120_000)));
+    finish_after(0, 12, &blows, |plan| plan.settings.machines = Some(2));
+}
+
+#[test]
+fn so_it_does_wherever_they_are_and_if_it_wants_more_than_there_are() {
+    for (seed, wanted, good) in [(1, 2, [28, 29]), (2, 3, [0, 1]), (3, 5, [3, 17]), (4, 2, [1, 20])] {
+        let filtered = (0..30).filter(|machine| !good.contains(machine));
+        let blows = Vec::from_iter(filtered.map(|machine| (Fault::FilteredRelay, machine, 10, 120_000)));
+        let story = finish_after(seed, 30, &blows, |plan| plan.settings.machines = Some(wanted));
+        assert!(!needed_an_operator(&story), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_run_that_has_no_memory_beside_another_waits_for_it() {
     for seed in 1..=5 {
         let blows = [(Fault::ScarceMemory, 0, 1000, 120_000), (Fault::OtherRun, 0, 1000, 0)];

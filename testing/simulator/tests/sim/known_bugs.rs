@@ -7,13 +7,6 @@ use tidewarp_simulator::Fault;
 use crate::wire::{finish_after, needed_an_operator};
 
 #[test]
-#[should_panic(expected = "the run waits for a fault to end")]
-fn a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached() {
-    let blows = Vec::from_iter((1..11).map(|machine| (Fault::FilteredRelay, machine, 10, 120_000)));
-    finish_after(0, 12, &blows, |plan| plan.settings.machines = Some(2));
-}
-
-#[test]
 #[should_panic(expected = "it waited for a minute")]
 fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_fails() {
     for seed in 0..6 {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_kernel::Catalog;
-use tidewarp_protocol::{Agent, AgentInput, AgentOutput, BlockingTask, Refusal, Swapped, TaskResult};
+use tidewarp_protocol::{
+    Agent, AgentInput, AgentOutput, BlockingTask, LONG_DIAL, Refusal, Swapped, TaskResult,
+};
 use tidewarp_register::{Register, Swap};
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -21,6 +23,7 @@ use crate::http::Server;
 use crate::os::SharedStorage;
 use crate::os::host_sample::thread_cpu_ns;
 use crate::os::spool::RealSpool;
+use crate::transport::net;
 
 const CPU_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -142,6 +145,19 @@ impl Driver {
                     self.began.elapsed(),
                     AgentInput::WorkersSeen { epoch, usages: io.workers.usages(epoch) },
                 ),
+                AgentOutput::OpenRelayPort(epoch) => {
+                    if let Some(port) = io.workers.open_relay_port(epoch) {
+                        self.agent.handle(self.began.elapsed(), AgentInput::RelayPort { epoch, port });
+                    }
+                }
+                AgentOutput::DialRelay { epoch, machine, port } => {
+                    let handle = io.handle.clone();
+                    io.transfer.spawn(async move {
+                        if net::knock(&machine, port, LONG_DIAL).await.is_ok() {
+                            handle.tell(AgentInput::RelayReached { epoch, machine }).await;
+                        }
+                    });
+                }
                 AgentOutput::BlockingTask(task) => match task.model_order() {
                     Some((epoch, _)) => self.builds.push((epoch, io.build_model(task))),
                     None => {

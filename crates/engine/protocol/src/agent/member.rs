@@ -169,6 +169,8 @@ impl Member {
                 self.pass_up(outbox);
             }
             ToAgent::Examine => self.local_workers.as_mut()?.note_lagging(),
+            ToAgent::OpenRelayPort if self.has_workers() => outbox.push(AgentOutput::OpenRelayPort(epoch)),
+            ToAgent::OpenRelayPort => {}
             ToAgent::Tiles(tiles) => {
                 if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {
                     self.complain(format!("{rule}, from {from}"));

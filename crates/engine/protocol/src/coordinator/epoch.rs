@@ -164,7 +164,11 @@ impl Epoch {
                 rounds.take_report(report);
             }
             (ToCoordinator::Ready { ports }, Phase::Loading { ports: all, .. }, _) => {
-                _ = all.insert(rank, ports)
+                self.members.relays.extend((!ports.is_empty()).then(|| from.clone()));
+                all.insert(rank, ports);
+            }
+            (ToCoordinator::RelayPort(port), ..) => {
+                self.members.relay_check.iter_mut().for_each(|check| check.take_port(from, port))
             }
             (ToCoordinator::Headway, ..) => self.headway_at = now,
             (ToCoordinator::Kept(piece), ..) => self.copies.add(piece, from),
@@ -190,9 +194,12 @@ impl Epoch {
             let hearing =
                 self.members.hearing(self.follows_failure && self.manifest.id.sequence == 0, context);
             self.phase = Phase::Failed { end, until: context.now + hearing };
+            self.members.check_relays_if_in_doubt(context);
         }
         if let Phase::Failed { end, until } = &self.phase {
-            return if context.now < *until { Ok(None) } else { Err(end.clone()) };
+            let check = self.members.relay_check.as_mut();
+            let is_checked = check.is_none_or(|check| check.advance(context.now, context.outbox));
+            return if is_checked && context.now >= *until { Err(end.clone()) } else { Ok(None) };
         }
         if context.is_review_due {
             self.watch_for_stall(context)?;

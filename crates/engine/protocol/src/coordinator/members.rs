@@ -8,6 +8,7 @@ use tidewarp_checkpoint::{Address, EpochId};
 
 use super::context::{EpochEnd, JobContext};
 use super::recovery::probe_number;
+use super::relay_check::RelayCheck;
 use crate::audience::Audience;
 use crate::debt::Debt;
 use crate::laggard::Arrivals;
@@ -40,6 +41,9 @@ pub struct Members {
     failure: Option<String>,
     /// A machine that can reach every member, and is to be let in or given workers after the next checkpoint.
     pub newcomer: Option<Address>,
+    /// The members that have workers, and so a relay.
+    pub relays: BTreeSet<Address>,
+    pub relay_check: Option<RelayCheck>,
 }
 
 impl Members {
@@ -68,6 +72,8 @@ impl Members {
             silent: BTreeSet::new(),
             failure: None,
             newcomer: None,
+            relays: BTreeSet::new(),
+            relay_check: None,
         }
     }
 
@@ -144,6 +150,17 @@ impl Members {
             timing::HEARING
         } else {
             Duration::ZERO
+        }
+    }
+
+    /// For an epoch that has failed.
+    pub fn check_relays_if_in_doubt(&mut self, context: &mut JobContext) {
+        let mut troubles = context.roster.troubles_in(self.epoch);
+        let has_dial_failed = troubles.any(|(_, trouble)| matches!(trouble.source, TroubleSource::Dials(_)));
+        if has_dial_failed && self.relays.len() < self.working {
+            let working = &self.tree.members[..self.working];
+            let idle = working.iter().filter(|&it| !self.relays.contains(it)).cloned().collect();
+            self.relay_check = Some(RelayCheck::begin(self.epoch, working, idle, context));
         }
     }
 

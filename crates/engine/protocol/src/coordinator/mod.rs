@@ -29,6 +29,7 @@ pub(crate) mod planning;
 mod publication;
 mod queue;
 mod recovery;
+mod relay_check;
 mod repairs;
 mod roster;
 mod rounds;
@@ -50,6 +51,7 @@ use queue::{Pool, Queue};
 use repairs::Repairs;
 pub use roster::Holders;
 use roster::Roster;
+use stage::Stage;
 use telemetry::Telemetry;
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
 
@@ -248,6 +250,12 @@ impl Coordinator {
     pub fn miss_message(&mut self, epoch: EpochId, from: &Address) {
         if let Some(job) = self.job_in(epoch) {
             job.stage.link_broke(from);
+        }
+    }
+
+    pub fn note_relay_reached(&mut self, epoch: EpochId, machine: &Address) {
+        if let Some(Job { stage: Stage::Active(epoch), .. }) = self.job_in(epoch) {
+            epoch.members.relay_check.iter_mut().for_each(|check| check.note_reached(machine));
         }
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Workers {
     site: Site,
     pool: Pool,
     groups: BTreeMap<EpochId, Group>,
+    /// For epochs that have no workers here, and want to know whether a relay could be reached.
+    stand_ins: BTreeMap<EpochId, TcpListener>,
 }
 
 /// The workers of one epoch. Dropping it kills them, and stops their relay.
@@ -87,7 +89,7 @@ impl Group {
 
 impl Workers {
     pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
-        Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new() })
+        Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new(), stand_ins: BTreeMap::new() })
     }
 
     pub(crate) fn start(&mut self, assignment: Box<Assignment>, scenario: Parcel) {
@@ -143,7 +145,17 @@ impl Workers {
         pids.filter_map(usage).collect()
     }
 
+    pub(crate) fn open_relay_port(&mut self, epoch: EpochId) -> Option<u16> {
+        if let Some(group) = self.groups.get(&epoch) {
+            return Some(group.process.setup.relay_port);
+        }
+        let Reach::Relay(address) = self.site.reach else { return None };
+        let listener = self.stand_ins.entry(epoch).or_insert(listen_from(address).ok()?);
+        Some(listener.local_addr().ok()?.port())
+    }
+
     pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {
+        self.stand_ins.remove(&epoch);
         if let Some(mut group) = self.groups.remove(&epoch).filter(|_| !has_failed) {
             group.tasks.detach_all();
         }
