@@ -81,6 +81,26 @@ fn a_supervised_etcd_answers_on_a_full_disk_and_leaves_nothing_in_memory() {
     });
 }
 
+#[test]
+fn a_supervised_etcd_starts_on_a_disk_that_has_no_room_at_all() {
+    on_small_disk(async |disk| {
+        fs::write(disk.join("filler"), vec![0; 9 << 20]).unwrap_err();
+        write(&supervise(disk).register(), "a record".into()).await;
+        crate::rig::wait_until("its files are gone", || fs::read_dir("/dev/shm").unwrap().count() == 0);
+    });
+}
+
+#[test]
+fn and_on_a_read_only_one_that_has_the_files_of_its_last_life() {
+    on_small_disk(async |disk| {
+        ["private", "data"].iter().for_each(|it| fs::create_dir_all(disk.join("etcd").join(it)).unwrap());
+        assert!(
+            Command::new("mount").args(["-o", "remount,ro,size=1g"]).arg(disk).status().unwrap().success()
+        );
+        write(&supervise(disk).register(), "a record".into()).await;
+    });
+}
+
 #[tokio::test]
 async fn a_member_does_not_keep_every_large_record_in_memory() {
     let folder = tempfile::tempdir().unwrap();

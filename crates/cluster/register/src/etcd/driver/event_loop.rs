@@ -19,6 +19,7 @@ use super::hosts::fingerprint;
 use super::membership::{change_and_list, ping, reach_quorum};
 use super::port::Port;
 use super::postscript::Postscript;
+use super::private_folder::PrivateFolder;
 use super::process::MemberProcess;
 use super::sockets::MemberSockets;
 use super::{SupervisionSettings, View};
@@ -47,6 +48,7 @@ pub(super) struct EventLoop {
     peer_server: Arc<ServerConfig>,
     sockets: Arc<MemberSockets>,
     member: Option<(Identity, MemberProcess)>,
+    private_folder: PrivateFolder,
     tasks: JoinSet<Outcome>,
     asking: BTreeSet<HostId>,
     pub view: watch::Sender<View>,
@@ -54,7 +56,7 @@ pub(super) struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(settings: Arc<SupervisionSettings>, private_folder: File) -> crate::Result<Self> {
+    pub fn new(settings: Arc<SupervisionSettings>, private_folder: PrivateFolder) -> crate::Result<Self> {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
         let voter_set = recall(&settings.folder, fingerprint)?.filter(|voter_set| voter_set.fits(hosts));
         let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
@@ -65,7 +67,8 @@ impl EventLoop {
             origin: Instant::now(),
             port: Arc::new(Port::new(&settings.credentials, fingerprint)),
             peer_server: settings.member_credentials()?.etcd_peer_server()?,
-            sockets: Arc::new(MemberSockets { private_folder }),
+            sockets: Arc::new(MemberSockets { private_folder: private_folder.open()? }),
+            private_folder,
             settings,
             member: None,
             tasks: JoinSet::new(),
@@ -171,7 +174,8 @@ impl EventLoop {
                 });
             }
             Action::Start { identity, members, founding } => {
-                match MemberProcess::start(&self.settings, identity, &members, founding) {
+                match MemberProcess::start(&self.settings, &self.private_folder, identity, &members, founding)
+                {
                     Ok(process) => {
                         tracing::info!(pid = process.id(), founding, "started a member of etcd");
                         self.member = Some((identity, process));

@@ -6,6 +6,7 @@ mod hosts;
 mod membership;
 mod port;
 mod postscript;
+mod private_folder;
 mod process;
 mod room;
 mod sockets;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 
 use event_loop::EventLoop;
 pub use hosts::Host;
+use private_folder::PrivateFolder;
 pub use process::find_etcd;
 use sockets::MemberSockets;
 use tidewarp_credentials::Credentials;
@@ -28,7 +30,6 @@ use crate::etcd::client::{EtcdRegister, History};
 use crate::etcd::supervisor::{HostId, VoterSet};
 use crate::{Error, Register, Result};
 
-/// Only its owner may enter. It holds the member's keys and its sockets.
 const PRIVATE_FOLDER: &str = "private";
 /// For the last life's sockets to close, and for a declaration to bear fruit.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -72,13 +73,6 @@ impl SupervisionSettings {
     fn member_credentials(&self) -> Result<Credentials> {
         Ok(self.credentials.for_etcd(&Vec::from_iter(self.me.map(|me| &self.hosts[me].name)))?)
     }
-
-    fn prepare_private_folder(&self) -> Result<File> {
-        let folder = self.folder.join(PRIVATE_FOLDER);
-        process::remove_folder(&folder).map_err(Error::at(&folder))?;
-        self.member_credentials()?.save(&folder)?;
-        File::open(&folder).map_err(Error::at(&folder))
-    }
 }
 
 struct View {
@@ -104,7 +98,11 @@ impl Supervision {
         }
         let listeners = settings.listening_host().map(|host| take_ports(&host)).transpose()?;
         settings.await_end_of_last_member()?;
-        let private_folder = settings.prepare_private_folder()?;
+        let private_folder = PrivateFolder::prepare(
+            &settings.folder.join(PRIVATE_FOLDER),
+            &settings.member_credentials()?,
+            listeners.as_ref().map(|[_, peers]| peers),
+        )?;
 
         let settings = Arc::new(settings);
         let event_loop = EventLoop::new(settings.clone(), private_folder)?;

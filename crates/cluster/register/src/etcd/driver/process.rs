@@ -8,10 +8,11 @@ use std::process::{Child, Command, Stdio};
 use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 use tidewarp_process::die_with_this_thread;
 
+use super::SupervisionSettings;
 use super::hosts::{member_name, peer_urls};
+use super::private_folder::PrivateFolder;
 use super::room::Room;
 use super::sockets::{CLIENT_SOCKET, PEER_SOCKET};
-use super::{PRIVATE_FOLDER, SupervisionSettings};
 use crate::etcd::supervisor::Identity;
 use crate::{Error, Result};
 
@@ -65,14 +66,14 @@ pub(super) struct MemberProcess {
 impl MemberProcess {
     pub fn start(
         settings: &SupervisionSettings,
+        private: &PrivateFolder,
         me: Identity,
         members: &[Identity],
         founding: bool,
     ) -> io::Result<Self> {
         let room = Room::find(&settings.folder)?;
-        let private = settings.folder.join(PRIVATE_FOLDER);
         for socket in [CLIENT_SOCKET, PEER_SOCKET] {
-            let _ = fs::remove_file(private.join(socket));
+            let _ = fs::remove_file(private.path().join(socket));
         }
         let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
         let mut cluster = Vec::new();
@@ -81,7 +82,7 @@ impl MemberProcess {
         }
 
         let mut command = Command::new(&settings.etcd);
-        command.current_dir(private).env_clear().env("GOMAXPROCS", "2").args(TUNING);
+        command.current_dir(private.path()).env_clear().env("GOMAXPROCS", "2").args(TUNING);
         command.args(["--name", &member_name(me)]).arg("--data-dir").arg(room.path());
         // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
         command.args(["--initial-cluster", &cluster.join(",")]);
@@ -96,7 +97,7 @@ impl MemberProcess {
         let _ = fs::rename(&log, settings.folder.join("etcd.previous.log"));
         let log = File::options().create(true).append(true).open(log).ok();
         let stderr = log.as_ref().map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
+        command.stdin(private.members_input()?).stdout(Stdio::null()).stderr(stderr);
         die_with_this_thread(&mut command);
         Ok(Self { child: command.spawn()?, log, _room: room })
     }

@@ -1,5 +1,5 @@
 //! Where a member keeps its files. It dies of a full disk, and without etcd a run cannot even record that it has
-//! stopped for want of room. No member's files are ever read again, so on a disk that is nearly full it does without.
+//! stopped for want of room. No member's files are ever read again, so on a disk that is nearly full or read-only it does without.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -8,11 +8,13 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use rustix::fs::{Access, access, statvfs};
+
 use super::process::remove_folder;
 
 /// Four segments of its log, and its database.
 const MEMBER_BYTES: u64 = 320 << 20;
-const MEMORY: &str = "/dev/shm";
+pub(super) const MEMORY: &str = "/dev/shm";
 const PREFIX: &str = "tidewarp-etcd-";
 
 pub(super) enum Room {
@@ -29,19 +31,22 @@ impl Room {
     /// It is empty, and under `folder` if that has the room or memory has none.
     pub fn find(folder: &Path) -> io::Result<Self> {
         let on_disk = std::path::absolute(folder.join("data"))?;
-        remove_folder(&on_disk)?;
+        let cleared = remove_folder(&on_disk);
         remove_abandoned();
         let has_room = |path| {
-            rustix::fs::statvfs(path).map(|it| it.f_bavail.saturating_mul(it.f_frsize) >= MEMBER_BYTES)
+            access(path, Access::WRITE_OK).is_ok()
+                && statvfs(path).is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= MEMBER_BYTES)
         };
-        if has_room(folder) == Ok(false)
-            && has_room(Path::new(MEMORY)) == Ok(true)
+        if !(cleared.is_ok() && has_room(folder))
+            && has_room(Path::new(MEMORY))
             && let Ok(room) = Self::in_memory()
         {
-            tracing::warn!("the disk is nearly full, so the member of etcd keeps its files in {MEMORY}");
+            tracing::warn!(
+                "the disk is nearly full or read-only, so the member of etcd keeps its files in {MEMORY}"
+            );
             return Ok(room);
         }
-        Ok(Self::Disk(on_disk))
+        cleared.map(|()| Self::Disk(on_disk))
     }
 
     pub fn path(&self) -> &Path {
@@ -49,7 +54,8 @@ impl Room {
         folder
     }
 
-    fn in_memory() -> io::Result<Self> {
+    pub fn in_memory() -> io::Result<Self> {
+        remove_abandoned();
         let folder = Path::new(MEMORY).join(format!("{PREFIX}{:x}", fastrand::u64(..)));
         DirBuilder::new().mode(0o700).create(&folder)?;
         let _lock = File::open(&folder)?;
