@@ -4,7 +4,7 @@ This bug is open. Nothing saved is lost and no answer is wrong, but an unfinishe
 
 **How it shows.** Of three hosts, B restarts while C is paused for over 20 s. A and B form a new etcd.
 
-**What cannot be mended.** No design keeps the record, or names a GVT, for as long as C is away. That follows from four things that are promised or allowed.
+**What cannot be mended.** No design keeps the record, or names the GVT of an unfinished run, for as long as C is away. That follows from four things that are promised or allowed.
 
 1. The published GVT never falls, whatever is paused or cut off.
 2. Any two hosts of three carry on and publish, without the third.

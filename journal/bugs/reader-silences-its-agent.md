@@ -3,7 +3,7 @@
 **How it showed.** Tests that allow no new epoch failed now and then on an overloaded machine, because an agent "fell silent" for over 0.4 s.
 Each of them has a client that follows the run's rows.
 
-**The cause.** The threads that serve readers ran at `nice` 12, and share the allocator's locks with the state machine's thread. Beside a few
+**The cause.** The threads that serve readers ran at `nice` 12, or 19 if one of them had started another, and share the allocator's locks with the state machine's thread. Beside a few
 busy processes, such a thread is set aside for most of a second, wherever it happens to be. If it held a lock, the heartbeats waited too.
 We looked at agents' main threads every 10 ms. In every stall of over 250 ms the thread was waiting for the allocator, while only such a thread
 could run. It was never found waiting for the disk or the log, not even beside a process that wrote and synced 200 MB files.

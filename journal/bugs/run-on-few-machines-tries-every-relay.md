@@ -5,11 +5,11 @@
 **The cause.** Only machines with workers have a relay. So a failed dial [told of those alone](several-unreachable-relays-stall-a-run.md), and the next epoch
 tried the next machine, at 9 s for each.
 
-**The fix.** When a dial has failed and some members have no workers, each of those listens where its relay would, and the coordinator dials them all
+**The fix.** When a dial has failed, or channels break in a second epoch in a row as they do if dials are refused, and some members have no workers, each of those listens where its relay would, and the coordinator dials them all
 before it ends the epoch (`relay_check.rs`). Those that take no connection within 3 s are shunned with the rest. If the coordinator reaches no other machine at
 all, the fault may be its own, and it accuses nobody.
 
 **The tests.** `a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached` and the test after it, in `testing/simulator/tests/sim/blame.rs`.
 
-**The cost.** Two new messages, which only agents of the same build read. Such a failure lasts up to 2.5 s longer, if one of those machines cannot be reached.
+**The cost.** Two new messages, which only agents of the same build read. Such a failure lasts up to 3 s longer, if one of those machines cannot be reached.
 Only the way from the coordinator is tried, so a filter that lets it through and stops others is still found by trying.

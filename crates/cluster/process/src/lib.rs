@@ -16,8 +16,10 @@ const BUDGET_FOR_AN_ARENA: u64 = 256 << 20;
 
 /// Puts the calling thread a little below agents and etcd, whose silence would be taken for a failure.
 pub fn lower_priority() {
+    // A thread begins at the priority of the one that started it, which may have been lowered already.
+    let of_main_thread = process::getpriority_process(Some(process::getpid()));
     // Where this is not allowed, everything still works at one priority.
-    process::nice(2).ok();
+    of_main_thread.and_then(|nice| process::setpriority_process(None, nice + 2)).ok();
 }
 
 /// Has the kernel kill this process when its parent ends, however that happens, and even while this one is stopped.

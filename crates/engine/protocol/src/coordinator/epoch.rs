@@ -191,14 +191,14 @@ impl Epoch {
         if !matches!(self.phase, Phase::Failed { .. })
             && let Err(end) = self.members.check(context)
         {
-            let hearing =
-                self.members.hearing(self.follows_failure && self.manifest.id.sequence == 0, context);
+            let has_failed_before = self.follows_failure && self.manifest.id.sequence == 0;
+            let hearing = self.members.hearing(has_failed_before, context);
             self.phase = Phase::Failed { end, until: context.now + hearing };
-            self.members.check_relays_if_in_doubt(context);
+            self.members.check_relays_if_in_doubt(has_failed_before, context);
         }
         if let Phase::Failed { end, until } = &self.phase {
             let check = self.members.relay_check.as_mut();
-            let is_checked = check.is_none_or(|check| check.advance(context.now, context.outbox));
+            let is_checked = check.is_none_or(|check| check.advance(context));
             return if is_checked && context.now >= *until { Err(end.clone()) } else { Ok(None) };
         }
         if context.is_review_due {

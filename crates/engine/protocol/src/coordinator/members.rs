@@ -153,11 +153,14 @@ impl Members {
         }
     }
 
-    /// For an epoch that has failed.
-    pub fn check_relays_if_in_doubt(&mut self, context: &mut JobContext) {
-        let mut troubles = context.roster.troubles_in(self.epoch);
-        let has_dial_failed = troubles.any(|(_, trouble)| matches!(trouble.source, TroubleSource::Dials(_)));
-        if has_dial_failed && self.relays.len() < self.working {
+    /// For an epoch that has failed. A dial that is refused outright shows as a broken channel.
+    pub fn check_relays_if_in_doubt(&mut self, has_failed_before: bool, context: &mut JobContext) {
+        let may_be_a_filter = |(_, trouble): (_, &Trouble)| match trouble.source {
+            TroubleSource::Dials(_) => true,
+            TroubleSource::Channel(_) => has_failed_before,
+            _ => false,
+        };
+        if context.roster.troubles_in(self.epoch).any(may_be_a_filter) && self.relays.len() < self.working {
             let working = &self.tree.members[..self.working];
             let idle = working.iter().filter(|&it| !self.relays.contains(it)).cloned().collect();
             self.relay_check = Some(RelayCheck::begin(self.epoch, working, idle, context));

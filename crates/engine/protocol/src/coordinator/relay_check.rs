@@ -9,7 +9,6 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, EpochId};
 
 use super::context::JobContext;
-use crate::outbox::Outbox;
 use crate::relay::Unanswered;
 use crate::{AgentOutput, ToAgent, timing};
 
@@ -55,12 +54,15 @@ impl RelayCheck {
     }
 
     /// Says whether it is over.
-    pub fn advance(&mut self, now: Duration, outbox: &mut Outbox) -> bool {
+    pub fn advance(&mut self, context: &mut JobContext) -> bool {
         for (machine, port) in self.ports.drain(..) {
             self.tried.insert(machine.clone());
-            outbox.push(AgentOutput::DialRelay { epoch: self.epoch, machine, port });
+            context.outbox.push(AgentOutput::DialRelay { epoch: self.epoch, machine, port });
         }
-        self.unreached.is_empty() || now >= self.deadline
+        if context.is_review_due {
+            self.unreached.retain(|machine| context.roster.heartbeat(machine).is_some());
+        }
+        self.unreached.is_empty() || context.now >= self.deadline
     }
 
     /// If the coordinator has reached nobody, the fault may be its own, and it accuses nobody.
