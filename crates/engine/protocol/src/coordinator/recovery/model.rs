@@ -82,6 +82,12 @@ impl Model {
             (Self::Saved(info), _) if base.is_some_and(|base| base.spec == info.spec) => {
                 return Ok(Some((None, info.clone())));
             }
+            // The agent's spool may have lost some of it, and the disks still have it.
+            (Self::Built(HeldScenario::Saved(..), Err(StopReason::RepeatedFailures { last, .. })), _) => {
+                let end = EpochEnd::Failure(last.clone());
+                *self = Self::Unknown;
+                return Err(end);
+            }
             (Self::Built(_, Err(reason)), _) => return Err(EpochEnd::Fatal(reason.clone())),
             (Self::Building { epoch, .. }, _) if *epoch == current => {}
             (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
@@ -101,5 +107,69 @@ impl Model {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::io;
+
+    use bytes::Bytes;
+    use tidewarp_checkpoint::{Address, Parcel, Stowed};
+
+    use super::super::Needs;
+    use super::*;
+    use crate::Record;
+    use crate::coordinator::queue::Queue;
+    use crate::coordinator::roster::Roster;
+    use crate::coordinator::telemetry::Telemetry;
+    use crate::fixtures::{HISTORY, config, epoch, manifest};
+    use crate::outbox::Outbox;
+
+    struct Lost;
+
+    impl Stowed for Lost {
+        fn fetch(&self) -> io::Result<Bytes> {
+            Err(io::ErrorKind::InvalidData.into())
+        }
+    }
+
+    #[test]
+    fn a_scenario_that_the_spool_has_lost_is_fetched_again() {
+        let context = &mut JobContext {
+            now: Duration::ZERO,
+            is_review_due: false,
+            may_claim: true,
+            has_had_turn: false,
+            budget_bytes: 0,
+            record: &Record::default(),
+            recorded: &Record::default(),
+            roster: &Roster::new(Duration::ZERO, &config(), None),
+            queue: &Queue::default(),
+            telemetry: &mut Telemetry::default(),
+            outbox: &mut Outbox::new("a".into()),
+            shunned: BTreeMap::new(),
+            is_suspects_turn: false,
+            events: Vec::new(),
+        };
+        let piece = manifest(1, 0).scenario.id;
+        let findings = |number, scenario| Findings {
+            holders: [(piece, vec![Address::from("b")])].into(),
+            scenario,
+            ..Findings::new(
+                epoch(number),
+                HISTORY,
+                Needs { least_members: 2, copies: 2, their_pieces: false },
+                Vec::new(),
+            )
+        };
+        let (mut model, lost) = (Model::Unknown, HeldScenario::Saved(piece, Parcel::stowed(Lost, 1)));
+        let first = findings(1, Some(lost.clone()));
+        assert!(matches!(model.advance(&first, None, true, context), Ok(None)));
+        model.take_info(lost.open().map(|_| unreachable!("its bytes are gone")));
+        assert!(matches!(model.advance(&first, None, true, context), Err(EpochEnd::Failure(_))));
+        assert!(matches!(model.advance(&findings(2, None), None, true, context), Ok(None)));
+        assert!(matches!(model, Model::Fetching { .. }));
     }
 }
