@@ -22,7 +22,7 @@ What overflows is written and read once more, though seldom as far as the disk. 
 so a local run gives its agents 64 MiB for each core.
 An object store gets pieces of over 5 MiB in parts. Messages between agents, and to and from workers, are framed differently. Nothing that is saved has changed.
 
-**What is open.** [The index of the rows](index-of-rows-escapes-the-budget.md) is still held whole.
+[The index of the rows](index-of-rows-escapes-the-budget.md) was mended later.
 
 **Tried against it.** Four agents with 1 MiB each ran 150,000 LPs with a row for each event. Each fault came while the victim's spool was in use: kills and pauses of 3 s;
 bytes of the spool overwritten, or the file emptied; one disk or all four full for 3 s; and, with a store in a folder, a pause and cut connections. Every run ended with the

@@ -1,10 +1,15 @@
-# The index of a checkpoint's rows escapes the budget
+# The index of a checkpoint's rows escaped the budget
 
-**This is open.** With 96 million rows in one checkpoint, an agent with a budget of 64 MiB grew by 92. With 16 million it grew by 51.
+**How it showed.** With 96 million rows in one checkpoint, an agent with a budget of 64 MiB grew by 92. It was found by trying to break
+[the fix for the rows themselves](checkpoint-escapes-an-agents-budget.md).
 
-It was found by trying to break [the fix for the rows themselves](checkpoint-escapes-an-agents-budget.md). To plan the parts, the coordinator holds the first and last keys of every
-block of up to 256 rows, from all machines, and sorts them twice. That is about half a byte for each row, and nothing counts it.
+**The cause.** To plan the parts, the coordinator held the first and last keys of every block of up to 256 rows, from all machines, and sorted them twice.
+Each agent held those of its own workers too. That was about half a byte for each row, and nothing counted it.
 
-Workers could ask for a cut once their rows would fill their share of the coordinator's budget, as they do for their own. That would not bound the rows of `close`. It has not been tried.
+**The fix.** Neighbouring blocks are listed as one bundle, and each block's own keys travel with its bytes (`protocol/src/cargo.rs`). The coordinator says how many
+bundles each worker may have, so that a run's index keeps to an eighth of its budget, and agents double the bundles' length until that holds. This also covers the rows
+of `close` and of one tick, which more frequent cuts would not. A bundle has at most 65,536 rows, where the index is about as long as the manifest's list of parts.
 
-The reproducer is in `testing/known-bugs/saving`.
+**The test.** `any_slice_is_found_among_bundles_however_few_they_must_be`.
+
+**The cost.** Packed rows are copied once more in the worker, and a block has about 20 bytes more. Where bundles are long, a part's maker is sent more rows that it does not need.

@@ -16,17 +16,16 @@ work at GVT was always allowed, though none of it can be freed until the whole t
 
 `resume` with more `--memory` carries on from either stop.
 
-**The tests.** In `testing/simulator/tests/limits`, `what_one_event_makes_is_kept_to_the_budget`, `the_rows_of_closing_leave_in_portions`, the two that begin
-`an_event_that_cannot_fit`, and `the_events_of_one_tick_stop_the_run_only_if_they_cannot_fit`. With the fix undone they peak at 64 to 256 MiB.
+**The tests.** In `testing/simulator/tests/limits`, `what_one_event_makes_is_kept_to_the_budget`, `the_rows_of_closing_leave_in_portions`,
+`an_event_that_cannot_fit_stops_nothing_if_it_is_undone`, and two of the stops. With the fix undone they peak at 64 to 256 MiB.
 `rows_that_leave_a_worker_while_it_closes_are_saved_in_order` takes the portions through agents, with and without a crash.
 
 **The cost.** Each message, row and change now costs a subtraction and a branch. Three rough pairs of runs of a small city took 2 to 9% more processor time, with other changes among them.
 A run that used to finish by taking far more than its budgets now stops, and
 asks for more. That may be a large study, since all its trips are replanned in one tick. A sequential run, and one with `--pacing off`, has no such limit.
 
-**What is left.** The limit must be the same on every worker, so it takes no account of what the worker holds already. A call or a tick that just fits
-beside a full worker can take that to about twice its budget. Messages that have gone to other workers are state there, and are judged at the next cut.
-`a_call_that_just_fits_keeps_a_full_worker_to_its_budget` shows it, and is expected to fail: a worker with 32 MiB has 52 on its heap.
+**Since then.** Those two stops broke a promise, and a call that just fitted could still take a full worker to twice its budget.
+[Both are mended](heavy-tick-stops-a-run.md), and the tests of the stops were replaced.
 
 **Tried against it.** Real workers ran a model whose events mix rows, messages, queues and cells in bursts of up to 20,000 steps, also with tiles moving every 20 ms.
 Events of six million steps, which happen only on a wrong guess, stopped nothing at 16 MiB. One of four million that commits stopped the run with its figures, and `resume` with

@@ -32,6 +32,16 @@ fn kept(rig: &Rig, out: &str) -> Vec<String> {
 }
 
 #[test]
+fn a_study_whose_plans_do_not_fit_a_worker_is_the_same() {
+    let (rig, trips) =
+        (Rig::new(), "--set city.intersections=2500 --set demand.trips=110000 --set demand.mean_links=2");
+    for (out, options) in [("sequential", "--sequential"), ("small", "--workers 1 --memory 16MiB")] {
+        rig.ok(&format!("assign small.toml {trips} --gap 0 --iterations 1 {options} --out {out}"));
+    }
+    assert_eq!(digest(&rig, "small"), digest(&rig, "sequential"));
+}
+
+#[test]
 fn a_study_is_the_same_on_any_number_of_workers() {
     for scenario in [TOWN, "town/scenario.toml"] {
         let rig = Rig::new();

@@ -61,8 +61,9 @@ impl<M: Model> Simulation for M {
 
 /// One worker's share of a simulation.
 pub trait Kernel: Send {
-    /// A call into the model that makes more than this is broken off with a fault. It must be the same on every worker.
-    fn limit_calls(&mut self, bytes: usize);
+    /// A call is broken off with a fault if it adds more to the state than a worker can hold at its peak. Messages may
+    /// also fill all the workers together.
+    fn limit_state(&mut self, peak_bytes: usize, all_bytes: usize);
     /// Adds a tile as it is at the start of the run.
     fn create(&mut self, tile: TileId, clock: &mut dyn Clock);
     /// Adds a tile from a checkpoint, or from another worker's [`Kernel::release`].
@@ -94,6 +95,15 @@ pub trait Kernel: Send {
     fn sweep(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock) -> bool;
     /// Breaks into a sweep to visit the tiles that have stragglers from before its step, the oldest first.
     fn correct(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock);
+    /// The time of an event that has been put back because its call took more than the allowance, since this was last asked.
+    fn take_put_off(&mut self) -> Option<Time>;
+    /// Carries on running the events at GVT, and says whether it has finished. They keep no history, and their rows go to the
+    /// clock. So there can be no further cut at that time, and nothing else may be run until it has finished.
+    fn run_for_good(&mut self, step: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;
+    /// The tile that [`Kernel::run_for_good`] is in the midst of, which must not be released.
+    fn half_run_tile(&self) -> Option<TileId>;
+    /// Lets that tile be released.
+    fn finish_tile(&mut self, step: Time, clock: &mut dyn Clock);
     /// Undoes work at or after this time, and says whether it got through all of it before the deadline. It frees memory
     /// whenever it has taken the allowance's bytes. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;

@@ -15,10 +15,11 @@ pub trait Clock {
         self.now()
     }
 
-    /// This LP is about to be started or closed, or, in a wary stint, to handle an event.
+    /// This LP is about to be started, closed or run for good, or, in a wary stint, to handle an event.
     fn note_lp(&mut self, _: LpId) {}
 
-    /// While LPs are closed, it may take away each table's rows. Those that come later sort after them.
+    /// It may take away each table's rows, which then belong to the next cut. If an LP has more for the same time, they
+    /// come first in the table's next portion, and last in this one.
     fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
 }
 
@@ -36,13 +37,20 @@ pub struct Allowance {
     pub bytes: usize,
     /// For events to any one other worker.
     pub sent_bytes: usize,
+    /// For one call into the model. One that needs more is put off: see [`crate::Kernel::take_put_off`].
+    pub call_bytes: usize,
     /// Whether any event may take long, or never end.
     pub is_wary: bool,
 }
 
 impl Allowance {
-    pub const UNLIMITED: Self =
-        Self { deadline: Duration::MAX, bytes: usize::MAX, sent_bytes: usize::MAX, is_wary: false };
+    pub const UNLIMITED: Self = Self {
+        deadline: Duration::MAX,
+        bytes: usize::MAX,
+        sent_bytes: usize::MAX,
+        call_bytes: usize::MAX,
+        is_wary: false,
+    };
 }
 
 /// What is left of an allowance, for the loops that run and undo events.
@@ -50,6 +58,9 @@ pub struct Stint<'a> {
     pub clock: &'a mut dyn Clock,
     pub bytes_left: usize,
     pub most_sent: usize,
+    pub call_bytes: usize,
+    /// See [`crate::Kernel::run_for_good`].
+    pub is_for_good: bool,
     is_wary: bool,
     deadline: Duration,
     stride: u32,
@@ -58,9 +69,19 @@ pub struct Stint<'a> {
 
 impl<'a> Stint<'a> {
     pub fn new(allowance: Allowance, event_bytes: usize, clock: &'a mut dyn Clock) -> Self {
-        let Allowance { deadline, bytes, sent_bytes, is_wary } = allowance;
+        let Allowance { deadline, bytes, sent_bytes, call_bytes, is_wary } = allowance;
         let most_sent = sent_bytes / event_bytes;
-        Self { clock, bytes_left: bytes.max(1), most_sent, is_wary, deadline, stride: 1, until_glance: 1 }
+        Self {
+            clock,
+            bytes_left: bytes.max(1),
+            most_sent,
+            call_bytes,
+            is_for_good: false,
+            is_wary,
+            deadline,
+            stride: 1,
+            until_glance: 1,
+        }
     }
 
     /// Sets the deadline. Where events are slow, the clock is read after each.

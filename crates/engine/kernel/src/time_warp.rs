@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_model::{Model, TileId, Time};
+use tidewarp_model::{Model, Sent, StateLimits, TileId, Time};
 use tidewarp_model::{TileLoad, WorkerId};
 
 use crate::batch::unpack;
@@ -32,6 +32,7 @@ pub struct TimeWarp<M: Model> {
     gvt: Time,
     /// Where the sweep under way has got to.
     cursor: usize,
+    half_run_tile: Option<TileId>,
 }
 
 impl<M: Model> TimeWarp<M> {
@@ -48,6 +49,7 @@ impl<M: Model> TimeWarp<M> {
             scratch: Scratch::new(model),
             gvt: 0,
             cursor: 0,
+            half_run_tile: None,
         }
     }
 
@@ -128,22 +130,54 @@ impl<M: Model> TimeWarp<M> {
     fn visit_all(
         &mut self,
         sweep: Sweep,
-        allowance: Allowance,
-        clock: &mut dyn Clock,
+        deadline: Duration,
+        mut stint: Stint,
         mut choose: impl FnMut(&mut Self) -> Option<usize>,
     ) -> bool {
-        let (mut now, mut stint) = (clock.now(), Stint::new(allowance, Self::EVENT_BYTES, clock));
+        let mut now = stint.clock.now();
         let most_sent = self.outboxes.outstanding.most().saturating_add(stint.most_sent);
         while let Some(slot) = choose(self) {
             now = self.visit(slot, sweep, now, &mut stint);
-            if now >= allowance.deadline
-                || stint.bytes_left == 0
-                || self.outboxes.outstanding.most() > most_sent
-            {
+            if now >= deadline || stint.bytes_left == 0 || self.outboxes.outstanding.most() > most_sent {
                 return false;
             }
         }
         true
+    }
+
+    /// A tile can be sent work after its visit, so a sweep goes round until nothing is due.
+    #[inline(always)]
+    fn next_due(&mut self, horizon: Time) -> Option<usize> {
+        let tiles = self.tiles.len();
+        let mut slots = (self.cursor.min(tiles)..tiles).chain(0..tiles);
+        let slot = slots.find(|&slot| self.next_times[slot] < horizon);
+        self.cursor = slot.map_or(0, |slot| slot + 1);
+        slot
+    }
+
+    /// It keeps to each tile until that is done, so that the rows of an LP leave together. `next` gives another.
+    fn visit_for_good(
+        &mut self,
+        step: Time,
+        allowance: Allowance,
+        clock: &mut dyn Clock,
+        next: fn(&mut Self) -> Option<usize>,
+    ) -> bool {
+        let mut stint = Stint::new(allowance, Self::EVENT_BYTES, clock);
+        stint.is_for_good = true;
+        let has_finished =
+            self.visit_all(Sweep { horizon: self.gvt + 1, step }, allowance.deadline, stint, |kernel| {
+                let slot = kernel.half_run_slot().or_else(|| next(kernel));
+                kernel.half_run_tile = slot.map(|slot| kernel.tiles[slot].id);
+                slot
+            });
+        self.half_run_tile = self.half_run_tile();
+        has_finished
+    }
+
+    fn half_run_slot(&self) -> Option<usize> {
+        let slot = self.slots[self.half_run_tile? as usize] as usize;
+        self.next_times.get(slot).is_some_and(|&time| time <= self.gvt).then_some(slot)
     }
 
     /// Undoes work at or after a time, and says whether it got to the end of it. The newest goes first, so each
@@ -209,8 +243,11 @@ impl<M: Model> TimeWarp<M> {
 }
 
 impl<M: Model> Kernel for TimeWarp<M> {
-    fn limit_calls(&mut self, bytes: usize) {
-        self.scratch.limit_calls(bytes);
+    fn limit_state(&mut self, peak_bytes: usize, all_bytes: usize) {
+        // A message is copied on its way.
+        let on_its_way = size_of::<Sent<M::Event>>() + size_of::<Envelope<M::Event>>();
+        let messages = (peak_bytes / on_its_way).max(all_bytes / Self::EVENT_BYTES);
+        self.scratch.limit_state(StateLimits { messages, item_bytes: peak_bytes });
     }
 
     fn create(&mut self, tile: TileId, clock: &mut dyn Clock) {
@@ -289,21 +326,37 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn sweep(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock) -> bool {
-        self.visit_all(sweep, allowance, clock, |kernel| {
-            // A tile can be sent work after its visit, so the sweep goes round until nothing is due.
-            let tiles = kernel.tiles.len();
-            let mut slots = (kernel.cursor.min(tiles)..tiles).chain(0..tiles);
-            let slot = slots.find(|&slot| kernel.next_times[slot] < sweep.horizon);
-            kernel.cursor = slot.map_or(0, |slot| slot + 1);
-            slot.inspect(|&slot| kernel.prefetch(slot, sweep))
+        self.visit_all(sweep, allowance.deadline, Stint::new(allowance, Self::EVENT_BYTES, clock), |kernel| {
+            kernel.next_due(sweep.horizon).inspect(|&slot| kernel.prefetch(slot, sweep))
         })
     }
 
     fn correct(&mut self, sweep: Sweep, allowance: Allowance, clock: &mut dyn Clock) {
-        self.visit_all(sweep, allowance, clock, |kernel| {
-            let (slot, &time) = kernel.next_times.iter().enumerate().min_by_key(|(_, time)| **time)?;
-            (time < sweep.steps_back(1)).then_some(slot)
-        });
+        self.visit_all(
+            sweep,
+            allowance.deadline,
+            Stint::new(allowance, Self::EVENT_BYTES, clock),
+            |kernel| {
+                let (slot, &time) = kernel.next_times.iter().enumerate().min_by_key(|(_, time)| **time)?;
+                (time < sweep.steps_back(1)).then_some(slot)
+            },
+        );
+    }
+
+    fn take_put_off(&mut self) -> Option<Time> {
+        self.scratch.put_off.take()
+    }
+
+    fn run_for_good(&mut self, step: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool {
+        self.visit_for_good(step, allowance, clock, |kernel| kernel.next_due(kernel.gvt + 1))
+    }
+
+    fn half_run_tile(&self) -> Option<TileId> {
+        self.half_run_slot().and(self.half_run_tile)
+    }
+
+    fn finish_tile(&mut self, step: Time, clock: &mut dyn Clock) {
+        while !self.visit_for_good(step, Allowance::UNLIMITED, clock, |_| None) {}
     }
 
     fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::hash::event_fingerprint;
-use crate::large_call::{LargeCall, STRETCH_BYTES, make_room};
+use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
 use crate::{Journal, LpId, Model, ModelSpec, QueueChange, Time};
 
 /// One LP at one moment: all that a handler may read or change.
@@ -24,11 +24,12 @@ pub struct Context<'a, M: Model> {
     /// The bytes that the call may make before it is next weighed.
     stretch: isize,
     is_large: bool,
-    take_rows: Option<RowTaker<'a>>,
+    /// Only a call that is run for good has one.
+    take: Option<Taker<'a, M>>,
 }
 
-/// It may empty each table's rows.
-type RowTaker<'a> = &'a mut dyn FnMut(&mut [Vec<u64>]);
+/// It may take away the rows and the messages.
+type Taker<'a, M> = &'a mut dyn FnMut(&mut Effects<M>);
 
 impl<M: Model> Context<'_, M> {
     /// The number of this LP.
@@ -165,18 +166,25 @@ impl<M: Model> Context<'_, M> {
         let earlier = effects.large_call.take().filter(|_| self.is_large);
         let mut call = earlier.unwrap_or_else(|| LargeCall::new(journal, effects));
         (self.stretch, self.is_large) = (STRETCH_BYTES, true);
-        if let Some(take_rows) = &mut self.take_rows {
-            take_rows(&mut effects.rows);
-            call.forget_rows(&effects.rows);
-        }
-        call.thin(journal, cells.len());
-        match call.excess(journal, effects).filter(|_| !std::thread::panicking()) {
+        let excess = if let Some(take) = &mut self.take {
+            call.hand_over(journal, effects, take);
+            call.excess_state(effects)
+        } else {
+            call.thin(journal, cells.len());
+            (call.bytes(journal, effects) > effects.most_bytes).then(String::new)
+        };
+        match excess.filter(|_| !std::thread::panicking()) {
             None => {
                 make_room(journal, effects);
                 effects.large_call = Some(call);
             }
             Some(figures) => {
                 call.take_back(cells, queues, journal, effects);
+                match self.take {
+                    // The run will stop, but only at a cut, which would copy them.
+                    Some(_) => queues.clear(),
+                    None => effects.is_broken_off = true,
+                }
                 self.fail(&figures);
                 resume_unwind(Box::new(()))
             }
@@ -216,17 +224,20 @@ impl<'a, M: Model> Memory<'a, M> {
         self.enter(phase, now, journal, effects, None, call);
     }
 
-    /// The same for [`Model::close`]. That is never undone, so `take_rows` may take its rows away while it runs.
-    pub fn close(
+    /// The same for a call that will never be undone. `take` may take its rows and messages while it runs, and the journal is
+    /// left empty.
+    pub fn run_for_good(
         self,
-        end: Time,
+        phase: Phase,
+        now: Time,
         journal: &mut Journal<M>,
         effects: &mut Effects<M>,
-        mut take_rows: impl FnMut(&mut [Vec<u64>]),
+        mut take: impl FnMut(&mut Effects<M>),
         call: impl FnOnce(&mut Context<M>),
     ) {
-        self.enter(Phase::Close, end, journal, effects, Some(&mut take_rows), call);
-        take_rows(&mut effects.rows);
+        self.enter(phase, now, journal, effects, Some(&mut take), call);
+        take(effects);
+        journal.clear();
     }
 
     #[inline(always)]
@@ -236,7 +247,7 @@ impl<'a, M: Model> Memory<'a, M> {
         now: Time,
         journal: &'a mut Journal<M>,
         effects: &'a mut Effects<M>,
-        take_rows: Option<RowTaker<'a>>,
+        take: Option<Taker<'a, M>>,
         call: impl FnOnce(&mut Context<M>),
     ) {
         let Self { id, index, constants, state, cells, queues } = self;
@@ -254,7 +265,7 @@ impl<'a, M: Model> Memory<'a, M> {
             effects,
             stretch,
             is_large,
-            take_rows,
+            take,
         };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| call(&mut context))) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -275,8 +286,12 @@ pub struct Effects<M: Model> {
     pub row_bytes: usize,
     pub totals: Vec<u64>,
     pub fault: Option<String>,
-    /// A call that makes more than this is broken off with a fault.
+    /// A call is broken off if it takes more than this to be able to undo it. That counts as a fault, and the engine must
+    /// undo it and reset the mark.
     pub most_bytes: usize,
+    pub is_broken_off: bool,
+    /// A call that is run for good, and passes these, is broken off with a fault.
+    pub state_limits: StateLimits,
     large_call: Option<LargeCall>,
     lps: u32,
     largest_values: Vec<Vec<u64>>,
@@ -295,6 +310,8 @@ impl<M: Model> Effects<M> {
             totals: vec![0; spec.totals.len()],
             fault: None,
             most_bytes: usize::MAX,
+            is_broken_off: false,
+            state_limits: StateLimits { messages: usize::MAX, item_bytes: usize::MAX },
             large_call: None,
             lps: spec.lps,
             largest_values: spec.tables.iter().map(largest).collect(),

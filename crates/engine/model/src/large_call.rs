@@ -1,17 +1,27 @@
 //! What a call into the model has made, if that is much.
 //!
-//! Only the call's own steps decide when it is weighed and what it weighs. So one that is run again, to be undone, is broken
-//! off at the same step and leaves the same behind.
+//! One that may have to be undone is broken off if there is no room for that. Only its own steps decide when it is weighed and
+//! what it weighs, so with the same limit it is broken off at the same step again. One that is run for good keeps nothing but
+//! what it adds to the state.
 
 use std::collections::VecDeque;
 
-use crate::{Effects, Journal, JournalMark, Model, Sent};
+use crate::{Effects, Journal, JournalMark, Model, QueueChange, Sent};
 
 /// A call is weighed each time that it has made this much.
 pub(crate) const STRETCH_BYTES: isize = 16 << 10;
 const LONG_LIST_STRETCHES: usize = 64;
 /// Thinning the saved cells takes a bit for each of the LP's cells, so it waits until there is a save for every word of those.
 const CELLS_FOR_A_SAVE: usize = 64;
+/// What a call has made is held this many times at most, as it is passed on, saved or undone.
+const COPIES: usize = 3;
+
+/// For engines: the most that one call can add to a state that has room.
+#[derive(Clone, Copy)]
+pub struct StateLimits {
+    pub messages: usize,
+    pub item_bytes: usize,
+}
 
 /// Where everything stood when the call was first weighed.
 pub(crate) struct LargeCall {
@@ -22,6 +32,9 @@ pub(crate) struct LargeCall {
     row_bytes: usize,
     /// How many saved cells were left by the last thinning.
     distinct_cells: usize,
+    /// What it had added to the queues, and had sent, when it last handed over.
+    items: isize,
+    messages: usize,
 }
 
 impl LargeCall {
@@ -33,12 +46,25 @@ impl LargeCall {
             row_words: effects.rows.iter().map(Vec::len).collect(),
             row_bytes: effects.row_bytes,
             distinct_cells: 0,
+            items: 0,
+            messages: 0,
         }
     }
 
-    /// Its rows so far are no longer its burden.
-    pub fn forget_rows(&mut self, rows: &[Vec<u64>]) {
-        self.row_words.iter_mut().zip(rows).for_each(|(words, rows)| *words = rows.len());
+    /// For a call that will never be undone: forgets its changes, and offers the rest to `take`.
+    pub fn hand_over<M: Model>(
+        &mut self,
+        journal: &mut Journal<M>,
+        effects: &mut Effects<M>,
+        take: impl FnOnce(&mut Effects<M>),
+    ) {
+        let growth = |change: &_| if matches!(change, QueueChange::Pushed(_)) { 1 } else { -1 };
+        self.items += journal.queues.iter().map(growth).sum::<isize>();
+        self.messages += effects.sent.len() - self.sent;
+        journal.clear();
+        take(effects);
+        (self.changes, self.sent) = (journal.mark(), effects.sent.len());
+        self.row_words.iter_mut().zip(&effects.rows).for_each(|(words, rows)| *words = rows.len());
     }
 
     /// Undoing a call needs only the first save of each cell.
@@ -50,24 +76,28 @@ impl LargeCall {
         }
     }
 
-    /// Gives the figures, if it has made more than a call may.
-    pub fn excess<M: Model>(&self, journal: &Journal<M>, effects: &Effects<M>) -> Option<String> {
+    /// What it takes to be able to undo it.
+    pub fn bytes<M: Model>(&self, journal: &Journal<M>, effects: &Effects<M>) -> usize {
         let changes = journal.since(self.changes);
-        let messages = effects.sent.len() - self.sent;
-        let row_words: usize =
-            effects.rows.iter().zip(&self.row_words).map(|(rows, old)| rows.len() - old).sum();
-        let (row_bytes, change_bytes) =
-            (row_words * size_of::<u64>(), size_of_val(changes.cells) + size_of_val(changes.queues));
-        // A message is copied on its way, but for its fingerprint, and a row at the next cut.
-        let bytes =
-            messages * (2 * size_of::<Sent<M::Event>>() - size_of::<u64>()) + 2 * row_bytes + change_bytes;
-        (bytes > effects.most_bytes).then(|| {
-            format!(
-                "no room: one call had made {messages} messages, {row_bytes} bytes of rows and {change_bytes} bytes of \
-                 changes, which with their copies take more than the {} bytes that a worker can spare; raise --memory",
-                effects.most_bytes
-            )
-        })
+        let sent = (effects.sent.len() - self.sent) * size_of::<Sent<M::Event>>();
+        COPIES
+            * (sent
+                + (effects.row_bytes - self.row_bytes)
+                + size_of_val(changes.cells)
+                + size_of_val(changes.queues))
+    }
+
+    /// Gives the figures, if it has added more to the state than there can be room for.
+    pub fn excess_state<M: Model>(&self, effects: &Effects<M>) -> Option<String> {
+        let StateLimits { messages, item_bytes } = effects.state_limits;
+        let excess = if self.messages > messages {
+            format!("sent over {messages} messages, which is more than all the workers can hold")
+        } else if self.items.max(0) as usize * size_of::<M::Item>() > item_bytes {
+            format!("put over {item_bytes} bytes on its queues, which is more than a worker can hold")
+        } else {
+            return None;
+        };
+        Some(format!("no room for the state: one call has {excess}; raise --memory"))
     }
 
     /// Takes back all that it has made since, and frees the memory.

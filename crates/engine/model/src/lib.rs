@@ -78,6 +78,7 @@ use std::ops::Range;
 pub use bytemuck::{Pod, Zeroable};
 pub use context::{Context, Effects, Memory, Phase, Sent};
 pub use journal::{Changes, Journal, JournalMark, QueueChange};
+pub use large_call::StateLimits;
 pub use lp_set::LpSet;
 pub use prefetch::{Prefetcher, aligned_vec, prefetch};
 pub use scenario::*;

@@ -284,6 +284,8 @@ pub struct Work {
     pub sources: Vec<Source>,
     /// Whether workers may have timed out more than once. They then read the clock after every event, and show whose it is.
     pub is_wary: bool,
+    /// How many spans the coordinator has room for, of each worker's rows in a cut.
+    pub most_bundles: usize,
 }
 
 /// Where to get the saved state of some tiles.
@@ -357,7 +359,7 @@ pub struct Inventory {
 pub struct MachineCut {
     pub tiles_by_worker: Vec<Vec<TileId>>,
     pub sums: CutSums,
-    /// For each table, the spans of its blocks, from which parts are planned.
+    /// For each table, the spans of its bundles of blocks, from which parts are planned.
     pub spans: Vec<Vec<BlockSpan>>,
     /// To copy out the state, summed over the workers.
     pub took: Duration,

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Manifest, Statistics};
 use tidewarp_model::{ModelSpec, Time};
-use tidewarp_rows::{MOST_ROWS_IN_A_BLOCK, PartSizes};
+use tidewarp_rows::PartSizes;
 
+use crate::cargo::MOST_ROWS_IN_A_BUNDLE;
 use crate::{Broadcast, Measurement, Message, Report, ToAgent, ToCoordinator, Work, timing};
 
 pub const MOST_WORKERS_ON_A_MACHINE: u32 = 4096;
@@ -61,7 +62,7 @@ pub fn check(message: &Message) -> Verdict {
         Message::ToCoordinator { body: ToCoordinator::Cut(cut), .. } => {
             require(cut.took <= LONGEST_WORKER_TIMEOUT, "a cut took too long")?;
             let mut spans = cut.spans.iter().flatten();
-            require(spans.all(|span| span.rows as usize <= MOST_ROWS_IN_A_BLOCK), "a block has too many rows")
+            require(spans.all(|span| span.rows <= MOST_ROWS_IN_A_BUNDLE), "a bundle has too many rows")
         }
         _ => Ok(()),
     }

@@ -20,7 +20,7 @@ mod version;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Time};
 
-pub use block::{Block, BlockSpan, MOST_ROWS_IN_A_BLOCK, encode_blocks};
+pub use block::{Block, BlockSpan, encode_blocks};
 pub use digest::{RowDigest, run_digest};
 pub use earlier::{PartReader, PartStore};
 pub use part::{Part, assemble, encode_part, schema};

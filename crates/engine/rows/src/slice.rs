@@ -3,14 +3,15 @@
 //! The blocks' first and last keys bound how many rows can lie before any key. That gives a range of keys which
 //! surely holds the wanted rows, and whoever opens the blocks in that range can count off exactly those.
 //!
-//! One key may fill any number of blocks. Those all come from one worker, in order, so they are told apart by counting them.
+//! One key may fill any number of blocks. Those all lie in one run, in order, so they are told apart by counting them.
 
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use crate::block::MOST_ROWS_IN_A_BLOCK;
 use crate::order::stable_selection;
-use crate::{Block, BlockSpan, Key, MOST_ROWS_IN_A_BLOCK, RowsError};
+use crate::{Block, BlockSpan, Key, RowsError};
 
 /// Consecutive rows, as found among the blocks that overlap `keys`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,7 +43,7 @@ pub struct BlockIndex {
 }
 
 impl BlockIndex {
-    /// Each worker's spans must lie together, and in order.
+    /// Each run's spans must lie together, and in order.
     pub fn new<'a>(spans: impl Iterator<Item = &'a BlockSpan> + Clone) -> Self {
         Self {
             firsts: RunningTotals::new(places(spans.clone()).map(|(first, _, rows)| (first, rows))),
@@ -96,9 +97,15 @@ impl Slice {
         Self { keys, repeats: (0, u32::MAX), skip, rows }
     }
 
-    /// The same rows, as found among blocks that [`Slice::blocks_of`] has already picked out.
-    pub fn among_its_blocks(&self) -> Self {
-        Self::of_keys(self.keys.clone(), self.skip, self.rows)
+    /// The same rows, as found among blocks that have already been picked out, alone or in bundles with others.
+    pub fn among_its_blocks(&self, sources: &[Vec<Block>]) -> Self {
+        let spans = sources.iter().flatten().map(|block| block.span);
+        let too_early = spans.filter(|span| span.last < *self.keys.start());
+        Self::of_keys(
+            self.keys.clone(),
+            too_early.fold(self.skip, |skip, span| skip.saturating_sub(span.rows)),
+            self.rows,
+        )
     }
 
     /// Those of one worker's blocks that the slice is to be taken from.

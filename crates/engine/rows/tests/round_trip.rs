@@ -54,7 +54,7 @@ fn a_slice_takes_few_blocks_however_many_rows_share_a_key() {
         let sent: Vec<_> = sources.iter().map(|source| slice.blocks_of(source).to_vec()).collect();
         let rows_sent: u32 = sent.iter().flatten().map(|block| block.span.rows).sum();
         assert!(rows_sent < 2500, "{rows_sent} rows are sent for those from {start}");
-        let part = assemble(&table(), &Tail::default(), &sent, &slice.among_its_blocks()).unwrap();
+        let part = assemble(&table(), &Tail::default(), &sent, &slice.among_its_blocks(&sent)).unwrap();
         assert_eq!(read_words(&table(), part.parquet).unwrap(), expected.as_flattened());
     }
 }

@@ -103,8 +103,8 @@ fn a_call_that_writes_its_cells_again_and_again_is_undone_exactly() {
 fn too_heavy(light: Heavy) -> [Heavy; 3] {
     [
         Heavy { rows: 3_000_000, ..light.clone() },
-        Heavy { messages: 2_500_000, ..light.clone() },
-        Heavy { passing_items: 6_000_000, ..light },
+        Heavy { passing_items: 6_000_000, ..light.clone() },
+        Heavy { messages: 2_500_000, ..light },
     ]
 }
 
@@ -116,11 +116,13 @@ fn is_cut_short(trial: Trial) -> Findings {
 }
 
 #[test]
-fn an_event_that_cannot_fit_stops_the_run_with_the_figures() {
-    for model in too_heavy(Heavy { opens: DELAY, ..tokens(4, 4 * DELAY) }) {
-        let stop = is_cut_short(trial(model, &[8, 8])).stop.unwrap();
-        assert!(stop.contains("more than the 33554392 bytes that a worker can spare"), "{stop}");
+fn an_event_that_cannot_fit_stops_the_run_only_for_what_it_adds_to_the_state() {
+    let [rows, changes, messages] = too_heavy(Heavy { opens: DELAY, ..tokens(4, 4 * DELAY) });
+    for model in [rows, changes] {
+        keeps_to_its_budget(trial(Heavy { end: 2 * DELAY, ..model }, &[8, 8]));
     }
+    let stop = is_cut_short(trial(messages, &[8, 8])).stop.unwrap();
+    assert!(stop.contains("no room for the state: one call has sent over 699050 messages"), "{stop}");
 }
 
 #[test]
@@ -132,11 +134,19 @@ fn an_event_that_cannot_fit_stops_nothing_if_it_is_undone() {
 }
 
 #[test]
-fn the_events_of_one_tick_stop_the_run_only_if_they_cannot_fit() {
+fn the_events_of_one_tick_are_kept_to_the_budget() {
     let model = |lps| Heavy { rows: 1000, start_together: true, ..tokens(lps, 1) };
     keeps_to_its_budget(trial(model(250), &[8]));
-    let stop = is_cut_short(trial(model(3000), &[8])).stop.unwrap();
-    assert!(stop.contains("the events at time 0 have made over"), "{stop}");
+    keeps_to_its_budget(trial(model(3000), &[8]));
+    keeps_to_its_budget(trial(Heavy { rows: 0, passing_items: 2000, ..model(3000) }, &[8]));
+}
+
+#[test]
+fn the_rows_of_a_heavy_tick_keep_their_order_in_dealt_tiles_that_move() {
+    let model = Heavy { rows: 1000, tokens_each: 300, start_together: true, dealt_tiles: 4, ..tokens(12, 1) };
+    for speeds in [&[1, 1], &[1, 2], &[3, 1]] {
+        keeps_to_its_budget(Trial { has_moves: true, ..trial(model.clone(), speeds) });
+    }
 }
 
 #[test]
@@ -202,12 +212,33 @@ fn with_no_pacing_a_rollback_brings_the_horizon_down() {
     assert!(counters.events_undone < counters.events_executed / 2, "{counters:?}");
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "the call and the state are not weighed together")]
 fn a_call_that_just_fits_keeps_a_full_worker_to_its_budget() {
     let state = Heavy { holders: 1, ..tokens(240_000, 3 * DELAY) };
     keeps_to_its_budget(trial(state.clone(), &[8]));
-    let peak = trial(Heavy { passing_items: 1_800_000, ..state }, &[8]).run().peak_bytes;
-    assert!(peak < BUDGET * 5 / 4, "the call and the state are not weighed together: {peak} bytes");
+    for items in [100_000, 300_000, 1_800_000] {
+        keeps_to_its_budget(trial(Heavy { passing_items: items, ..state.clone() }, &[8]));
+        keeps_to_its_budget(trial(Heavy { rows: items / 4, ..state.clone() }, &[8]));
+    }
+}
+
+#[test]
+fn one_call_that_sends_to_many_workers_keeps_its_own_to_the_budget() {
+    let model = Heavy { holders: 1, messages: 800_000, start_together: true, ..tokens(4096, 1) };
+    keeps_to_its_budget(trial(model, &[8; 8]));
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the messages are all held at once")]
+fn one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
+    let model = Heavy { holders: 1, messages: 3_000_000, start_together: true, ..tokens(4096, 1) };
+    let trial =
+        Trial { settings: Settings { memory: BUDGET / 2, ..Settings::default() }, ..trial(model, &[8; 48]) };
+    let findings = trial.run();
+    assert_eq!(findings.stop, None);
+    assert!(
+        findings.peak_bytes < trial.settings.memory * 5 / 4,
+        "the messages are all held at once: {findings:?}"
+    );
 }

@@ -45,7 +45,8 @@ struct Rig {
     workers: Vec<(Worker, Account)>,
     report: Report,
     sums: CutSums,
-    blocks: Vec<Vec<Block>>,
+    /// By worker.
+    runs: Vec<Vec<Vec<Block>>>,
     findings: Findings,
 }
 
@@ -54,8 +55,8 @@ impl Trial {
     pub fn run(&self) -> Findings {
         let spec = self.model.spec();
         let workers = (0..self.speeds.len() as WorkerId).map(|worker| self.start(worker)).collect();
-        let (sums, blocks, findings) = Default::default();
-        let mut rig = Rig { workers, report: Report::empty(0), sums, blocks, findings };
+        let ((sums, findings), runs) = (Default::default(), vec![Vec::new(); self.speeds.len()]);
+        let mut rig = Rig { workers, report: Report::empty(0), sums, runs, findings };
         let (mut gvt, mut last_cut) = (0, 0);
         for round in 1.. {
             assert!(round <= self.most_rounds, "GVT has come only to {gvt} of {}", spec.end);
@@ -80,9 +81,10 @@ impl Trial {
         }
         let (expected, rows) = tidewarp_sequential::run(&self.model).unwrap();
         assert_eq!((rig.sums.events, rig.sums.event_digest), (expected.events, expected.event_digest));
-        let index = BlockIndex::new(rig.blocks.iter().flatten().map(|block| &block.span));
+        let runs = rig.runs.concat();
+        let index = BlockIndex::new(runs.iter().flatten().map(|block| &block.span));
         let mut merged = Tail::default();
-        merged.extend(&spec.tables[0], &rig.blocks, &index.slice(0..index.rows())).unwrap();
+        merged.extend(&spec.tables[0], &runs, &index.slice(0..index.rows())).unwrap();
         assert_eq!(merged.digest(), RowDigest::of_rows(spec.tables[0].width(), &rows[0]));
         rig.findings()
     }
@@ -136,6 +138,7 @@ impl Rig {
     }
 
     fn deliver(&mut self, from: usize) {
+        SENT_AHEAD.take().into_iter().for_each(|blocks| add_rows(&mut self.runs[from], blocks));
         while let Some(output) = self.workers[from].0.poll_output() {
             match &output {
                 WorkerOutput::Frame { to, bytes, .. } => {
@@ -144,9 +147,9 @@ impl Rig {
                 WorkerOutput::Notice(Notice::Report(report)) => self.report += report.clone(),
                 WorkerOutput::Notice(Notice::Cut(cut)) => {
                     self.sums += cut.sums.clone();
-                    self.blocks.push(SENT_AHEAD.take().into_iter().chain(copy(&cut.rows[0])).collect());
+                    add_rows(&mut self.runs[from], copy(&cut.rows[0]));
+                    self.runs[from].push(Vec::new());
                 }
-                WorkerOutput::Notice(Notice::NoRoom(reason)) => self.findings.stop = Some(reason.clone()),
                 WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready { .. }), "{notice:?}"),
             }
             self.workers[from].1.charge(|| drop(output));
@@ -154,17 +157,25 @@ impl Rig {
     }
 }
 
-fn copy(blocks: &Blocks) -> impl Iterator<Item = Block> {
+/// As an agent does, it begins a new run with blocks that do not follow the last.
+fn add_rows(runs: &mut Vec<Vec<Block>>, blocks: Vec<Block>) {
+    let Some(first) = blocks.first().map(|block| block.span.first) else { return };
+    let run = runs.pop_if(|run| run.last().is_none_or(|block| block.span.last <= first));
+    runs.push(run.into_iter().flatten().chain(blocks).collect());
+}
+
+fn copy(blocks: &Blocks) -> Vec<Block> {
     blocks
         .clone()
         .open()
         .unwrap()
         .into_iter()
         .map(|block| Block { span: block.span, bytes: block.bytes.to_vec().into() })
+        .collect()
 }
 
 thread_local! {
-    static SENT_AHEAD: RefCell<Vec<Block>> = const { RefCell::new(Vec::new()) };
+    static SENT_AHEAD: RefCell<Vec<Vec<Block>>> = const { RefCell::new(Vec::new()) };
 }
 
 struct Clock;
@@ -177,7 +188,7 @@ impl Host for Clock {
 
     fn send_now(&mut self, notice: Notice) {
         let Notice::Rows(rows) = &notice else { panic!("{notice:?}") };
-        free_of_charge(|| SENT_AHEAD.with_borrow_mut(|blocks| blocks.extend(copy(&rows[0]))));
+        free_of_charge(|| SENT_AHEAD.with_borrow_mut(|portions| portions.push(copy(&rows[0]))));
     }
 
     fn stamp(&mut self) -> Stamp {

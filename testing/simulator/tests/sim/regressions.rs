@@ -130,6 +130,19 @@ fn rows_that_leave_a_worker_while_it_closes_are_saved_in_order() {
     }
 }
 
+#[test]
+fn ticks_that_are_run_for_good_keep_the_promises_through_faults_and_moves() {
+    let plans = (1..=16).map(|seed| {
+        let subject = Subject::of::<Stress<1>>(&format!(
+            "seed = {seed}\nlps = 8\ntile_bits = 1\nstart = 0\nend = 24\nlongest_delay = 2\necho_rows = 1\n\
+             burst_one_in = 12\ndoom = 24\ntile_bytes = 0"
+        ));
+        Plan { subject, ..Plan::draw_plain(seed) }
+    });
+    let stories = plans.map(|plan| simulate(plan, &mut Unscripted, false));
+    assert!(stories.filter(|story| story.marks.contains_key(&Mark::RowsSentAhead)).count() >= 8);
+}
+
 /// Three LPs of 8 KiB, each a tile that takes half of a worker's budget, and a few dozen events.
 fn large_states() -> Subject {
     Subject::of::<Stress<1024>>(

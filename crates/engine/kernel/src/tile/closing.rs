@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use tidewarp_model::{LpId, Model};
+use tidewarp_model::{LpId, Model, Phase};
 
+use super::for_good::offer_rows;
 use super::{Scratch, Tile};
 use crate::Clock;
 use crate::cut::{Cut, CutSums, Fault};
@@ -65,9 +66,10 @@ impl<M: Model> Tile<M> {
         let own = std::iter::from_fn(|| events.pop_if(|event| { event.lp } == lp));
         let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
         let (memory, take_rows) =
-            (self.lps.memory(lp, &self.constants), |rows: &mut _| clock.take_rows(rows));
-        memory.close(spec.end, spare_journal, effects, take_rows, |context| model.close(context, &unhandled));
-        spare_journal.clear();
+            (self.lps.memory(lp, &self.constants), |effects: &mut _| offer_rows(effects, clock));
+        memory.run_for_good(Phase::Close, spec.end, spare_journal, effects, take_rows, |context| {
+            model.close(context, &unhandled)
+        });
         effects.fault.take().map(|reason| Fault { time: spec.end, lp, reason })
     }
 }

@@ -34,6 +34,7 @@ pub struct Visited {
     latest: Time,
     executed: u64,
     undone: u64,
+    is_for_good: bool,
 }
 
 impl<M: Model> Tile<M> {
@@ -66,9 +67,14 @@ impl<M: Model> Tile<M> {
         let mut latest = 0;
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
         while let Some(slot) = scratch.due_events.pop() {
-            if self.is_plain(slot) || self.handle_straggler(slot, scratch, stint) {
+            if stint.is_for_good {
+                self.take_for_good(slot, scratch, stint);
+            } else if self.is_plain(slot) || self.handle_straggler(slot, scratch, stint) {
                 latest = latest.max(self.run_from(slot, scratch, stint));
                 self.dispatch_sent(scratch);
+                if scratch.effects.is_broken_off {
+                    self.put_off(scratch, stint);
+                }
             }
             if stint.is_over() || scratch.activity.executed >= enough || scratch.outgoing.len() > most_sent {
                 let pending = &mut self.pending;
@@ -78,8 +84,12 @@ impl<M: Model> Tile<M> {
             self.admit_due(scratch);
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        let after = scratch.activity;
-        Visited { latest, executed: after.executed - before.executed, undone: after.undone - before.undone }
+        if stint.is_for_good {
+            stint.clock.take_rows(&mut scratch.final_rows);
+        }
+        let (executed, undone) =
+            (scratch.activity.executed - before.executed, scratch.activity.undone - before.undone);
+        Visited { latest, executed, undone, is_for_good: stint.is_for_good }
     }
 
     #[inline(never)]
@@ -104,6 +114,7 @@ impl<M: Model> Tile<M> {
         // The next event may be one that a rollback has made due, or the one that an orphan is waiting for.
         let is_alone = !self.pending.due().is_empty() || !self.orphans.is_empty();
         effects.earliest_sent = if is_alone { 0 } else { Time::MAX };
+        effects.most_bytes = stint.call_bytes;
         let mut event = self.pending.get(slot);
         let mut index = self.lps.index(event.lp);
         let latest = loop {
@@ -120,6 +131,7 @@ impl<M: Model> Tile<M> {
             history.end(std::mem::take(&mut effects.sent_sum));
             if effects.fault.is_some() {
                 self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp: event.lp, reason }));
+                stint.spend(if effects.is_broken_off { usize::MAX } else { 0 });
             }
             self.pending.vacate(slot);
 
@@ -147,7 +159,7 @@ impl<M: Model> Tile<M> {
     }
 
     #[inline(never)]
-    fn dispatch_sent(&mut self, scratch: &mut Scratch<M>) {
+    pub(super) fn dispatch_sent(&mut self, scratch: &mut Scratch<M>) {
         let mut sum = self.sums.sent_fingerprints;
         for sent in &scratch.effects.sent {
             sum = sum.wrapping_add(sent.fingerprint);
@@ -175,6 +187,10 @@ impl<M: Model> Tile<M> {
         meter.usual_ns_per_event += (ns / handled - meter.usual_ns_per_event) / 4.0;
         meter.executed_ns += ns as u64;
         meter.executed_events += visited.executed;
+        if visited.is_for_good {
+            meter.committed_ns += (ns / handled * visited.executed as f64) as u64;
+            meter.committed_events += visited.executed;
+        }
         history.end_visit(self.id, visited.latest, (ns / handled) as f32);
     }
 

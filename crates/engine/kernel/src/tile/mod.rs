@@ -2,6 +2,7 @@
 
 mod closing;
 mod execution;
+mod for_good;
 mod prefetch;
 mod revoked_rows;
 mod rollback;
@@ -12,8 +13,9 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::TileLoad;
-use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, TileId};
+use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, StateLimits, TileId, Time};
 
+use self::for_good::Backlog;
 use self::revoked_rows::RevokedRows;
 use crate::codec::Writer;
 use crate::cut::Fault;
@@ -88,11 +90,16 @@ pub struct Scratch<M: Model> {
     pub writer: Writer,
     pub history: History<M>,
     pub lines: Prefetcher,
+    /// See [`crate::Kernel::take_put_off`].
+    pub put_off: Option<Time>,
     due_events: DueEvents<M::Event>,
     effects: Effects<M>,
     /// For calls into the model that the history has no part in.
     spare_journal: Journal<M>,
     revoked_rows: RevokedRows,
+    /// Of the events that this visit has run for good.
+    final_rows: Vec<Vec<u64>>,
+    backlog: Backlog,
 }
 
 impl<M: Model> Scratch<M> {
@@ -101,6 +108,9 @@ impl<M: Model> Scratch<M> {
         Self {
             effects: Effects::new(&spec),
             revoked_rows: RevokedRows::new(spec.tables.len()),
+            final_rows: vec![Vec::new(); spec.tables.len()],
+            backlog: Backlog::default(),
+            put_off: None,
             model,
             spec,
             outgoing: Vec::new(),
@@ -113,8 +123,8 @@ impl<M: Model> Scratch<M> {
         }
     }
 
-    pub fn limit_calls(&mut self, bytes: usize) {
-        self.effects.most_bytes = bytes;
+    pub fn limit_state(&mut self, limits: StateLimits) {
+        self.effects.state_limits = limits;
     }
 
     /// Returns the memory that a burst of events has left.
@@ -135,13 +145,19 @@ impl<M: Model> Tile<M> {
         for lp in tile.lps.ids.iter() {
             clock.note_lp(lp);
             let memory = tile.lps.memory(lp, &tile.constants);
-            memory.run(Phase::Start, spec.start, spare_journal, effects, |context| model.start(context));
+            memory.run_for_good(
+                Phase::Start,
+                spec.start,
+                spare_journal,
+                effects,
+                |_| {},
+                |context| model.start(context),
+            );
             for event in effects.sent.drain(..).map(|sent| Envelope::new(&sent)) {
                 tile.sums.sent_fingerprints = tile.sums.sent_fingerprints.wrapping_add(event.fingerprint());
                 tile.pending.push(event.into());
             }
             tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
-            spare_journal.clear();
         }
         effects.sent_sum = 0;
         tile

@@ -8,6 +8,7 @@ use std::ops::Range;
 use tidewarp_model::{LpId, Model, Phase, Time};
 
 use super::{Scratch, Tile};
+use crate::cut::Fault;
 use crate::envelope::Envelope;
 use crate::history::{Entry, Position};
 use crate::pending::{Key, Pending, Slot, Stored};
@@ -46,7 +47,7 @@ impl<M: Model> Tile<M> {
         let event = self.pending.get(slot).envelope();
         if !self.cancel(event, scratch) {
             // An anti-message sorts before its event, so that comes back to the due events too, and finds the orphan.
-            if !self.roll_back(event, scratch, stint) {
+            if !self.roll_back(event.lp, |done| done > event, scratch, stint) {
                 self.pending.file(Key { time: event.time, slot });
                 return false;
             }
@@ -76,12 +77,27 @@ impl<M: Model> Tile<M> {
         false
     }
 
-    /// Undoes what the event's LP has done after it, and says whether the event's own turn can follow at once.
-    fn roll_back(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>, stint: &mut Stint) -> bool {
-        let (index, undone_before) = (self.lps.index(event.lp), scratch.activity.undone);
+    /// Undoes the call that has just been broken off.
+    #[cold]
+    pub(super) fn put_off(&mut self, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let &Fault { time, lp, .. } = self.faults.last().expect("it counts as a fault");
+        self.undo_newest(lp, scratch, stint);
+        scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
+        (scratch.effects.is_broken_off, scratch.put_off) = (false, Some(time));
+    }
+
+    /// Undoes an LP's events for as long as they are too late, and says whether it has time left.
+    pub(super) fn roll_back(
+        &mut self,
+        lp: LpId,
+        is_too_late: impl Fn(Envelope<M::Event>) -> bool,
+        scratch: &mut Scratch<M>,
+        stint: &mut Stint,
+    ) -> bool {
+        let (index, undone_before) = (self.lps.index(lp), scratch.activity.undone);
         let mut has_time = true;
-        while has_time && scratch.history.newest(self.lps.chain(index)).is_some_and(|done| done > event) {
-            self.undo_newest(event.lp, scratch, stint);
+        while has_time && scratch.history.newest(self.lps.chain(index)).is_some_and(&is_too_late) {
+            self.undo_newest(lp, scratch, stint);
             has_time = !stint.is_over();
         }
         scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
@@ -107,6 +123,10 @@ impl<M: Model> Tile<M> {
     fn revoke_effects(&mut self, done: &Entry<M>, scratch: &mut Scratch<M>) -> usize {
         let Envelope { time, lp, payload, .. } = done.event;
         let Scratch { model, spec, effects, spare_journal: journal, revoked_rows, .. } = scratch;
+        // It must get as far as it did before.
+        if !effects.is_broken_off {
+            effects.most_bytes = usize::MAX;
+        }
         revoked_rows.note_lengths(&effects.rows);
         let memory = self.lps.memory(lp, &self.constants);
         memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &payload));

@@ -10,6 +10,7 @@ use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
 use tidewarp_telemetry::share_within_cores;
 
 use super::vigil::{Concern, Usage, Vigil};
+use crate::cargo::Runs;
 use crate::outbox::Outbox;
 use crate::task::Task;
 use crate::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
@@ -28,9 +29,9 @@ pub struct LocalWorkers {
     tiles_awaited: usize,
     /// Each is taken once every worker has added to it.
     ports: Option<BTreeMap<WorkerId, u16>>,
-    cuts: Option<BTreeMap<WorkerId, WorkerCut>>,
-    /// By table, the rows that a worker has sent ahead of its cut.
-    early_rows: BTreeMap<WorkerId, Vec<Blocks>>,
+    cuts: Option<BTreeMap<WorkerId, (WorkerCut, Runs)>>,
+    /// The rows that a worker has sent ahead of its next cut.
+    early_rows: BTreeMap<WorkerId, Runs>,
     silent: BTreeSet<WorkerId>,
     asked_at: Duration,
     deadline: Duration,
@@ -228,15 +229,13 @@ impl LocalWorkers {
     }
 
     pub fn take_rows(&mut self, worker: WorkerId, rows: Vec<Blocks>) {
-        let earlier = self.early_rows.entry(worker).or_default();
-        earlier.resize(earlier.len().max(rows.len()), Blocks::default());
-        earlier.iter_mut().zip(rows).for_each(|(earlier, blocks)| earlier.append(blocks));
+        self.early_rows.entry(worker).or_default().add(rows, self.work.most_bundles);
     }
 
     pub fn take_cut(&mut self, worker: WorkerId, mut cut: WorkerCut) {
-        self.take_rows(worker, cut.rows);
-        cut.rows = self.early_rows.remove(&worker).unwrap_or_default();
-        self.cuts.as_mut().map(|cuts| cuts.insert(worker, cut));
+        self.take_rows(worker, std::mem::take(&mut cut.rows));
+        let runs = self.early_rows.remove(&worker).unwrap_or_default();
+        self.cuts.as_mut().map(|cuts| cuts.insert(worker, (cut, runs)));
     }
 
     /// Workers that queue for cores have each counted that time as busy, though the machine could work no harder.
@@ -254,7 +253,7 @@ impl LocalWorkers {
     }
 
     /// Every worker's cut, once.
-    pub fn take_cuts(&mut self) -> Option<Vec<WorkerCut>> {
+    pub fn take_cuts(&mut self) -> Option<Vec<(WorkerCut, Runs)>> {
         Some(self.cuts.take_if(|cuts| cuts.len() == self.workers.len())?.into_values().collect())
     }
 

@@ -204,7 +204,6 @@ impl Member {
                 TroubleSource::Memory,
                 format!("the system killed worker {worker} for want of memory"),
             ),
-            Notice::NoRoom(reason) => self.blame(TroubleSource::Budget, reason),
             Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
             Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
                 let reason = format!("the channel to {peer} broke");

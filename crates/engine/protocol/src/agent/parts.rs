@@ -10,7 +10,7 @@ use tidewarp_checkpoint::{Address, CutId, EpochId, HistoryId, PieceId, PieceKind
 use tidewarp_model::{Table, Time};
 use tidewarp_rows::{Tail, assemble, most_rows};
 
-use crate::cargo::Divider;
+use crate::cargo::{Divider, Runs};
 use crate::outbox::Outbox;
 use crate::task::Task;
 use crate::tree::Tree;
@@ -21,7 +21,7 @@ pub struct Parts {
     epoch: EpochId,
     coordinator: Address,
     cut: CutId,
-    /// The machine's own rows: by worker, then by table.
+    /// The machine's own rows: each table's runs.
     rows: Vec<Vec<Blocks>>,
     /// Rows from all machines for the parts to be made here, by order. They may come before the orders do.
     sources: BTreeMap<u32, Vec<Blocks>>,
@@ -47,20 +47,19 @@ impl Parts {
     }
 
     /// Has the workers' state made into a piece, keeps their rows, and describes the cut for the coordinator.
-    pub fn take_cuts(&mut self, cuts: Vec<WorkerCut>, outbox: &mut Outbox) -> MachineCut {
+    pub fn take_cuts(&mut self, cuts: Vec<(WorkerCut, Runs)>, outbox: &mut Outbox) -> MachineCut {
         let mut summary = MachineCut::default();
         let mut tiles = Vec::new();
-        for cut in cuts {
+        for (cut, runs) in cuts {
             summary.tiles_by_worker.push(cut.tiles.iter().map(|(tile, _)| *tile).collect());
             summary.sums += cut.sums;
             summary.took = summary.took.saturating_add(cut.took);
-            summary.spans.resize(cut.rows.len(), Vec::new());
-            for (spans, blocks) in summary.spans.iter_mut().zip(&cut.rows) {
-                spans.extend(blocks.spans());
-            }
             tiles.extend(cut.tiles);
-            self.rows.push(cut.rows);
+            self.rows.resize(runs.by_table.len(), Vec::new());
+            self.rows.iter_mut().zip(runs.by_table).for_each(|(all, runs)| all.extend(runs));
         }
+        summary.spans =
+            self.rows.iter().map(|runs| runs.iter().flat_map(Blocks::spans).copied().collect()).collect();
         outbox.push(Task::MakeState { history: self.history, cut: self.cut, tiles }.for_epoch(self.epoch));
         summary
     }
@@ -74,18 +73,12 @@ impl Parts {
         outbox: &mut Outbox,
     ) {
         let rows = std::mem::take(&mut self.rows);
-        let dividers: Vec<Vec<_>> =
-            rows.iter().map(|by_table| by_table.iter().map(Divider::new).collect()).collect();
+        let dividers: Vec<Vec<_>> = rows.iter().map(|runs| runs.iter().map(Divider::new).collect()).collect();
         let mut slices_by_maker = BTreeMap::<u32, Vec<_>>::new();
         for (number, order) in (0..).zip(orders) {
-            let overlapping = |by_table: &Vec<_>| match by_table.get(order.table as usize) {
-                Some(divider) => Divider::blocks_of(divider, &order.slice),
-                None => Blocks::default(),
-            };
-            slices_by_maker
-                .entry(order.maker)
-                .or_default()
-                .push((number, dividers.iter().map(overlapping).collect()));
+            let runs = dividers.get(order.table as usize).into_iter().flatten();
+            let overlapping = runs.map(|run| run.blocks_of(&order.slice)).filter(|it| !it.spans().is_empty());
+            slices_by_maker.entry(order.maker).or_default().push((number, overlapping.collect()));
         }
         for (maker, slices) in slices_by_maker {
             outbox.tell(&tree.members[maker as usize], self.epoch, ToAgent::Rows { slices });
@@ -154,7 +147,7 @@ impl Merge {
             None => Tail::default(),
         };
         let sources = sources.into_iter().map(Blocks::open).collect::<Result<Vec<_>, _>>()?;
-        let slice = order.slice.among_its_blocks();
+        let slice = order.slice.among_its_blocks(&sources);
         let (kind, bytes, digest) = match order.product {
             Product::Part => {
                 let part = assemble(&table, &tail, &sources, &slice)?;

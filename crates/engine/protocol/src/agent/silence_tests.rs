@@ -30,6 +30,7 @@ fn complaint(
         owners: vec![0],
         sources: Vec::new(),
         is_wary: true,
+        most_bundles: 1,
     };
     let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1 });
     let mut workers = LocalWorkers::new(now, epoch(1), &tree, 0, Arc::new(work), outbox);

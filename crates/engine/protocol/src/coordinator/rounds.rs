@@ -266,6 +266,7 @@ mod tests {
             owners: vec![0],
             sources: Vec::new(),
             is_wary: false,
+            most_bundles: 1,
         };
         let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
         let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());

@@ -371,6 +371,7 @@ mod tests {
             owners: Vec::new(),
             sources: Vec::new(),
             is_wary: false,
+            most_bundles: 1,
         };
         let tree = Tree::new(["a".into()].into(), [vec![0]].into());
         let map = TileGeometry { sizes: Vec::new(), positions: None, borders: Vec::new() };

@@ -2,11 +2,14 @@
 //!
 //! All that work past GVT has made is charged to the worker that did it, since only that one can give it back: its history,
 //! its rows, and the events that it sent, whether they wait here or on another worker.
+//!
+//! Work at GVT cannot wait for room. If there is too much of it to keep, the worker asks for a cut at that time. Nothing can
+//! then go back to before it, so the rest of the tick is run for good: with no history, and with its rows sent to the agent.
 
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
-use tidewarp_kernel::{Allowance, Footprint, Kernel, Sweep};
+use tidewarp_kernel::{Allowance, Footprint, Kernel};
 use tidewarp_model::{Scenario, Time, WorkerId};
 
 use super::Host;
@@ -34,8 +37,7 @@ const DOUBTFUL_PERCENT: usize = 55;
 const LONGEST_RETREAT: Duration = Duration::from_millis(100);
 /// A tile takes its speculation with it, to a worker that has its own. If either has more than this, it is undone first.
 const MOVABLE_PERCENT: usize = 15;
-/// Neither a call into the model nor the events of one tick can wait for room. They stop the run only if what they make would
-/// by itself take the worker past this.
+/// A call that would by itself add this much to the state is not let finish.
 const HIGHEST_PEAK_PERCENT: usize = 125;
 const TRIM_PERCENT: usize = 90;
 /// The process is weighed this often, and whenever this much has been allocated.
@@ -55,9 +57,11 @@ pub struct Budget {
     /// How far past GVT the worker has found that it can afford to run.
     reach: Time,
     remedy: Remedy,
-    /// While it does nothing but work at GVT: that time, and the least charge since.
-    bare_tick: Option<(Time, usize)>,
-    most_at_once: usize,
+    /// While it is full, and has work at GVT: that time, and the least charge since.
+    full_tick: Option<(Time, usize)>,
+    /// The earliest tick that is known to have no room unless it is run for good.
+    heavy_tick: Option<Time>,
+    last_cut: Time,
     /// Whether it has already done what it can since the last poll, and whether it has had room to spare.
     squeezed: bool,
     comfortable: bool,
@@ -84,7 +88,7 @@ enum Remedy {
 }
 
 impl Budget {
-    pub fn new(settings: &Settings, scenario: &Scenario, workers: usize, is_wary: bool) -> Self {
+    pub fn new(settings: &Settings, scenario: &Scenario, workers: usize, gvt: Time, is_wary: bool) -> Self {
         let bytes = (settings.pacing != Pacing::Off).then_some(settings.memory as usize);
         let senders = workers.saturating_sub(1).clamp(1, MOST_SENDERS);
         Self {
@@ -96,8 +100,9 @@ impl Budget {
             workers,
             reach: Time::MAX,
             remedy: Remedy::None,
-            bare_tick: None,
-            most_at_once: Self::most_at_once(settings),
+            full_tick: None,
+            heavy_tick: None,
+            last_cut: gvt,
             squeezed: false,
             comfortable: true,
             is_untried: false,
@@ -111,11 +116,10 @@ impl Budget {
         }
     }
 
-    /// It depends on the settings alone, since a call that is run again on another worker must come to the same.
-    pub fn most_at_once(settings: &Settings) -> usize {
-        match settings.pacing {
-            Pacing::Off => usize::MAX,
-            _ => (settings.memory as usize / 100).saturating_mul(HIGHEST_PEAK_PERCENT) - PROCESS_BYTES,
+    pub fn limit_state(&self, kernel: &mut dyn Kernel) {
+        if let Some(bytes) = self.bytes {
+            let peak = (bytes / 100).saturating_mul(HIGHEST_PEAK_PERCENT) - PROCESS_BYTES;
+            kernel.limit_state(peak, bytes.saturating_mul(self.workers));
         }
     }
 
@@ -204,44 +208,60 @@ impl Budget {
         footprint.total - footprint.history + footprint.rows
     }
 
-    pub fn wants_cut(&self, footprint: Footprint) -> bool {
-        self.remedy == Remedy::Cut || ROW_WEIGHT * footprint.rows > self.room(footprint) / 2
+    pub fn wants_cut(&self, footprint: Footprint, gvt: Time) -> bool {
+        let is_tick_waiting = self.heavy_tick == Some(gvt) && self.last_cut < gvt;
+        self.remedy == Remedy::Cut
+            || is_tick_waiting
+            || ROW_WEIGHT * footprint.rows > self.room(footprint) / 2
+    }
+
+    pub fn note_cut(&mut self, time: Time) {
+        self.last_cut = time;
     }
 
     /// The horizon that the worker can afford. Work at GVT always is, unless a cut will make room for it.
     pub fn enforce(&mut self, kernel: &mut dyn Kernel, buffered: u64, gvt: Time) -> Time {
         let percent = self.squeeze(kernel, buffered);
         self.comfortable &= percent < 70;
-        gvt.saturating_add(match self.remedy {
+        self.weigh_tick(kernel, percent > 100, gvt);
+        let horizon = gvt.saturating_add(match self.remedy {
             Remedy::None if percent <= 100 => self.reach,
             Remedy::None | Remedy::RestOfRetreat => 1,
             Remedy::Cut => 0,
-        })
+        });
+        self.heavy_tick.map_or(horizon, |time| horizon.min(time + Time::from(self.is_tick_for_good(gvt))))
     }
 
-    /// Work at GVT will commit, and nothing of it can go until all of it is done. Gives the figures if there is no room for more.
-    pub fn admit(&mut self, sweep: Sweep, gvt: Time, kernel: &dyn Kernel) -> Result<(), String> {
-        let now = charge(kernel.footprint());
-        let least = self.bare_tick.filter(|&(time, _)| time == gvt).map_or(now, |(_, least)| least.min(now));
-        self.bare_tick = (sweep.horizon <= gvt + 1).then_some((gvt, least));
-        let made = now - least;
-        if self.bare_tick.is_none() || made <= self.most_at_once || kernel.next_time() > gvt {
-            return Ok(());
+    pub fn is_tick_for_good(&self, gvt: Time) -> bool {
+        self.heavy_tick == Some(gvt) && self.last_cut == gvt
+    }
+
+    /// A tick is heavy if it takes the least room once more after the worker is full.
+    fn weigh_tick(&mut self, kernel: &dyn Kernel, is_full: bool, gvt: Time) {
+        self.heavy_tick.take_if(|&mut time| time < gvt || (time == gvt && kernel.next_time() > gvt));
+        let earlier = self.full_tick.take().filter(|&(time, _)| time == gvt);
+        if is_full && kernel.next_time() <= gvt {
+            let now = charge(kernel.footprint());
+            let least = earlier.map_or(now, |(_, least)| least.min(now));
+            self.full_tick = Some((gvt, least));
+            if now - least > self.percent(LEAST_ROOM_PERCENT) {
+                self.heavy_tick = Some(gvt);
+            }
         }
-        Err(format!(
-            "the events at time {gvt} have made over {made} bytes in a budget of {}, and there are more; \
-             add workers or raise --memory",
-            self.memory
-        ))
     }
 
     pub fn allowance(&self, kernel: &dyn Kernel, deadline: Duration) -> Allowance {
-        let bytes = self.room(kernel.footprint()) / SLICES_IN_THE_ROOM;
+        let footprint = kernel.footprint();
+        let bytes = self.room(footprint) / SLICES_IN_THE_ROOM;
         let sent_bytes = self.share / SLICES_IN_THE_ROOM.max(2 * self.strangers_weight);
-        Allowance { deadline, bytes, sent_bytes, is_wary: self.is_wary }
+        let unused = self.percent(100).saturating_sub(self.fixed + footprint.total + footprint.rows);
+        let call_bytes = unused.max(self.percent(LEAST_ROOM_PERCENT));
+        Allowance { deadline, bytes, sent_bytes, call_bytes, is_wary: self.is_wary }
     }
 
-    pub fn note_work(&mut self, has_finished_sweep: bool) {
+    /// `put_off` is the time of an event whose call had no room.
+    pub fn note_work(&mut self, has_finished_sweep: bool, put_off: Option<Time>) {
+        self.heavy_tick = self.heavy_tick.into_iter().chain(put_off).min();
         self.is_sweeping = !has_finished_sweep;
         self.is_untried &= self.is_sweeping;
     }

@@ -11,9 +11,6 @@ use tidewarp_model::{LpId, Scenario, Table, TileId, Time, WorkerId};
 
 use crate::{Blocks, Report};
 
-/// The rows of `close` leave the worker whenever there are this many.
-const PORTION_BYTES: usize = 1 << 20;
-
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
@@ -57,9 +54,7 @@ pub enum Notice {
     InputGone(String),
     /// The system has killed the worker for want of memory.
     OutOfMemory,
-    /// What the events of one tick make does not fit its budget.
-    NoRoom(String),
-    /// By table, some of the rows of the cut that is to follow.
+    /// By table, some of the rows of the next cut.
     Rows(Vec<Blocks>),
 }
 
@@ -150,15 +145,19 @@ impl<H: Host> Clock for HostClock<'_, H> {
     }
 }
 
-/// The same for a cut, whose rows it can send ahead.
-pub(super) struct CutClock<'a, H: Host> {
+/// The same for work that is done for good, whose rows it sends ahead of the cut.
+pub(super) struct RowClock<'a, H: Host> {
     pub host: HostClock<'a, H>,
     pub tables: &'a [Table],
 }
 
-impl<H: Host> Clock for CutClock<'_, H> {
+impl<H: Host> Clock for RowClock<'_, H> {
     fn now(&mut self) -> Duration {
         self.host.now()
+    }
+
+    fn glance(&mut self) -> Duration {
+        self.host.glance()
     }
 
     fn note_lp(&mut self, lp: LpId) {
@@ -166,7 +165,7 @@ impl<H: Host> Clock for CutClock<'_, H> {
     }
 
     fn take_rows(&mut self, rows: &mut [Vec<u64>]) {
-        if rows.iter().map(|rows| size_of_val(&**rows)).sum::<usize>() >= PORTION_BYTES {
+        if rows.iter().any(|rows| !rows.is_empty()) {
             self.host.0.send_now(Notice::Rows(pack(rows.iter_mut().map(std::mem::take), self.tables)));
         }
     }

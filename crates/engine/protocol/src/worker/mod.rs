@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use budget::Budget;
 pub use interface::{Assignment, Host, Notice, Rest, Stamp, WorkerCut, WorkerOutput};
-use interface::{CutClock, HostClock, pack};
+use interface::{HostClock, RowClock, pack};
 pub use ledger::Frame;
 use ledger::FrameLedger;
 use pacer::{Decision, Hold, Pacer};
@@ -68,7 +68,11 @@ impl Worker {
         let own: Vec<_> =
             (0..).zip(&owners).filter(|(_, owner)| **owner == id).map(|(tile, _)| tile).collect();
         let mut kernel = simulation.kernel(id, owners);
-        kernel.limit_calls(Budget::most_at_once(&settings));
+        let machines = assignment.machines.into_iter();
+        let machine_of_worker: Vec<_> =
+            machines.flat_map(|(machine, workers)| vec![machine; workers as usize]).collect();
+        let budget = Budget::new(&settings, &scenario, machine_of_worker.len(), gvt, assignment.is_wary);
+        budget.limit_state(&mut *kernel);
         match saved_tiles {
             None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
             Some(tiles) => {
@@ -82,15 +86,12 @@ impl Worker {
             return Err(format!("worker {id} was given {} of its {} tiles", kernel.tiles(), own.len()));
         }
         kernel.commit(gvt);
-        let machines = assignment.machines.into_iter();
-        let machine_of_worker: Vec<_> =
-            machines.flat_map(|(machine, workers)| vec![machine; workers as usize]).collect();
         Ok(Self {
             id,
             kernel,
             ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
-            budget: Budget::new(&settings, &scenario, machine_of_worker.len(), assignment.is_wary),
+            budget,
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
             machine_of_worker,
@@ -169,12 +170,13 @@ impl Worker {
             self.sweep = Some(sweep);
             return Rest::UntilTurn;
         }
-        if let Err(figures) = self.budget.admit(sweep, self.pacer.gvt, &*self.kernel) {
-            self.fail(Notice::NoRoom(format!("no room: on worker {}, {figures}", self.id)));
-            return Rest::UntilInput;
-        }
+        let is_for_good = self.budget.is_tick_for_good(self.pacer.gvt);
         let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
-        let finished = if is_correction {
+        let finished = if is_for_good {
+            let allowance = self.budget.allowance(&*self.kernel, began + SLICE);
+            let clock = &mut RowClock { host: HostClock(host), tables: &self.spec.tables };
+            self.kernel.run_for_good(sweep.step, allowance, clock)
+        } else if is_correction {
             self.kernel.correct(
                 sweep,
                 self.budget.allowance(&*self.kernel, began + SLICE),
@@ -192,7 +194,7 @@ impl Worker {
         let took = host.now() - began;
         self.counters.executing_ns += nanoseconds(took);
         self.pacer.note_work(took, finished);
-        self.budget.note_work(finished);
+        self.budget.note_work(finished, self.kernel.take_put_off());
         let unsent = self.kernel.earliest_unsent();
         let is_overdue = is_correction && unsent < sweep.steps_back(1);
         if finished || is_overdue || (unsent < Time::MAX && self.budget.has_sent_enough(&*self.kernel)) {
@@ -239,6 +241,10 @@ impl Worker {
         if poll.cut.is_some() {
             self.recording(Activity::Saving, host, |worker, host| worker.cut(poll.gvt, host));
         }
+        if poll.moves.iter().any(|shift| Some(shift.tile) == self.kernel.half_run_tile()) {
+            let clock = &mut RowClock { host: HostClock(host), tables: &self.spec.tables };
+            self.kernel.finish_tile(poll.pace.step, clock);
+        }
         self.budget.share_out(&mut *self.kernel, self.ledger.neighbours());
         self.kernel.commit(poll.gvt);
         self.pacer.follow(poll);
@@ -264,7 +270,7 @@ impl Worker {
         (report.earliest, report.furthest) = (earliest, self.pacer.furthest);
         report.tiles_at_home = self.kernel.tiles() as u32;
         report.busy = busy;
-        report.wants_cut = self.budget.wants_cut(self.kernel.footprint());
+        report.wants_cut = self.budget.wants_cut(self.kernel.footprint(), poll.gvt);
         report.counters += std::mem::take(&mut self.counters);
         report.measurements.extend(measurement);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Report(report)));
@@ -272,8 +278,9 @@ impl Worker {
 
     fn cut(&mut self, time: Time, host: &mut impl Host) {
         let began = host.now();
-        let cut = self.kernel.cut(time, &mut CutClock { host: HostClock(host), tables: &self.spec.tables });
+        let cut = self.kernel.cut(time, &mut RowClock { host: HostClock(host), tables: &self.spec.tables });
         let took = host.now() - began;
+        self.budget.note_cut(time);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
             tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
             rows: pack(cut.rows, &self.spec.tables),

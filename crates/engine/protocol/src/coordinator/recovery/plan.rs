@@ -20,6 +20,10 @@ use crate::{Record, Source, Standing, Turn, Work};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
+/// A run's index of the rows in a checkpoint may take one part in this many of the coordinator's memory.
+const INDEXES_IN_THE_BUDGET: u64 = 8;
+/// Its span as it comes in, and its places in the index while that is sorted.
+const BYTES_FOR_A_BUNDLE: u64 = 256;
 
 /// The first few are enough to lead to the next run's.
 const MOST_RECORDS_NOTED: usize = 16;
@@ -142,8 +146,9 @@ pub fn plan_epoch(
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     Ok(EpochPlan {
-        start: start
-            .map(|(launch, workers)| share_out(launch, &manifest, &members, workers, &findings.holders)),
+        start: start.map(|(launch, workers)| {
+            share_out(launch, &manifest, &members, workers, &findings.holders, context.budget_bytes)
+        }),
         manifest,
         standing: base.standing,
         ahead: base.ahead,
@@ -225,6 +230,7 @@ fn share_out(
     members: &[&Machine],
     workers_per_machine: Vec<u32>,
     holders: &BTreeMap<PieceId, Vec<Address>>,
+    budget_bytes: u64,
 ) -> Start {
     let Launch {
         info: ModelInfo { map: geometry, .. }, mut settings, follows_failure, slow_failures, ..
@@ -253,6 +259,9 @@ fn share_out(
     } else {
         tidewarp_balance::place(&geometry, &workers_per_machine, &settings)
     };
+    let workers = workers_per_machine.iter().sum::<u32>().max(1);
+    let most_bundles =
+        (budget_bytes / INDEXES_IN_THE_BUDGET / BYTES_FOR_A_BUNDLE / u64::from(workers)) as usize;
     settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
     let work = Work {
         scenario: manifest.scenario.id,
@@ -262,6 +271,7 @@ fn share_out(
         owners,
         sources,
         is_wary: slow_failures > 1,
+        most_bundles,
     };
     Start { work, geometry, follows_failure }
 }

@@ -1,0 +1,32 @@
+# A heavy tick stopped a run, or took its worker to twice its budget
+
+**How it showed.** A study of 300,000 trips on a worker with 32 MiB stopped for want of room at once, since all its plans are made in one tick. It had finished
+before [what one call makes](one-call-escapes-the-budget.md) was limited. And a call that was just within that limit took a full worker with 32 MiB to 52.
+
+**The cause.** All that a tick made was kept until GVT had passed it, in case it had to be undone or a cut looked back before it. A call that was broken off
+stayed in the history, so its limit had to be the same on every worker, whatever each held.
+
+**The fix.** The events at GVT are certain, and once there is a cut at that time nothing looks back past them.
+
+- A call may take what its worker has unused. One that needs more is broken off, undone at once, and put back. The worker then stays before its time.
+- When GVT comes to such a time, or a tick keeps filling a worker that is full, the worker asks for a cut. It then runs the rest of the tick for good
+  (`kernel/src/tile/for_good.rs`). That keeps no history, and its rows go to the agent a megabyte at a time, even from within a call.
+- A large call's messages wait packed, and leave in portions.
+- An agent takes a worker's rows as several sorted runs. An LP's rows of one tick all lie in one of them, so a tile finishes such a tick before it moves.
+
+Only what a call adds to the state can stop a run now: more items on its queues than a worker can hold, or more messages than all the workers can.
+
+**The tests.** `a_study_whose_plans_do_not_fit_a_worker_is_the_same` in `cli/tests/end_to_end`, whose study the earlier build stops. In `testing/simulator/tests/limits`,
+`the_events_of_one_tick_are_kept_to_the_budget`, `an_event_that_cannot_fit_stops_the_run_only_for_what_it_adds_to_the_state`,
+`a_call_that_just_fits_keeps_a_full_worker_to_its_budget`, `one_call_that_sends_to_many_workers_keeps_its_own_to_the_budget` and
+`the_rows_of_a_heavy_tick_keep_their_order_in_dealt_tiles_that_move`. The first two replace tests that demanded the stops.
+`ticks_that_are_run_for_good_keep_the_promises_through_faults_and_moves` takes such ticks through the simulator's faults.
+
+Drawn seeds are too light to come this way. So 6,000 fresh ones were also run on builds that put off ordinary calls, ran many ticks for good, and had tiny portions and blocks.
+Two failed, where such a build called a tick heavy after the closing cut, which a worker otherwise cannot.
+
+**The cost.** A checkpoint for each such tick, and a call that is put off is begun three times. Other runs pay a store and two branches for each stretch of events.
+
+**What is left.** A call's packed messages, 10 bytes or more each, are all held until it returns. One that sends enough to fill dozens of workers
+takes its own past its budget: three million took one with 16 MiB to 40. The run finishes. `one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget`
+shows it, and is expected to fail. Sending them from within the call has not been tried.
