@@ -10,6 +10,8 @@ before it ends the epoch (`relay_check.rs`). Those that take no connection withi
 all, the fault may be its own, and it accuses nobody.
 
 **The tests.** `a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached` and the test after it, in `testing/simulator/tests/sim/blame.rs`.
+With twelve real agents and ten ports filtered, a run on two got going after 13 s if packets were dropped, and after 7 s if connections were reset. The simulator has only the first
+kind of filter. Seeds 120,000,000 to 120,002,999 passed.
 
 **The cost.** Two new messages, which only agents of the same build read. Such a failure lasts up to 3 s longer, if one of those machines cannot be reached.
 Only the way from the coordinator is tried, so a filter that lets it through and stops others is still found by trying.
