@@ -30,3 +30,7 @@ Two failed, where such a build called a tick heavy after the closing cut, which 
 **What is left.** A call's packed messages, 10 bytes or more each, are all held until it returns. One that sends enough to fill dozens of workers
 takes its own past its budget: three million took one with 16 MiB to 40. The run finishes. `one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget`
 shows it, and is expected to fail. Sending them from within the call has not been tried.
+
+**Tried against it,** by its author, with real processes of a debug build. The study above kept the sequential digest on one worker, and on two with tiles moving and workers killed.
+Broadcasts to 300,000 and a million LPs in each call kept the sequential events' digest on four workers. The largest worker took 133 to 148 MiB of 128, but 52 to 61 of 40, and
+82 of 64 on eight. With 40 MiB the receivers took as much as the sender, and none was ever seen under 22. That excess was not looked into further.
