@@ -12,5 +12,4 @@
 
 **The cost.** None. A queued run that is found late now keeps its place in the queue too.
 
-**What cannot be known.** If neither of two earlier records ever saw a run of the other, nothing on any disk says which came first, and no clock is trusted. Their runs are then listed by the
-numbers of their epochs, and a command that needs the newest asks for `--run`.
+**What is left.** [Two records that never met](records-that-never-met-are-listed-by-number.md).

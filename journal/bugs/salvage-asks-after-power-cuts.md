@@ -10,5 +10,5 @@ the list is emptied.
 
 **The tests.** `it_is_the_last_run_after_any_number_of_power_cuts` in `crates/cli/tests/cluster/salvaging.rs`, and `the_order_outlasts_further_records_though_the_later_run_had_a_lower_epoch` in `newest_run.rs`.
 
-**The cost.** A manifest has one more field, of up to 80 bytes, which heartbeats carry too. Earlier builds pass it over, and drop it if they save the run again. `salvage` still asks where the evidence was never made: on
+**The cost.** A manifest has one more field, of up to 80 bytes, which heartbeats carry too. `bd93a2d` and `79c8876` salvage and serve such manifests, but drop the field if they save the run again. `salvage` still asks where the evidence was never made: on
 their disks, or if the power failed again before a record had saved the older runs.

@@ -139,7 +139,9 @@ def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
     random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))
-    return [memory, stutter("many-relays", 25, runs=50), *random_stories]
+    # With the usual timeout, a machine that is short of a core may be taken for lost, and that must cost only time.
+    crowd = Story("crowd", PHOLD, 25, [episodes.kill_agent, episodes.kill_coordinator], options=SLOWER)
+    return [memory, crowd, stutter("many-relays", 25, runs=50), *random_stories]
 
 
 def drawn(seed):

@@ -1,0 +1,67 @@
+# What became of the leads
+
+The review of `bd93a2d` left leads that had no reproducer: things seen once, things found by reading, limits that the journal had admitted, and checks that could not
+see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's file names its test, and says if anything is left.
+
+## Seen once or twice
+
+| lead | see |
+|---|---|
+| `cancel DIR --run OTHER` cancels the folder's run | [delete-takes-folder-for-id](bugs/delete-takes-folder-for-id.md) |
+| `resume` replaces a part of an unknown version | [resume-overwrites-later-study](bugs/resume-overwrites-later-study.md) |
+| A kill loses `--counts` | [kill-loses-the-counts](bugs/kill-loses-the-counts.md) |
+| A full disk gives exit code 1 | [full-disk-exits-with-1](bugs/full-disk-exits-with-1.md) |
+| Commands panic on a closed output | [closed-output-panics](bugs/closed-output-panics.md) |
+| Ctrl-C takes 21 s with `--trace` | [ctrl-c-says-stopped-but-run-goes-on](bugs/ctrl-c-says-stopped-but-run-goes-on.md) |
+| Runs stop for want of relays' ports | [many-runs-use-up-the-relays-ports](bugs/many-runs-use-up-the-relays-ports.md) |
+| `--workers 8` becomes 24 | [joining-machines-multiply-workers](bugs/joining-machines-multiply-workers.md) |
+| A foreign tail is deleted | [foreign-tail-is-deleted](bugs/foreign-tail-is-deleted.md) |
+| A cancel of a waiting submission gets 404 | [cancel-of-a-waiting-submission](bugs/cancel-of-a-waiting-submission.md) |
+| The Python guide's crash is refused | [python-guide-crash-is-refused](bugs/python-guide-crash-is-refused.md) |
+| A full quota is not named | [full-quota-is-not-named](bugs/full-quota-is-not-named.md) |
+| A deadlock's stop names no LP | [deadlocked-handler-names-no-lp](bugs/deadlocked-handler-names-no-lp.md) |
+| "No copy is left" in mid-upgrade | [upgrade-stops-finished-runs](bugs/upgrade-stops-finished-runs.md) |
+| A table named `machines` or `local` | [table-shares-a-folder-with-agents](bugs/table-shares-a-folder-with-agents.md) |
+| Staging files stay in a store | [staging-files-stay-in-a-store](bugs/staging-files-stay-in-a-store.md) |
+| GVT creeps with a long step, or with many writes | [gvt-creeps-with-many-writes](bugs/gvt-creeps-with-many-writes.md). The first was not seen again, but two causes that fit it are mended |
+| An import does not end on a hub | [import-hangs-on-a-hub](bugs/import-hangs-on-a-hub.md) |
+
+## By reading
+
+| lead | see |
+|---|---|
+| The report's frame has no sandbox | [report-frame-is-not-sandboxed](bugs/report-frame-is-not-sandboxed.md) |
+| The importer holds a line of any length | [import-buffers-any-line](bugs/import-buffers-any-line.md) |
+| Strangers stay on the relay's port | [strangers-stay-on-the-relays-port](bugs/strangers-stay-on-the-relays-port.md) |
+| Subfolders are passed over | [subfolders-not-listed-as-unused](bugs/subfolders-not-listed-as-unused.md) |
+
+## Admitted limits
+
+| lead | see |
+|---|---|
+| A run with no pacing collapses | [unpaced-run-collapses](bugs/unpaced-run-collapses.md) |
+| A harmless run is stopped beside a deadly one | [harmless-run-stops-beside-a-deadly-one](bugs/harmless-run-stops-beside-a-deadly-one.md) |
+| The queue does not add up memory | [overlapping-runs-exhaust-a-machine](bugs/overlapping-runs-exhaust-a-machine.md) |
+| A checkpoint's rows escape the budget | [checkpoint-escapes-an-agents-budget](bugs/checkpoint-escapes-an-agents-budget.md), [index-of-rows-escapes-the-budget](bugs/index-of-rows-escapes-the-budget.md) |
+| A new record withdraws rows | [new-record-withdraws-rows](bugs/new-record-withdraws-rows.md) |
+| Pieces wait on one copy | [pieces-wait-on-one-copy](bugs/pieces-wait-on-one-copy.md) |
+| A pause loses the record | [short-pause-loses-the-record](bugs/short-pause-loses-the-record.md), [long-pause-loses-the-record](bugs/long-pause-loses-the-record.md) |
+| So does an upgrade from the first reports | [upgrade-from-first-reports](bugs/upgrade-from-first-reports.md): no bug |
+| A long timeout hides stopped workers | [long-timeout-hides-stopped-workers](bugs/long-timeout-hides-stopped-workers.md) |
+| A cut misses the trips that end on its link | [cut-misses-trips-that-park](bugs/cut-misses-trips-that-park.md) |
+| A sample understates a benefit, and two tests were eased | [sample-understates-a-benefit](bugs/sample-understates-a-benefit.md), [leads-about-samples-and-last-links](bugs/leads-about-samples-and-last-links.md) |
+| Units are misread in silence | [units-misread-in-silence](bugs/units-misread-in-silence.md) |
+| Large imports hide gridlock | [large-import-hides-gridlock](bugs/large-import-hides-gridlock.md) |
+| A join leaves a worker with no tiles | No bug: [it is a spare](replaced-tests.md) of a grid that has no place for it |
+| A recovery with no fault | **Not confirmed.** It was [one run](night-time.md) on a hundred machines that were short of cores, and its log is gone. A machine that is silent for 0.4 s [is taken for lost](failure-detection.md), which would explain it, and costs only time |
+| Patience is put off without limit | [patience-has-no-limit](bugs/patience-has-no-limit.md) |
+| Documents contradict each other or the code | [documents-contradict-the-code](bugs/documents-contradict-the-code.md) |
+
+## Checks that could not see a bug
+
+| lead | see |
+|---|---|
+| Process ids compared with themselves, any failure of `salvage`, a trusted coordinator, and 180 s for 10 | [checks-that-could-not-fail](bugs/checks-that-could-not-fail.md) |
+| Too few strangers | [crowd-was-too-small-to-fail](bugs/crowd-was-too-small-to-fail.md) |
+| No 25 machines with the usual timeout | [no-crowd-had-the-usual-timeout](bugs/no-crowd-had-the-usual-timeout.md) |
+| Faults that the simulator never drew | [faults-that-were-never-drawn](bugs/faults-that-were-never-drawn.md), [failing-reads-stop-a-run](bugs/failing-reads-stop-a-run.md) |
