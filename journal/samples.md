@@ -52,7 +52,7 @@ with the root of its places, and that is what a link now gets: much for a small 
 
 Saving up capacity costs no state. The link's time of last exit is set back by what is left over. Its price is that a real queue is up to two
 headways shorter than it should be, which is 36 s for a lane at 10%. Chance lengthens a sample's queues by about as much, so the totals come out
-right, but a perfectly even stream shows the bias. A widening that ends the blocking of one junction by such a stream was understated by 14%, and [now is by 7%](bugs/sample-understates-a-benefit.md).
+right, but a perfectly even stream shows the bias. A widening that ends the blocking of one junction by such a stream was understated by 14%, and [now is by 1%](bugs/sample-understates-a-benefit.md).
 
 Signals were found by reading, since none of these networks has any. A headway of 20 s let two vehicles through 24 s of green, where the real
 flow was 1.2 of them. At 1% a red light cost next to no capacity. This is checked only against a calculation by hand.

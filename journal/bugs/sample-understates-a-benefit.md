@@ -24,11 +24,28 @@ that a link needs to flow at capacity, which `a_sample_of_a_table_meets_the_dela
 four networks at 10% and 2%, six studies took 1 to 9 more iterations, and Lima at 2% still does not converge. Eastern Massachusetts at 2% now ends at a gap of 1.2%,
 where it converged. Their hours moved by 0.5% at most. Kelheim's study has the digest that it had. Berlin at 10%, which never converged, has a gap of 2.5% after 59 iterations, where it had 1.7% after 60, and 1% more hours.
 
-**What is left.** The saved headways still let a real queue out early, which grows as the sample shrinks. Saving up only one took Kelheim's gap to 2.4%, and
-Lima's hours at 2% to a tenth over the whole's. Having a real queue pay them back was not tried: a link's last exit can lie only 90 s ahead, and a small sample's
-headways are longer. `testing/known-bugs/traffic/small-sample-understates-a-benefit` demands 8% of a twentieth, and is expected to fail.
+**A second fix.** The saved headways still let a real queue out early, and a short link had no places to give back. Now a real queue repays them. After four vehicles that waited a
+headway or more, each further one adds half a headway to the next one's, up to those two and a half more. That half is for a vehicle that leaves at once, where those that it stands for
+would leave one by one. The link has it all back when the queue is gone. These are the errors in the hours of delay, over four seeds, before and after.
 
-**Tried against it.** The figures 658, 613 and 558 came out again. On three fresh junctions a tenth found 8%, 5% and 21% too little, where `79c8876` found 17%, 10% and 37%. The last has a
+| the bottleneck, and the trips for it | all the trips | 10% | 5% | 2% |
+|---|---|---|---|---|
+| 3 km, 1,500 for 900 | 659 | −7%, −1% | −15%, −3% | −45%, −26% |
+| 300 m, the same | 842 | −7%, 0% | −14%, −1% | −42%, −22% |
+| 600 m, 1,500 for 1,200 | 301 | −11%, 0% | −27%, −4% | −71%, −55% |
+| 1 km, 900 for 600 | 410 | −11%, 0% | −27%, −6% | −69%, −62% |
+| 1.5 km, 1,100 for 900 | 152 | −23%, −3% | −46%, −14% | −78%, −75% |
+
+The same test now demands 8% of a twentieth too, and `so_it_does_behind_a_short_bottleneck` does so behind 600 m.
+
+**Its cost.** Samples have other digests once more, though [earlier runs are still verified](earlier-sample-ends-with-other-traffic.md), and 16 more bytes for each link. Their gaps level off higher. Of twelve studies of six networks at 10% and 2%, three that converged
+now end at gaps of 1.3% to 1.6%: Winnipeg at 10%, and Anaheim and Barcelona at 2%. Hours rose by 0.2% to 2.4%, which is closer to the whole's in four and further in eight. The worst are Lima at 2%, now 4% over, and Sioux Falls at 10%, 3% over.
+Kelheim converges in the same 18 iterations, with 33,818 hours for 33,817.
+
+**What is left.** At 2%, those queues hold 4 to 12 simulated vehicles at their longest, which chance brings about too. Repaying after two long waits, and counting those of half a headway, in an earlier form took the first row from
+−29% only to −24%. Repaying later, or only for vehicles with a long delay in all, did not bring the gaps back down. `testing/known-bugs/traffic/tiny-sample-understates-a-benefit` demands 8% of a fiftieth, and is expected to fail.
+
+**Tried against it.** Against the first fix only. The figures 658, 613 and 558 came out again. On three fresh junctions a tenth found 8%, 5% and 21% too little, where `79c8876` found 17%, 10% and 37%. The last has a
 bottleneck of 600 m. Each interval covered the whole's figure.
 
 `79c8876` and `bd93a2d` each made a study of a sample whose queue blocks a junction. This build reported on both, resumed them and compared them with projects, and a project that changes nothing saved exactly

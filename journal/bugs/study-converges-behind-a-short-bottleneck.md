@@ -21,7 +21,7 @@ and come back more slowly. If the full link is still the faster, nothing changes
 | 200 of many kinds, 194 of them drawn after all but one threshold was chosen | 47 | 5 | 59 | 15 |
 
 The measure is what results if each driver in turn takes the way that is really faster, or in the third row if all go round.
-[Those five are left](study-converges-beside-a-congested-detour.md). Each part of the rule was needed. Without the wait for a place,
+[Those five were mended later](study-converges-beside-a-congested-detour.md). Each part of the rule was needed. Without the wait for a place,
 a fork still converged at 16 times its hours. Without what is left behind, the third row did at 3 times. And with one step for leaving and for
 coming back, a comparison swung between 105 and 620 hours.
 

@@ -1,14 +1,29 @@
-# A study can converge too high where both ways of a fork are congested (open)
+# A study converged too high where both ways of a fork were congested
 
-**How it shows.** An incident leaves a short link and a narrow detour just enough room between them. The study converges at 242
-vehicle-hours, 60 iterations reach 175, and drivers who each knew the faster way would take 114. Of [200 forks](study-converges-behind-a-short-bottleneck.md),
-four more converged at 1.26 to 1.7 times that last measure. In the two of them that were iterated further, the hours stayed about where they were.
+**How it showed.** An incident leaves a short link and a narrow detour just enough room between them. The study converged at 242
+vehicle-hours, 60 iterations reached 175, and drivers who each knew the faster way would take 101.
 
-**Cause.** Both ways take about as long, so by means over five minutes nobody has anything to gain. But each run of drivers for one way
-fills it, and starves the other. What that costs depends on the order of single vehicles, which the link times do not hold.
+**Cause.** The queue formed in the minutes in which the incident begins and ends, and the busy road never lost it. Means over five minutes blur both edges,
+so the link looked fast there. And [the driver at the head](study-converges-behind-a-short-bottleneck.md) was charged with a full link's time at its usual
+capacity, which is seconds. Without an incident, a run of drivers for the full link starves the detour, so that the one at the head would find it emptier than its mean says.
 
-**What was tried,** on 306 forks, of which ten converged too high under the rules of that moment. Demanding two clear iterations in a row caught none.
-Refusing an iteration with a tenth more hours than an earlier one of small gap caught three, and kept five right ones from converging.
-Adapting the step to hours in place of the gap, and weighing the queue by the ratio of the two capacities, only changed which forks failed.
+**Fix.** A full link's time follows the capacity that incidents leave it from the moment of entering. And the driver at the head finds the fork's other ways
+drained for as long as the full link takes to free a place. The study ends at 106 hours.
 
-**Test.** `testing/known-bugs/traffic/study-converges-beside-a-congested-detour`, which is expected to fail.
+| of 240 forks that were drawn after the first of those | converged over 25% too high | ended that high |
+|---|---|---|
+| Before | 26 | 69 |
+| With the incident's capacity, and [the other full links](study-stays-at-two-short-bottlenecks.md) | 4 | 20 |
+| And the drained ways | 0 | 21 |
+
+The measure is a separate calculation of the same queues, in which each driver in turn takes the way that is really faster. Those that still end high say that they did
+not converge, and [most have several bottlenecks](study-stays-at-two-short-bottlenecks.md). A table of the very drivers who found a link full was tried too. It did worse than the means, and was dropped.
+
+**Test.** `no_queue_is_left_from_the_minutes_in_which_an_incident_begins_and_ends` and
+`a_study_does_not_converge_with_a_queue_before_two_ways_that_starve_each_other`, in `crates/cli/tests/end_to_end/closures.rs`.
+
+**Cost.** Studies with such a queue have other digests, and more of them say that they did not converge though their total is right, as this one does: of the 240, 58 converge where 95 did.
+Ten end over a fifth below the measure, where seven did, and eight of those say that they did not converge. In those that were looked at, the full link and the detour take within a few seconds of each other.
+Lima at three times its demand, Anaheim, Barcelona, Winnipeg, Eastern Massachusetts and Sioux Falls have the digests that they had.
+
+**Tried against it.** Only those forks, on which the drained ways were chosen, and 120 on which the rest was.

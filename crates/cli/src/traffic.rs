@@ -35,6 +35,10 @@ impl Hooks for TrafficHooks {
         [of_demand, TripCounts::of(scenario).unwrap_or_default().warnings()].concat()
     }
 
+    fn earlier_rules(&self, scenario: &Scenario) -> Vec<String> {
+        tidewarp_traffic::Edition::earlier_ones(scenario)
+    }
+
     fn warnings(&self, scenario: &Scenario, summary: &Summary) -> Vec<String> {
         let imported = TripCounts::of(scenario);
         let total = |name: &str| summary.model.get(name).and_then(|total| total.as_u64()).unwrap_or(0);

@@ -1,4 +1,4 @@
-//! What a model may add to the command line and to a results folder. None of it can change a run's tables.
+//! What a model may add to the command line and to a results folder. None of it can change a new run's tables.
 
 use std::path::PathBuf;
 
@@ -42,6 +42,12 @@ pub trait Hooks: Sync {
     /// Reasons to doubt a finished run, as full sentences. They are printed after it, kept in its summary, and
     /// head its report.
     fn warnings(&self, _scenario: &Scenario, _summary: &Summary) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// If the model's rules have changed, the overrides that each bring back those of some earlier builds. Where a saved
+    /// run does not come out the same again, they are tried in turn.
+    fn earlier_rules(&self, _scenario: &Scenario) -> Vec<String> {
         Vec::new()
     }
 }

@@ -56,7 +56,7 @@ impl Models {
 
     /// A results folder, with what was run into it. It is an error if it lacks rows that its summary counts.
     pub fn open_run(&self, folder: &Folder) -> anyhow::Result<Run> {
-        let scenario = Request::load(folder)?.scenario;
+        let scenario = Request::load_for(folder, self)?.scenario;
         let spec = self.build(&scenario)?.spec();
         folder.check_rows(&spec)?;
         Ok(Run { spec, folder: folder.clone(), scenario: with_attached_runs(scenario) })
@@ -69,6 +69,18 @@ impl Models {
     /// Checks a scenario, and builds its model.
     pub(crate) fn build(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
         self.build_with(scenario, None)
+    }
+
+    /// The models that earlier builds made of a scenario, each with the override that gives it.
+    pub(crate) fn earlier_models(
+        &self,
+        scenario: &Scenario,
+    ) -> impl Iterator<Item = (String, Box<dyn AnyModel>)> {
+        self.hooks(scenario).earlier_rules(scenario).into_iter().filter_map(|rules| {
+            let mut scenario = scenario.clone();
+            scenario.overrides.push(rules.clone());
+            Some((rules, self.build(&scenario).ok()?))
+        })
     }
 
     fn build_with(&self, scenario: &Scenario, agent: Option<OwnAgent>) -> anyhow::Result<Box<dyn AnyModel>> {

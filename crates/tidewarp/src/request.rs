@@ -12,6 +12,7 @@ use tidewarp_results::{Folder, Needs, Writer};
 use crate::commands::report::AfterRun;
 use crate::distributed::local_files;
 use crate::exit::Exit;
+use crate::models::AnyModel;
 use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
@@ -97,6 +98,23 @@ impl Request {
                 .because(format!("{path} holds a chain of runs; name one of the results folders in it")));
         }
         Self::load_from(folder, Folder::REQUEST)
+    }
+
+    /// The same, under the rules that give the tables of the folder's summary, if this build's would give others.
+    pub fn load_for(folder: &Folder, models: &Models) -> anyhow::Result<Self> {
+        let mut request = Self::load(folder)?;
+        if let Ok(Some(summary)) = folder.summary()
+            && !models.hooks(&request.scenario).earlier_rules(&request.scenario).is_empty()
+        {
+            let fits = |model: &dyn AnyModel| {
+                model.spec().tables.iter().all(|table| summary.rows.contains_key(&table.name))
+            };
+            if !fits(&*models.build(&request.scenario)?) {
+                let rules = models.earlier_models(&request.scenario).find(|(_, model)| fits(&**model));
+                request.scenario.overrides.extend(rules.map(|(rules, _)| rules));
+            }
+        }
+        Ok(request)
     }
 
     pub fn load_from(folder: &Folder, name: &str) -> anyhow::Result<Self> {

@@ -95,6 +95,58 @@ fn they_share_themselves_out_between_a_halved_link_and_a_detour_as_narrow() {
     assert!(study["converged"] == true && hours(&study) < 1.25 * all_go_round, "{}", hours(&study));
 }
 
+fn add_links(rig: &Rig, links: &[&str]) {
+    let known = std::fs::read_to_string(rig.path("files/link.csv")).unwrap();
+    rig.write("files/link.csv", &links.iter().fold(known, |known, link| format!("{known}{link},1,60\n")));
+}
+
+/// The bounds are a quarter over what results if each driver in turn takes the way that is really faster.
+#[test]
+fn no_queue_is_left_from_the_minutes_in_which_an_incident_begins_and_ends() {
+    for (main_m, detour, trips, capacity, bound) in
+        [(60, [1332, 600], [850, 850], 1.0 / 6.0, 127.0), (150, [1496, 335], [875, 875], 1.0 / 3.0, 131.0)]
+    {
+        let rig = narrow_fork([main_m, 1800], detour, 0);
+        rig.write(
+            "files/demand.csv",
+            &format!("o_node_id,d_node_id,volume\n1,4,{}\n1,6,{}\n", trips[0], trips[1]),
+        );
+        rig.import("--accept demand");
+        let study = rig.assign(&incident("links=['main']", "07:10", "07:50", capacity), "study");
+        assert!(hours(&study) < bound, "{main_m}: {}", hours(&study));
+    }
+}
+
+/// The two ways have 2% more capacity than the trips need. Drivers who knew the faster way would take 136 hours.
+#[test]
+fn a_study_does_not_converge_with_a_queue_before_two_ways_that_starve_each_other() {
+    let rig = narrow_fork([150, 600], [1506, 543], 0);
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,4,1120\n1,6,480\n");
+    rig.import("--accept demand");
+    let study = rig.assign("", "study");
+    assert!(study["converged"] == false || hours(&study) < 1.25 * 136.0, "{}", hours(&study));
+}
+
+/// Either takes 84 s once it is full, and the detour 78 s.
+#[test]
+fn drivers_learn_to_go_round_two_full_links_side_by_side() {
+    let (rig, all_go_round) = (narrow_fork([100, 450], [1300, 1800], 1700), 1700.0 * 4300.0 / 60_000.0);
+    add_links(&rig, &["twin,2,3,100,450"]);
+    rig.import("--accept demand");
+    let study = rig.assign("", "study");
+    assert!(hours(&study) < 1.25 * all_go_round, "{}", hours(&study));
+}
+
+/// Only its first half fills, so it never takes over 49 s. Drivers who knew the faster way would take 843 hours.
+#[test]
+fn they_stay_if_one_of_the_two_is_faster_than_the_detour_even_then() {
+    let rig = narrow_fork([100, 450], [1300, 1800], 1700);
+    add_links(&rig, &["p1,2,6,50,450", "p2,6,3,50,450"]);
+    rig.import("--accept demand");
+    let study = rig.assign("", "study");
+    assert!((hours(&study) / 843.0 - 1.0).abs() < 0.1, "{}", hours(&study));
+}
+
 /// They are gone in ten minutes, but the road is too busy for their queue to clear.
 #[test]
 fn a_few_drivers_go_round_whose_queue_holds_up_others_for_an_hour() {

@@ -113,6 +113,19 @@ fn a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others() {
     let (whole, sample) = (widen(""), widen("--sample 0.1"));
     sample.assert_near(whole.saved("mean"), 0.08);
     widen("--sample 0.5").assert_near(whole.saved("mean"), 0.08);
+    widen("--sample 0.05").assert_near(whole.saved("mean"), 0.08);
     sample.assert_covers(whole.saved("mean"));
     assert!(sample.warns("A sample can misjudge") && !whole.warns("sample"));
+}
+
+/// It has too few places to give any back.
+#[test]
+fn so_it_does_behind_a_short_bottleneck() {
+    let widen = |options| {
+        let rig = study(&[JUNCTION[0], "neck,B,C,0.6,60,1200", JUNCTION[2]], "A,C,1500\nA,D,1100", options);
+        Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", "--iterations 4")
+    };
+    let whole = widen("").saved("mean");
+    widen("--sample 0.1").assert_near(whole, 0.08);
+    widen("--sample 0.05").assert_near(whole, 0.08);
 }

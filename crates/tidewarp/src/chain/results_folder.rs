@@ -68,6 +68,7 @@ impl Chain<'_> {
         self.begin_work()?;
         request.save(&folder, self.models)?;
         folder.withdraw_summary()?;
+        let reviewer = Reviewer { models: self.models, scenario: &request.scenario };
         let summary = if finished.is_none() && request.engine.job().is_some() {
             let scenario =
                 self.with_attachments(scenario, inputs, |place| matches!(place, Place::Folder(_)))?;
@@ -75,9 +76,8 @@ impl Chain<'_> {
         } else {
             // The agents may have let go of a run that had finished.
             finished.iter().for_each(|_| note(format_args!("Mending {}.", folder.path().display())));
-            sequential::simulate(&*model, &folder, earlier.as_ref(), &stopwatch, &self.interrupt)?
+            sequential::simulate(&*model, reviewer, &folder, earlier.as_ref(), &stopwatch, &self.interrupt)?
         };
-        let reviewer = Reviewer { models: self.models, scenario: &request.scenario };
         let summary = reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary });
         let summary = unless_stopped(complete(&folder, &spec, summary)?)?;
         self.report_on(&folder, request.scenario, spec);
@@ -119,7 +119,7 @@ impl Chain<'_> {
                 folder.has_marks()? || !self.folder.has_marks()? || self.folder.is_vacant(name.as_ref())?;
             return if is_own { Ok(None) } else { Err(taken()) };
         }
-        let saved = Request::load(&folder)?;
+        let saved = Request::load_for(&folder, self.models)?;
         // Its inputs' ids are this chain's alone, though they change with `--recompute`.
         let is_ours = |id: &str| inputs.contains(&id) || self.record.forgotten.iter().any(|it| it == id);
         let is_own = match inputs {

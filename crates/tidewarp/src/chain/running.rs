@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tidewarp_checkpoint::RunId;
 use tidewarp_model::{ModelSpec, Scenario};
-use tidewarp_results::{Summary, Writer};
+use tidewarp_results::{Summary, Writer, hex, named_totals};
+use tidewarp_rows::{RowDigest, run_digest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::record::{Entry, Place, check_name, copy_path};
@@ -14,6 +15,7 @@ use crate::exit::Exit;
 use crate::finish::{Stopwatch, unless_stopped};
 use crate::interrupt;
 use crate::request::Engine;
+use crate::sequential::EVENTS_IN_A_STEP;
 
 impl Chain<'_> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
@@ -45,6 +47,45 @@ impl Chain<'_> {
             place,
         )?;
         Ok(run)
+    }
+
+    /// Whether a run of this name has finished.
+    pub fn has_finished(&self, name: &str) -> bool {
+        self.record.position(&self.id(name).to_string()).is_ok()
+    }
+
+    /// Finds by which rules a finished run was made, so that a later one can follow them: the overrides, if any, with which
+    /// its scenario gives its rows and totals again in this process. `None` if there are no such rules.
+    pub fn rules_of(
+        &mut self,
+        id: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Option<Vec<String>>> {
+        inputs.iter().try_for_each(|input| self.keep(input))?;
+        let scenario = self.with_attachments(scenario, inputs, |_| true)?;
+        let saved = &self.record.runs[self.record.position(id)?].run;
+        let earlier = self.models.earlier_models(&scenario).map(|(rules, model)| (vec![rules], model));
+        for (overrides, model) in std::iter::once((Vec::new(), self.models.build(&scenario)?)).chain(earlier)
+        {
+            let (spec, mut run, mut goes_on) = (model.spec(), model.start_sequential()?, true);
+            let mut digests = vec![RowDigest::default(); spec.tables.len()];
+            while goes_on {
+                if self.interrupt.is_raised() {
+                    return Err(Exit::Stopped.because(interrupt::REASON));
+                }
+                goes_on = run.advance(EVENTS_IN_A_STEP)?;
+                for ((digest, table), words) in digests.iter_mut().zip(&spec.tables).zip(run.rows()) {
+                    *digest = digest.then(RowDigest::of_rows(table.width(), &std::mem::take(words)));
+                }
+            }
+            if hex(run_digest(digests)) == saved.digest
+                && named_totals(&spec, &run.outcome().totals) == saved.totals
+            {
+                return Ok(Some(overrides));
+            }
+        }
+        Ok(None)
     }
 
     /// Copies a run's tables into the folder, under `runs`, unless they are there.

@@ -118,7 +118,7 @@ fn tell_of_going_by_folder(why: impl Display) {
 
 fn follow_folder(folder: &Folder, options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = &folder.pinned()?;
-    let spec = models.build(&Request::load(folder)?.scenario)?.spec();
+    let spec = models.build(&Request::load_for(folder, models)?.scenario)?.spec();
     let table = &spec.tables[options.table_in(&spec)?];
     print_folder(folder, &spec, table, models, Printer::new(table, options)?)
 }

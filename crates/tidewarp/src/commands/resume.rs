@@ -57,7 +57,7 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         let folder = Folder::clone(chain.folder());
         return C::resume_chain(chain).inspect_err(|_| tell_of_set_aside(&folder));
     }
-    let mut request = Request::load(&folder)?;
+    let mut request = Request::load_for(&folder, models)?;
     let model = models.build(&request.scenario)?;
     let (spec, earlier) = (model.spec(), folder.last_summary().map_err(Exit::BadInput.mark())?);
     let whole = match earlier.clone().filter(|earlier| earlier.is_complete(&spec)) {

@@ -108,7 +108,7 @@ fn without_cluster(
 fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {
     let is_in_use = folder.is_in_use()?;
     if let Some(summary) = folder.summary()? {
-        let spec = models.build(&Request::load(folder)?.scenario)?.spec();
+        let spec = models.build(&Request::load_for(folder, models)?.scenario)?.spec();
         folder.check_rows(&spec).unwrap_or_else(|flaw| note(format_args!("warning: {flaw}")));
         let reason = summary.reason.as_ref().map_or(String::new(), |reason| format!("\n  because  {reason}"));
         return Ok((closing_report(folder, &spec, &summary) + &reason, serde_json::to_value(summary)?));

@@ -1,10 +1,11 @@
 use std::path::PathBuf;
 
 use indicatif::HumanCount;
-use tidewarp_results::{Error, Unverified, Verifier};
+use tidewarp_results::{Error, Folder, Unverified, Verifier};
 
 use crate::Models;
 use crate::exit::Exit;
+use crate::models::AnyModel;
 use crate::progress::{Progress, Sample, say};
 use crate::request::{Request, open_folder};
 
@@ -16,9 +17,25 @@ pub struct Options {
 
 pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
-    let model = models.build(&Request::load(&folder)?.scenario)?;
+    let scenario = Request::load(&folder)?.scenario;
+    let difference = match compare(&folder, &*models.build(&scenario)?) {
+        Err(error) if Exit::of(&error) == Some(Exit::Different) => error,
+        verdict => return say(verdict?),
+    };
+    for (rules, model) in models.earlier_models(&scenario) {
+        match compare(&folder, &*model) {
+            Err(error) if Exit::of(&error) == Some(Exit::Different) => {}
+            verdict => {
+                return say(format!("{} It follows the rules of an earlier build, {rules}.", verdict?));
+            }
+        }
+    }
+    Err(difference)
+}
+
+fn compare(folder: &Folder, model: &dyn AnyModel) -> anyhow::Result<String> {
     let spec = model.spec();
-    let mut verifier = Verifier::new(&folder, &spec)?;
+    let mut verifier = Verifier::new(folder, &spec)?;
     let mut oracle = model.start_sequential()?;
     let mut progress = Progress::new(&spec);
     let with_code = |why| match why {
@@ -32,7 +49,7 @@ pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     }
     drop(progress);
     let rows = HumanCount(verifier.rows());
-    say(if verifier.is_finished_run() {
+    Ok(if verifier.is_finished_run() {
         format!("All {rows} rows, both digests and the model's totals equal those of a sequential run.")
     } else {
         format!("The run is not finished. Its {rows} rows equal the first rows of a sequential run.")

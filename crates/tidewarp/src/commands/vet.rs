@@ -13,7 +13,7 @@ pub struct Options {
 /// Fails if the table has a stray file, and prints any doubt that is left.
 pub fn vet(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
-    let spec = models.build(&Request::load(&folder)?.scenario)?.spec();
+    let spec = models.build(&Request::load_for(&folder, models)?.scenario)?.spec();
     let tables = Vec::from_iter(spec.tables.iter().filter(|table| table.name == options.table).cloned());
     vetting::vet(&folder, &spec, &tables, models)?.doubt()?.map_or(Ok(()), say)
 }

@@ -31,11 +31,36 @@ pub fn run(
     earlier: Option<&Summary>,
     stopwatch: &Stopwatch,
 ) -> anyhow::Result<()> {
-    let summary = simulate(model, folder, earlier, stopwatch, &Interrupt::watch()?)?;
+    let summary = simulate(model, reviewer, folder, earlier, stopwatch, &Interrupt::watch()?)?;
     finish(folder, &model.spec(), reviewer.add_warnings(summary))
 }
 
+/// A run that an earlier build began is carried on by the rules that give its rows.
 pub fn simulate(
+    model: &dyn AnyModel,
+    Reviewer { models, scenario }: Reviewer,
+    folder: &Writer,
+    earlier: Option<&Summary>,
+    stopwatch: &Stopwatch,
+    interrupt: &Interrupt,
+) -> anyhow::Result<Summary> {
+    let differs =
+        |summary: &Summary| summary.reason.as_ref().is_some_and(|reason| reason.starts_with(DIFFERS));
+    let summary = simulate_by(model, folder, earlier, stopwatch, interrupt)?;
+    if differs(&summary) {
+        for (_, other) in
+            models.earlier_models(scenario).filter(|(_, other)| other.spec().tables == model.spec().tables)
+        {
+            let summary = simulate_by(&*other, folder, earlier, stopwatch, interrupt)?;
+            if !differs(&summary) {
+                return Ok(summary);
+            }
+        }
+    }
+    Ok(summary)
+}
+
+fn simulate_by(
     model: &dyn AnyModel,
     folder: &Writer,
     earlier: Option<&Summary>,

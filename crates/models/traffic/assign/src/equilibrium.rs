@@ -240,9 +240,7 @@ impl Equilibrium {
     pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
         let Damping { step, storage_percent } = damping;
         let name = format!("{}{:03}", self.prefix, self.iterations.len() + 1);
-        let only_delays =
-            ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
-        let scenario = self.in_overtime(with(&self.loading(&self.plans, storage_percent), only_delays));
+        let scenario = self.judged_loading(&self.plans, storage_percent);
         let loading = runner.run(&format!("{name}-loading"), scenario, &[&self.plans])?;
         let replanning = self.replan(runner, &format!("{name}-replanning"), &loading, step)?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
@@ -267,6 +265,13 @@ impl Equilibrium {
     /// The scenario that drives an iteration's loading again, with the tables that the user asked for.
     pub fn full_loading(&self, iteration: &Iteration) -> Scenario {
         self.loading(&iteration.plans, iteration.storage_percent)
+    }
+
+    /// The scenario of an iteration's own loading, with just the tables that its replanning reads.
+    pub fn judged_loading(&self, plans: &FinishedRun, storage_percent: u32) -> Scenario {
+        let only_delays =
+            ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
+        self.in_overtime(with(&self.loading(plans, storage_percent), only_delays))
     }
 
     fn loading(&self, plans: &FinishedRun, storage_percent: u32) -> Scenario {

@@ -201,7 +201,7 @@ impl<N: BaseNetwork> Replanning<N> {
             let left_ms = own_ms.unwrap_or(0).saturating_sub(saving_ms.saturating_add(*held_ms));
             self.frees_the_held && left_ms < to_beat_at(HELD_STEPS * self.step)
         };
-        let faster = faster.or(round_full_link.filter(is_freed).map(|way| way.route));
+        let faster = round_full_link.filter(is_freed).map(|way| way.route).or(faster);
         let way_round = (!blockages.is_empty()).then(|| {
             let driver =
                 Driver { trip: plan.trip, ends, depart: plan.time, route: &Vec::from_iter(own_route()) };

@@ -6,6 +6,8 @@
 //! the full link is still the faster, the queue belongs to the equilibrium.
 //! `journal/bugs/study-converges-behind-a-short-bottleneck.md` has the trials.
 
+use std::ops::Range;
+
 use tidewarp_model::Time;
 
 use crate::blockages::Driver;
@@ -25,14 +27,25 @@ pub struct WayRound {
     pub held_ms: u32,
 }
 
+/// A drive down a link, by the loading's times.
+#[derive(Clone, Copy)]
+struct Passage {
+    arc: ArcId,
+    travel_ms: u32,
+    delay_ms: u32,
+    /// If the link counts as full, what it takes beyond that from the head of the queue: the wait for a place, and the
+    /// rest of a full link's time.
+    extra_ms: Option<u32>,
+}
+
 /// A full link of a route, with a queue before it.
 struct FullLink {
     position: usize,
-    travel_ms: u32,
-    delay_ms: u32,
+    passage: Passage,
     queued_ms: u32,
-    /// What it takes beyond that from the head of the queue: the wait for a place, and the rest of a full link's time.
-    extra_ms: u32,
+    /// How often it frees a place, and all the ways out of its fork.
+    turn_ms: u32,
+    beside: Range<ArcId>,
 }
 
 /// The driver's route must be open.
@@ -46,10 +59,19 @@ pub fn way_round(
     if full_links.is_empty() {
         return None;
     }
-    let at_the_head = |arc, elapsed_ms| {
-        let extra_ms =
-            full_links.iter().find(|link| own[link.position] == arc).map_or(0, |link| link.extra_ms);
-        router.after(arc, depart, elapsed_ms).saturating_add(extra_ms)
+    let at_the_head = |arc, elapsed_ms: u32| {
+        let Passage { travel_ms, delay_ms, extra_ms, .. } = Passage::new(router, arc, depart, elapsed_ms);
+        let after_ms = elapsed_ms + travel_ms;
+        if own.contains(&arc) {
+            let link = full_links.iter().find(|link| link.passage.arc == arc);
+            return after_ms.saturating_add(link.and_then(|link| link.passage.extra_ms).unwrap_or(0));
+        }
+        let beside = || full_links.iter().find(|link| link.beside.contains(&arc));
+        match extra_ms {
+            Some(extra_ms) => after_ms.saturating_add(extra_ms),
+            // While the driver before this one blocked the fork, its other ways drained.
+            None => after_ms - beside().map_or(0, |link| delay_ms.min(link.turn_ms)),
+        }
     };
     let own_ms = own.iter().fold(0, |elapsed_ms, &arc| at_the_head(arc, elapsed_ms));
     let journey = router.journey(search, ends, depart, own.iter().copied());
@@ -59,36 +81,50 @@ pub fn way_round(
     let turns_off =
         |link: &&FullLink| route.contains(&own[link.position - 1]) && !route.contains(&own[link.position]);
     let link = full_links.iter().filter(turns_off).max_by_key(|link| link.queued_ms)?;
-    // A way round that is as congested, and hardly faster, could take little of the queue.
-    let other_links = passages(router, depart, &route).filter(|(arc, ..)| !own.contains(arc));
-    let delay_ms: u32 = other_links.map(|(.., delay_ms)| delay_ms).sum();
-    let room = (1.0 - f64::from(delay_ms) / f64::from(link.delay_ms)).max(0.0);
-    let share = (room + f64::from(saving_ms) / f64::from(link.travel_ms)).min(1.0);
+    // A way round that is as congested, and hardly faster, could take little of the queue, and one that is full none.
+    let other_links = passages(router, depart, &route).filter(|passage| !own.contains(&passage.arc));
+    let delay_ms: u32 = other_links
+        .map(|passage| passage.extra_ms.is_none().then_some(passage.delay_ms))
+        .sum::<Option<_>>()?;
+    let room = (1.0 - f64::from(delay_ms) / f64::from(link.passage.delay_ms)).max(0.0);
+    let share = (room + f64::from(saving_ms) / f64::from(link.passage.travel_ms)).min(1.0);
     let held_ms = Time::from(link.queued_ms).max(left_behind_ms(router, depart, &own[..link.position]));
     Some(WayRound { route, saving_ms, held_ms: (share * held_ms as f64) as u32 })
 }
 
-/// Each arc of an open route, with its time and its delay.
-fn passages(router: &Router, depart: Time, route: &[ArcId]) -> impl Iterator<Item = (ArcId, u32, u32)> {
+impl Passage {
+    fn new(router: &Router, arc: ArcId, depart: Time, elapsed_ms: u32) -> Self {
+        let travel_ms = router.after(arc, depart, elapsed_ms) - elapsed_ms;
+        let delay_ms = travel_ms.saturating_sub(router.graph.arc(arc).empty_ms);
+        let extra_ms = (delay_ms > 0).then(|| {
+            let full_ms = router.graph.full_ms(arc, depart + Time::from(elapsed_ms)).max(travel_ms);
+            let is_full = f64::from(delay_ms) >= NEARLY_FULL * f64::from(delay_ms + (full_ms - travel_ms));
+            is_full.then(|| router.graph.turn_ms(arc, full_ms).saturating_add(full_ms - travel_ms))
+        });
+        Self { arc, travel_ms, delay_ms, extra_ms: extra_ms.flatten() }
+    }
+}
+
+/// Of an open route.
+fn passages(router: &Router, depart: Time, route: &[ArcId]) -> impl Iterator<Item = Passage> {
     route.iter().scan(0, move |elapsed_ms, &arc| {
-        let travel_ms = router.after(arc, depart, *elapsed_ms) - *elapsed_ms;
-        *elapsed_ms += travel_ms;
-        Some((arc, travel_ms, travel_ms.saturating_sub(router.graph.arc(arc).empty_ms)))
+        let passage = Passage::new(router, arc, depart, *elapsed_ms);
+        *elapsed_ms += passage.travel_ms;
+        Some(passage)
     })
 }
 
 fn full_links(&Driver { depart, route, .. }: &Driver, router: &Router) -> Vec<FullLink> {
     let (mut links, mut queued_ms) = (Vec::new(), 0);
-    for (position, (arc, travel_ms, delay_ms)) in passages(router, depart, route).enumerate() {
-        let full_ms = router.graph.full_ms(arc).max(travel_ms);
-        let full_delay_ms = delay_ms + (full_ms - travel_ms);
-        if queued_ms == 0 || delay_ms == 0 || f64::from(delay_ms) < NEARLY_FULL * f64::from(full_delay_ms) {
-            queued_ms = 0;
+    for (position, passage) in passages(router, depart, route).enumerate() {
+        if queued_ms > 0 && passage.extra_ms.is_some() {
+            let turn_ms = router.graph.turn_ms(passage.arc, passage.travel_ms);
+            let beside = router.graph.leaving(router.graph.tail(passage.arc));
+            links.push(FullLink { position, passage, queued_ms, turn_ms, beside });
         } else {
-            let extra_ms = router.graph.turn_ms(arc, full_ms).saturating_add(full_ms - travel_ms);
-            links.push(FullLink { position, travel_ms, delay_ms, queued_ms, extra_ms });
+            queued_ms = 0;
         }
-        queued_ms += delay_ms;
+        queued_ms += passage.delay_ms;
     }
     links
 }

@@ -44,7 +44,7 @@ impl Circle {
 }
 
 /// The factor on capacity at `time`, and when it next changes.
-pub(crate) fn capacity_at(incidents: &[Incident], time: Time) -> (f64, Time) {
+pub fn capacity_at(incidents: &[Incident], time: Time) -> (f64, Time) {
     incidents.iter().fold((1.0, Time::MAX), |(factor, until), incident| {
         if time < incident.from {
             (factor, until.min(incident.from))

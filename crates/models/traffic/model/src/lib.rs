@@ -3,6 +3,7 @@
 //! [`Traffic`] is the model. It sees roads and trips through a [`Network`], so the same rules move vehicles
 //! in a generated city and in an imported one. `docs/reference/traffic.md` describes the rules.
 
+mod edition;
 mod incident;
 mod network;
 mod queues;
@@ -11,7 +12,8 @@ mod settings;
 mod synthetic_city;
 mod warnings;
 
-pub use incident::{Circle, Incident};
+pub use edition::Edition;
+pub use incident::{Circle, Incident, capacity_at};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{Traffic, delay_tables, incident_waits_table, link_stats_table};
 pub use sample::Sample;

@@ -4,10 +4,15 @@
 //! does many, so a sample would queue, fill links and be forced into them where the real traffic flows.
 //! `journal/samples.md` has the trials behind each figure.
 
-use crate::Link;
+use crate::{Edition, Link};
 
 /// How many headways of unused capacity a link saves up in a very small sample.
 const SAVED_HEADWAYS: f64 = 2.0;
+/// How many vehicles in a row may wait a whole headway by chance, and the headways that each further one repays.
+const CHANCE_WAITS: u32 = 4;
+const REPAID_AT_A_TIME: f64 = 0.5;
+/// Besides those that were saved, since a vehicle that leaves at once stands for many that would leave one by one.
+const REPAID_HEADWAYS: f64 = SAVED_HEADWAYS + 0.5;
 /// How many vehicles a link may refuse by chance, and the share of its places that it may give back after those.
 const CHANCE_REFUSALS: u8 = 4;
 const MOST_GIVEN_BACK: f64 = 0.4;
@@ -31,16 +36,28 @@ impl Sample {
         (SAVED_HEADWAYS * (1.0 - self.share) * f64::from(headway_ms)).min(LONGEST_MS) as u32
     }
 
+    /// How much a link has been held back in all after so many long waits. They show a real queue, which the saved-up
+    /// capacity has let out early.
+    pub(crate) fn repaid_ms(self, long_waits: u32, headway_ms: u32) -> i32 {
+        let headways = f64::from(long_waits.saturating_sub(CHANCE_WAITS)) * REPAID_AT_A_TIME;
+        (headways.min(REPAID_HEADWAYS * (1.0 - self.share)) * f64::from(headway_ms)).min(LONGEST_MS) as i32
+    }
+
     /// Adds one standard deviation of how many of the real vehicles on a full link are in the sample.
     pub(crate) fn places(self, places: u32) -> u32 {
         places + (f64::from(places) * (1.0 - self.share)).sqrt().round() as u32
     }
 
-    /// The places that a link can give back to a real queue: those that [`Self::places`] added, and one for each vehicle
-    /// that saved-up capacity let out early. It keeps what it needs to flow at capacity.
-    pub(crate) fn spare_places(self, link: &Link) -> u8 {
-        let (places, early) =
-            (self.places(link.places()), (SAVED_HEADWAYS * (1.0 - self.share)).round() as u32);
+    /// The places that a link can give back to a real queue: those that [`Self::places`] added. It keeps what it needs to
+    /// flow at capacity.
+    pub(crate) fn spare_places(self, link: &Link, edition: Edition) -> u8 {
+        // One more for each vehicle that was let out early, where that is not repaid.
+        let early = match edition {
+            Edition::First | Edition::IncidentWaits => return 0,
+            Edition::PlacesGivenBack => (SAVED_HEADWAYS * (1.0 - self.share)).round() as u32,
+            Edition::HeadwaysRepaid => 0,
+        };
+        let places = self.places(link.places());
         let kept = link.places().saturating_sub(early).max(link.fewest_places());
         f64::from(places.saturating_sub(kept)).min(MOST_GIVEN_BACK * f64::from(places)) as u8
     }

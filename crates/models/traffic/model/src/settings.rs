@@ -2,6 +2,8 @@
 
 use tidewarp_model::{ScenarioError, Setting, Time, format_clock};
 
+use crate::Edition;
+
 const DAY_MS: Time = 24 * 3_600_000;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +25,7 @@ pub struct Settings {
     pub(crate) stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
     pub(crate) batch_credits: bool,
+    pub(crate) edition: Edition,
 }
 
 impl Settings {
@@ -46,6 +49,8 @@ impl Settings {
         let [trips_table, link_stats_table, events_table] = tables;
         let delay_tables = output.get("delays").or(false).flag()?.then(|| tables.iter().flatten().count());
         let has_incidents = !root.get("incident").list()?.is_empty();
+        let edition = Edition::read(queues.get("edition"))?;
+        let has_incident_waits = has_incidents && edition >= Edition::IncidentWaits;
         Ok(Self {
             seed,
             start,
@@ -55,9 +60,10 @@ impl Settings {
             link_stats_table,
             events_table,
             delay_tables,
-            incident_waits_table: delay_tables.filter(|_| has_incidents).map(|first| first + 2),
+            incident_waits_table: delay_tables.filter(|_| has_incident_waits).map(|first| first + 2),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
+            edition,
         })
     }
 }

@@ -14,7 +14,7 @@ use tidewarp_import::Imported;
 use tidewarp_model::{LpId, Model, Scenario};
 use tidewarp_results::{State, Summary, hex};
 use tidewarp_sequential::{Oracle, Sequential};
-use tidewarp_traffic::{City, Traffic};
+use tidewarp_traffic::{City, Edition, Traffic};
 use tidewarp_web::report::INTERRUPTED;
 
 use crate::parts::column;
@@ -45,17 +45,17 @@ impl OriginWaits {
         Ok(())
     }
 
-    /// `None` after Ctrl-C, or if the run is too large or does not come out the same, as when it was stopped or another
-    /// build made it.
+    /// `None` after Ctrl-C, or if the run is too large or does not come out the same, as when it was stopped.
     pub fn replayed(scenario: &Scenario, lps: u32, summary: &Summary) -> Option<Self> {
-        let mut scenario = scenario.clone();
-        scenario.overrides.push("output.delays=true".into());
-        let replay = || {
+        let replay = |rules: Option<String>| {
+            let mut scenario = scenario.clone();
+            scenario.overrides.extend(rules.into_iter().chain(["output.delays=true".into()]));
             Self::replayed_on::<City>(&scenario, summary)
                 .or_else(|| Self::replayed_on::<Imported>(&scenario, summary))
         };
         let is_small = summary.events_committed <= MOST_REPLAYED_EVENTS && lps <= MOST_REPLAYED_LPS;
-        (summary.state == State::Finished && is_small).then(replay)?
+        let mut editions = [None].into_iter().chain(Edition::earlier_ones(scenario).into_iter().map(Some));
+        (summary.state == State::Finished && is_small).then(|| editions.find_map(replay))?
     }
 
     fn replayed_on<N: BaseNetwork>(scenario: &Scenario, summary: &Summary) -> Option<Self> {

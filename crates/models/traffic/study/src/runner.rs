@@ -1,10 +1,13 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, ensure};
 use tidewarp::{Chain, Folder, Scenario};
-use tidewarp_assign::{FinishedRun, Iteration, Runner};
+use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
+use tidewarp_traffic::Edition;
 
 pub struct ChainRunner<'a> {
     pub chain: Chain<'a>,
@@ -12,11 +15,13 @@ pub struct ChainRunner<'a> {
     keeps_iterations: bool,
     /// Of the rows of every run so far, in order.
     digest: u64,
+    /// The ids of the runs that earlier commands had finished.
+    found: HashSet<String>,
 }
 
 impl<'a> ChainRunner<'a> {
     pub fn new(chain: Chain<'a>, keeps_iterations: bool) -> Self {
-        Self { chain, keeps_iterations, digest: 0 }
+        Self { chain, keeps_iterations, digest: 0, found: HashSet::new() }
     }
 
     pub fn digest(&self) -> String {
@@ -28,6 +33,25 @@ impl<'a> ChainRunner<'a> {
         let run = self.chain.run_into(name, loading, &[&plans.id])?;
         self.absorb(&run.digest);
         Ok(run.totals.get("travel_ms").and_then(|total| total.as_u64()))
+    }
+
+    /// An iteration's full loading, under the rules that it was driven by, which may be an earlier build's. `None` if no
+    /// rules give its traffic again.
+    pub fn as_driven(
+        &mut self,
+        equilibrium: &Equilibrium,
+        iteration: &Iteration,
+    ) -> Result<Option<Scenario>> {
+        let (mut full, Iteration { plans, loading, storage_percent, .. }) =
+            (equilibrium.full_loading(iteration), iteration);
+        if self.found.contains(&loading.id) && !Edition::earlier_ones(&full).is_empty() {
+            let scenario = equilibrium.judged_loading(plans, *storage_percent);
+            let Some(rules) = self.chain.rules_of(&loading.id, scenario, &[&plans.id])? else {
+                return Ok(None);
+            };
+            full.overrides.extend(rules);
+        }
+        Ok(Some(full))
     }
 
     /// Lets go of runs that no later one reads.
@@ -66,7 +90,9 @@ pub fn check_own(folder: &Folder, name: &str, digest: &str) -> Result<()> {
 impl Runner for ChainRunner<'_> {
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
         let inputs: Vec<&str> = inputs.iter().map(|input| input.id.as_str()).collect();
+        let is_found = self.chain.has_finished(name);
         let run = self.chain.run(name, scenario, &inputs)?;
+        self.found.extend(is_found.then(|| run.id.clone()));
         if self.keeps_iterations {
             self.chain.keep(&run.id)?;
         }

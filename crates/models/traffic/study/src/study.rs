@@ -14,6 +14,9 @@ use crate::{outputs, page};
 /// The results folder of the last loading.
 pub const FINAL: &str = "final";
 
+const OTHER_TRAFFIC: &str = "the last loading does not come out as it did under the build that ran it; \
+                             `tidewarp resume --recompute` makes the study again";
+
 /// What the user asked for.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Study {
@@ -142,13 +145,15 @@ impl Study {
             }
         }
         let last = history.last().context("a study needs one iteration at least")?;
-        let loading = equilibrium.full_loading(last);
+        let loading = match runner.chain.has_finished(FINAL) {
+            true => equilibrium.full_loading(last),
+            false => {
+                runner.as_driven(&equilibrium, last)?.ok_or_else(|| Exit::Stopped.because(OTHER_TRAFFIC))?
+            }
+        };
         let travel_ms = runner.run_into(FINAL, loading.clone(), &last.plans)?;
         if travel_ms.is_some_and(|travel_ms| travel_ms != last.travel_ms) {
-            return Err(Exit::Stopped.because(
-                "the last loading does not come out as it did under the build that ran it; \
-                 `tidewarp resume --recompute` makes the study again",
-            ));
+            return Err(Exit::Stopped.because(OTHER_TRAFFIC));
         }
         outputs::write_last_iteration(&mut runner.chain, &loading, last, self.skim_period_ms)
     }

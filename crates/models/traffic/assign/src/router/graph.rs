@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Time};
-use tidewarp_traffic::Sample;
+use tidewarp_traffic::{Incident, Sample, capacity_at};
 
 use crate::plans::{Plan, Plans};
 use crate::roads::{BaseNetwork, Roads};
@@ -25,6 +25,8 @@ pub struct Graph {
     sample: Option<Sample>,
     /// When incidents shut a link. Most have no entry.
     pub(super) closures: HashMap<ArcId, Vec<Range<Time>>>,
+    /// The incidents that leave a link some of its capacity.
+    narrowings: HashMap<ArcId, Vec<Incident>>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,13 +49,16 @@ struct Places {
 impl Graph {
     pub fn new<N: BaseNetwork>(roads: &Roads<N>) -> Self {
         let mut starts = vec![0; roads.base.intersections() as usize + 1];
-        let (mut links, mut closures) = (Vec::new(), Vec::new());
+        let (mut links, mut closures, mut narrowings) = (Vec::new(), Vec::new(), Vec::new());
         for (link, straight_on) in roads.all_entering() {
             let exits = &mut starts[link.from as usize + 1];
             *exits = (*exits).max(u32::from(link.exit) + 1);
             let empty_ms = if roads.is_closed(&link) { NEVER } else { link.empty_ms().min(NEVER - 1) };
             let enters_centroid = roads.base.is_centroid(link.to);
             closures.extend(roads.closures(&link).map(|closure| (link.from, link.exit, closure)));
+            let incidents =
+                roads.base.incidents(&link).into_iter().filter(|incident| incident.capacity > 0.0);
+            narrowings.extend(incidents.map(|incident| (link.from, link.exit, incident)));
             let places =
                 Places { count: link.places(), wave_ms: link.wave_ms, headway_ms: link.mean_headway_ms() };
             links.push((
@@ -67,13 +72,17 @@ impl Graph {
         let gap = Arc { to: 0, empty_ms: NEVER, straight_on: 0, enters_centroid: false };
         let (count, sample) = (starts[starts.len() - 1] as usize, roads.base.sample());
         let (arcs, places) = (vec![gap; count], vec![Places::default(); count]);
-        let mut graph = Self { starts, arcs, places, sample, closures: HashMap::new() };
+        let mut graph =
+            Self { starts, arcs, places, sample, closures: HashMap::new(), narrowings: HashMap::new() };
         for (from, exit, arc, places) in links {
             let id = graph.arc_id(from, exit) as usize;
             (graph.arcs[id], graph.places[id]) = (arc, places);
         }
         for (from, exit, closure) in closures {
             graph.closures.entry(graph.arc_id(from, exit)).or_default().push(closure);
+        }
+        for (from, exit, incident) in narrowings {
+            graph.narrowings.entry(graph.arc_id(from, exit)).or_default().push(incident);
         }
         graph
     }
@@ -96,10 +105,21 @@ impl Graph {
         &self.arcs[id as usize]
     }
 
-    /// The least time that a link takes when it is full.
-    pub(crate) fn full_ms(&self, id: ArcId) -> u32 {
+    /// The least time that a link takes if it is full when it is entered: until all who have a place on it have left. Means
+    /// over a bin blur the beginning and the end of an incident, and this does not.
+    pub(crate) fn full_ms(&self, id: ArcId, entered: Time) -> u32 {
         let Places { count, wave_ms, headway_ms } = self.places[id as usize];
-        count.saturating_mul(headway_ms).saturating_sub(wave_ms)
+        let incidents = self.narrowings.get(&id).map_or(&[][..], Vec::as_slice);
+        let (mut time, mut work_ms) =
+            (entered as f64 - f64::from(wave_ms), f64::from(count) * f64::from(headway_ms));
+        loop {
+            let (capacity, until) = capacity_at(incidents, time as Time);
+            let left = time + work_ms / capacity;
+            if left <= until as f64 || until == Time::MAX {
+                return (left - entered as f64) as u32;
+            }
+            (time, work_ms) = (until as f64, work_ms - capacity * (until as f64 - time));
+        }
     }
 
     /// How often a full link that takes so long frees a place for a real vehicle.

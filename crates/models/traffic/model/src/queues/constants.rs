@@ -95,7 +95,7 @@ impl<Guide> TileConstants<Guide> {
                 let exit = spans[index].first_exit as usize + usize::from(link.exit);
                 exits[exit] = Exit { to, free_flow_ms, storage: places as i32, approach, incidents };
                 if let Some(sample) = network.sample() {
-                    spare_places[exit] = sample.spare_places(link);
+                    spare_places[exit] = sample.spare_places(link, settings.edition);
                 }
             }
         }
@@ -211,12 +211,19 @@ impl Approach {
         (f64::from(self.headway_ms) / capacity).min(i32::MAX.into()) as u32
     }
 
+    pub fn headway_despite(&self, incidents: &[Incident], time: Time) -> u32 {
+        self.headway_at(capacity_at(incidents, time).0)
+    }
+
+    pub fn red_ms(&self) -> u32 {
+        1000 * u32::from(self.signal.cycle_s.saturating_sub(self.signal.green_s))
+    }
+
     /// The unused capacity that is left to the next vehicle of a sample when one crosses at `time`, if the one
     /// before it did so `last_exit` after `time`. What a red light wastes is kept too, as the headway allows for it.
     pub fn saved_up_ms(&self, incidents: &[Incident], sample: Sample, time: Time, last_exit: i64) -> Time {
-        let headway_ms = self.headway_at(capacity_at(incidents, time).0);
-        let red_ms = 1000 * Time::from(self.signal.cycle_s.saturating_sub(self.signal.green_s));
-        let most_ms = Time::from(sample.most_saved_up_ms(headway_ms)) + red_ms;
+        let headway_ms = self.headway_despite(incidents, time);
+        let most_ms = Time::from(sample.most_saved_up_ms(headway_ms)) + Time::from(self.red_ms());
         ((-last_exit - i64::from(headway_ms)).max(0) as Time).min(most_ms)
     }
 

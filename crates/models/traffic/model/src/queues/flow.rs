@@ -11,8 +11,8 @@ use super::constants::Approach;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::memory::{BOOKING_HORIZON_MS, Head, Outflow};
-use crate::Network;
 use crate::incident::next_opening;
+use crate::{Edition, Network, Sample};
 
 /// A vehicle's leaving of an approach.
 struct Leaving {
@@ -64,7 +64,33 @@ impl<N: Network> Intersection<'_, '_, N> {
     #[inline(always)]
     fn parking_headway_ms(&self, road: &Approach) -> i64 {
         let before_ms = self.model.network.headway_before_project(road.id);
+        let before_ms = before_ms.filter(|_| self.model.settings.edition >= Edition::IncidentWaits);
         before_ms.map_or(0, |before_ms| road.headway_ms.saturating_sub(before_ms).into())
+    }
+
+    #[inline(always)]
+    fn surcharge_ms(&self, approach: u16) -> i64 {
+        self.model.network.sample().map_or(0, |_| self.backlog(approach).surcharge_ms.into())
+    }
+
+    /// For a vehicle of a sample that leaves at `time`, and has waited so long.
+    fn note_wait(&mut self, sample: Sample, approach: u16, waited_ms: u32, time: Time) {
+        let (road, before) = (self.approach(approach), self.backlog(approach));
+        let (queued_ms, headway_ms) = (
+            waited_ms.saturating_sub(road.red_ms()),
+            road.headway_despite(self.incidents(road.incidents), time),
+        );
+        let long_waits = if queued_ms == 0 {
+            0
+        } else {
+            before.long_waits.saturating_add((queued_ms >= headway_ms).into())
+        };
+        if long_waits != before.long_waits || before.surcharge_ms != 0 {
+            let [repaid_ms, repaid_before_ms] =
+                [long_waits, before.long_waits].map(|waits| sample.repaid_ms(waits, headway_ms));
+            let backlog = self.backlog_mut(approach);
+            (backlog.long_waits, backlog.surcharge_ms) = (long_waits, repaid_ms - repaid_before_ms);
+        }
     }
 
     /// When an approach's first vehicle could leave, were there room on its exit.
@@ -76,7 +102,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         if Self::parks(exit) {
             next_opening(incidents, now + (last_exit + self.parking_headway_ms(road)).max(0) as Time)
         } else {
-            road.next_crossing(incidents, now, last_exit)
+            road.next_crossing(incidents, now, last_exit + self.surcharge_ms(approach))
         }
     }
 
@@ -114,7 +140,10 @@ impl<N: Network> Intersection<'_, '_, N> {
         let travel_ms = road.free_flow_ms.saturating_add(waited_ms);
         let counts_now = self.announce_leaving(approach, trip, travel_ms, time);
         let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
-            let last_exit = self.outflow(approach).last_exit_from(time);
+            let last_exit = self.outflow(approach).last_exit_from(time) + self.surcharge_ms(approach);
+            if self.model.settings.edition >= Edition::HeadwaysRepaid {
+                self.note_wait(sample, approach, waited_ms, time);
+            }
             road.saved_up_ms(self.incidents(road.incidents), sample, time, last_exit)
         });
 

@@ -6,7 +6,7 @@ use tidewarp_model::{Context, Time};
 use super::Traffic;
 use super::constants::{Approach, Exit, IncidentList, Span};
 use super::event::Message;
-use super::memory::{Head, Outflow, Space};
+use super::memory::{Backlog, Head, Outflow, Space};
 use crate::{Incident, Network};
 
 /// Queues are numbered with the approaches first. Then comes one for each exit, of trips that start here.
@@ -82,6 +82,14 @@ impl<'a, 'b, N: Network> Intersection<'a, 'b, N> {
 
     fn head_cell(&self, approach: u16) -> usize {
         usize::from(self.span.approaches) + usize::from(self.span.exits) + usize::from(approach)
+    }
+
+    pub fn backlog(&self, approach: u16) -> Backlog {
+        cast(self.lp.cells()[self.head_cell(self.span.approaches + approach)])
+    }
+
+    pub fn backlog_mut(&mut self, approach: u16) -> &mut Backlog {
+        cast_mut(self.lp.cell_mut(self.head_cell(self.span.approaches + approach)))
     }
 
     #[inline(always)]

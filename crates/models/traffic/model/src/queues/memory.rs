@@ -1,6 +1,6 @@
 //! What an intersection remembers. Its cells are an [`Outflow`] for each approach, then a [`Space`] for each
 //! exit, then a [`Head`] for each approach. Free-flowing traffic touches one each of the first two.
-//! If delays are written, a last cell sums the times of trips.
+//! A sample has a [`Backlog`] for each approach next. If delays are written, a last cell sums the times of trips.
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::Time;
@@ -122,4 +122,15 @@ impl Head {
     pub const IN_LINE: u8 = 1;
     /// It was refused, but has left the line until its light is green or its headway is over.
     pub const STOOD_DOWN: u8 = 2;
+}
+
+/// How long an approach of a sample has had its queue.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Backlog {
+    /// The vehicles that have waited a headway or more, since one last did not wait at all.
+    pub long_waits: u32,
+    /// Added to the next vehicle's headway. Once the queue is gone, it takes off all that was added.
+    pub surcharge_ms: i32,
+    unused: [u32; 2],
 }

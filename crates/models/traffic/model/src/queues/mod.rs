@@ -90,7 +90,7 @@ impl<N: Network> Model for Traffic<N> {
 
     fn cells(&self, constants: &Self::TileConstants, lp: LpId) -> usize {
         let span = constants.span(constants.lps.index(lp));
-        2 * usize::from(span.approaches)
+        (2 + usize::from(self.network.sample().is_some())) * usize::from(span.approaches)
             + usize::from(span.exits)
             + usize::from(self.settings.delay_tables.is_some())
     }

@@ -1,0 +1,71 @@
+//! Results that earlier builds made, under other rules of the road.
+
+use std::fs;
+
+use crate::fork::fork;
+use crate::rig::Rig;
+
+/// A tenth of the trips, whose queue on `main` reaches the fork.
+fn sample() -> Rig {
+    let rig = fork(3000, 1700);
+    let links = fs::read_to_string(rig.path("files/link.csv")).unwrap();
+    let links = links.replace("3,3000,1,60,1800", "3,3000,1,60,900").replace("d2,5,3", "d2,3,5");
+    rig.write("files/link.csv", &links);
+    rig.import("--sample 0.1 --accept demand");
+    rig
+}
+
+/// Those builds did not say which rules they had.
+fn forget_edition(rig: &Rig, request: &str) {
+    rig.edit(request, |request| {
+        let overrides = request["scenario"]["overrides"].as_array_mut().unwrap();
+        overrides.retain(|it| !it.as_str().unwrap().starts_with("queues.edition"));
+    });
+}
+
+/// The digests are those that `bd93a2d`, `79c8876` and `04323e0` give.
+#[test]
+fn a_run_of_an_earlier_build_is_verified_reported_on_and_mended() {
+    let rig = sample();
+    let incident =
+        "--set output.delays=true --set incident=[{links=['main'],from='07:10',to='07:30',capacity=0.2}]";
+    for (out, digest) in [("1", "64fa5629bffee6e6"), ("2", "26a9827ce7ec1aa9"), ("3", "26a52bd0e1e2e142")] {
+        rig.ok(&format!(
+            "run roads/scenario.toml {incident} --set queues.edition={out} --sequential --out {out}"
+        ));
+        assert_eq!(rig.summary(out).digest, digest);
+        forget_edition(&rig, &format!("{out}/run.json"));
+        assert!(rig.ok(&format!("verify {out}")).contains(&format!("queues.edition={out}")));
+        rig.ok(&format!("report {out}"));
+        fs::remove_file(&rig.parts(out, "trips")[0]).unwrap();
+        rig.ok(&format!("resume {out}"));
+        assert_eq!(rig.summary(out).digest, digest);
+
+        fs::copy(&rig.parts(out, "trips")[1], &rig.parts(out, "trips")[2]).unwrap();
+        rig.start(&format!("verify {out}")).exits_with(4).says("trips row");
+    }
+}
+
+#[test]
+fn a_study_that_an_earlier_build_left_ends_with_the_traffic_that_it_had_judged() {
+    let rig = sample();
+    for out in ["2", "3"] {
+        let options = format!("--set output.delays=false --set queues.edition={out}");
+        let (study, last) = (rig.assign(&options, out), rig.summary(&format!("{out}/final")));
+        forget_edition(&rig, &format!("{out}/chain.json"));
+        fs::remove_dir_all(rig.path(out).join("final")).unwrap();
+        rig.edit(&format!("{out}/chain-record.json"), |record| {
+            record["runs"].as_array_mut().unwrap().pop();
+        });
+        rig.copy(out, "odd");
+        rig.ok(&format!("resume {out}"));
+        assert_eq!(rig.summary(&format!("{out}/final")).digest, last.digest);
+        assert_eq!(rig.json(&format!("{out}/study.json"))["digest"], study["digest"]);
+
+        rig.edit("odd/chain-record.json", |record| {
+            record["runs"][1]["totals"]["travel_ms"] = 1_000_000.into()
+        });
+        rig.start("resume odd").exits_with(3).says("--recompute");
+        fs::remove_dir_all(rig.path("odd")).unwrap();
+    }
+}
