@@ -46,7 +46,15 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
     if let Ok(model) = models.build(&scenario) {
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
         let may_differ = has_digest.is_none() && models.hooks(&scenario).had_other_rows(&scenario);
-        if let Some(vetted) = compute_again(folder, &*model, tables, may_differ)? {
+        let mut vetted = compute_again(folder, &*model, tables, may_differ)?;
+        let mut earlier_models = models.earlier_models(&scenario);
+        while !matches!(vetted, Some(Vetted::Proved))
+            && let Some((_, earlier)) = earlier_models.next()
+        {
+            let proof = compute_again(folder, &*earlier, tables, may_differ)?;
+            vetted = proof.filter(|it| matches!(it, Vetted::Proved)).or(vetted);
+        }
+        if let Some(vetted) = vetted {
             return Ok(vetted);
         }
     }

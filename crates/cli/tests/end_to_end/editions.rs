@@ -37,6 +37,15 @@ fn a_run_of_an_earlier_build_is_verified_reported_on_and_mended() {
         forget_edition(&rig, &format!("{out}/run.json"));
         assert!(rig.ok(&format!("verify {out}")).contains(&format!("queues.edition={out}")));
         rig.ok(&format!("report {out}"));
+        let bare = format!("bare-{out}");
+        rig.copy(out, &bare);
+        for name in [".tidewarp-checksums", "summary.json"] {
+            fs::remove_file(rig.path(&bare).join(name)).unwrap();
+        }
+        fs::remove_dir_all(rig.path(&bare).join(".made")).unwrap();
+        let followed = rig.start(&format!("follow {bare} --table link_stats")).exits_with(3);
+        assert!(!followed.says("computed again").stderr.contains("does not compute"), "{}", followed.stderr);
+
         fs::remove_file(&rig.parts(out, "trips")[0]).unwrap();
         rig.ok(&format!("resume {out}"));
         assert_eq!(rig.summary(out).digest, digest);
