@@ -16,6 +16,8 @@ const REPAID_HEADWAYS: f64 = SAVED_HEADWAYS + 0.5;
 /// How many vehicles a link may refuse by chance, and the share of its places that it may give back after those.
 const CHANCE_REFUSALS: u8 = 4;
 const MOST_GIVEN_BACK: f64 = 0.4;
+/// It waits so many more, until it has repaid. Both at once would hold a vehicle long enough to pass for gridlock.
+const REFUSALS_WHILE_REPAYING: u8 = 7;
 /// Times in cells have 32 bits, so none may be very long.
 const LONGEST_MS: f64 = 10.0 * 24.0 * 3_600_000.0;
 
@@ -63,8 +65,9 @@ impl Sample {
     }
 
     /// Chance fills a link for a moment, and a real queue keeps it full. So each refusal after the first few costs it a place.
-    pub(crate) fn places_given_back(spare_places: u8, refusals: u8) -> i32 {
-        spare_places.min(refusals.saturating_sub(CHANCE_REFUSALS)).into()
+    pub(crate) fn places_given_back(spare_places: u8, refusals: u8, edition: Edition) -> i32 {
+        let repaying = if edition >= Edition::HeadwaysRepaid { REFUSALS_WHILE_REPAYING } else { 0 };
+        spare_places.min(refusals.saturating_sub(CHANCE_REFUSALS + repaying)).into()
     }
 
     /// The time between two of its vehicles, given that between two real ones.

@@ -27,7 +27,8 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     fn places_given_back(&self, exit: u16) -> i32 {
-        Sample::places_given_back(self.lp.constants.spare_places(self.span, exit), self.space(exit).refusals)
+        let spare_places = self.lp.constants.spare_places(self.span, exit);
+        Sample::places_given_back(spare_places, self.space(exit).refusals, self.model.settings.edition)
     }
 
     fn count_refusal(&mut self, exit: u16) {
