@@ -26,20 +26,21 @@ where it converged. Their hours moved by 0.5% at most. Kelheim's study has the d
 
 **A second fix.** The saved headways still let a real queue out early, and a short link had no places to give back. Now a real queue repays them. After four vehicles that waited a
 headway or more, each further one adds half a headway to the next one's, up to those two and a half more. That half is for a vehicle that leaves at once, where those that it stands for
-would leave one by one. The link has it all back when the queue is gone. These are the errors in the hours of delay, over four seeds, before and after.
+would leave one by one. The link has it all back when the queue is gone. It gives places back only after that: both at once held a vehicle long enough to be forced, which
+`a_queue_that_moves_is_not_taken_for_gridlock` caught. These are the errors in the hours of delay, over four seeds, before and after.
 
 | the bottleneck, and the trips for it | all the trips | 10% | 5% | 2% |
 |---|---|---|---|---|
-| 3 km, 1,500 for 900 | 659 | −7%, −1% | −15%, −3% | −45%, −26% |
-| 300 m, the same | 842 | −7%, 0% | −14%, −1% | −42%, −22% |
-| 600 m, 1,500 for 1,200 | 301 | −11%, 0% | −27%, −4% | −71%, −55% |
-| 1 km, 900 for 600 | 410 | −11%, 0% | −27%, −6% | −69%, −62% |
-| 1.5 km, 1,100 for 900 | 152 | −23%, −3% | −46%, −14% | −78%, −75% |
+| 3 km, 1,500 for 900 | 659 | −7%, −1% | −15%, −4% | −45%, −28% |
+| 300 m, the same | 842 | −7%, 0% | −14%, −2% | −42%, −25% |
+| 600 m, 1,500 for 1,200 | 301 | −11%, 0% | −27%, −5% | −71%, −56% |
+| 1 km, 900 for 600 | 410 | −11%, −2% | −27%, −10% | −69%, −65% |
+| 1.5 km, 1,100 for 900 | 152 | −23%, −5% | −46%, −20% | −78%, −75% |
 
 The same test now demands 8% of a twentieth too, and `so_it_does_behind_a_short_bottleneck` does so behind 600 m.
 
-**Its cost.** Samples have other digests once more, though [earlier runs are still verified](earlier-sample-ends-with-other-traffic.md), and 16 more bytes for each link. Their gaps level off higher. Of twelve studies of six networks at 10% and 2%, three that converged
-now end at gaps of 1.3% to 1.6%: Winnipeg at 10%, and Anaheim and Barcelona at 2%. Hours rose by 0.2% to 2.4%, which is closer to the whole's in four and further in eight. The worst are Lima at 2%, now 4% over, and Sioux Falls at 10%, 3% over.
+**Its cost.** Samples have other digests once more, though [earlier runs are still verified](earlier-sample-ends-with-other-traffic.md), and 16 more bytes for each link. Their gaps level off higher. Of twelve studies of six networks at 10% and 2%, two that converged
+no longer do: Winnipeg at 10% ends at 1.2%, and Barcelona at 2% at 1.7%. Hours moved by −0.4% to 2.8%, which is closer to the whole's in six and further in six. The worst is Lima at 2%, now 4% over where it was 2%.
 Kelheim converges in the same 18 iterations, with 33,818 hours for 33,817.
 
 **What is left.** At 2%, those queues hold 4 to 12 simulated vehicles at their longest, which chance brings about too. Repaying after two long waits, and counting those of half a headway, in an earlier form took the first row from
