@@ -201,3 +201,15 @@ def test_another_studys_record_is_not_taken_for_a_studys_own(town, has_checksums
     with pytest.raises(tidewarp.TidewarpError, match="study.json"):
         study.gap
     assert tidewarp.resume("study").gap == gap
+
+
+@pytest.mark.parametrize("label", ["links.csv", "demand.json"])
+def test_a_run_is_not_read_without_its_labels(town, label):
+    with pytest.warns(tidewarp.ResultWarning):
+        run = tidewarp.run(town, out="out", sequential=True, set={"network.sample": 0.5})
+    Path("out", label).unlink()
+    with pytest.raises(tidewarp.TidewarpError, match=label):
+        run.links(), run.expansion
+    with pytest.warns(tidewarp.ResultWarning):
+        tidewarp.resume("out")
+    assert run.expansion == 2 and "link_id" in run.links()

@@ -238,7 +238,11 @@ class Run(Results):
 
     def _is_label(self, file: Path) -> bool:
         """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
-        return file.exists() and (self.path / "scenario-files.bin").exists()
+        if file not in parts.checksums(self.path):
+            return file.exists() and (self.path / "scenario-files.bin").exists()
+        if not file.exists():
+            raise TidewarpError(f"{file} is missing; tidewarp.resume({str(self.path)!r}) mends it")
+        return True
 
     def _check_unproved(self, name: str, files: list[Path]) -> str | None:
         if not self.finished and (self.path / name).is_dir():
