@@ -498,7 +498,7 @@ Earlier readers had found these looser than what they replaced. Whoever read the
 In seed 130202204 a machine whose workers had kept dying was given work again, and failed that epoch too, on a piece that had decayed 20 s before. The run did without it for a while, as it should.
 The simulator's `check_allotment` dated the fault from the decay, and called the machine fit. It now gives it the usual 8 s from when it reports the damage.
 
-## Three reproducers of traffic
+## Three reproducers of traffic, and a sample's delay
 
 Only their author has read these changes.
 
@@ -507,3 +507,4 @@ Only their author has read these changes.
 | `study-stays-at-two-short-bottlenecks` | Yes. [Its second way was the faster even when full](bugs/study-stays-at-two-short-bottlenecks.md), so nobody should go round | `drivers_learn_to_go_round_two_full_links_side_by_side` has the links that it described, and the same demand. `study-swings-between-short-bottlenecks` makes that demand of a case that still fails |
 | `small-sample-understates-a-benefit` | No. Its case was mended, and is in `verdicts.rs` with the same 8% | `tiny-sample-understates-a-benefit` is the same on a fiftieth |
 | `large-city-report-leaves-out-origin-waits` | It was too weak, and checked a flag | Stricter. It compares the worst links and their hours |
+| `a_sample_of_a_table_meets_the_delay_of_the_whole` | Yes. It demanded that a tenth's queue be 36 s too short, which was [the bug](bugs/sample-understates-a-benefit.md) | As strict. The same 20 s, around the whole's 2,000 s. The tenth takes 2,002 |

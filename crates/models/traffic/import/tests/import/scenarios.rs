@@ -78,11 +78,10 @@ fn a_sample_of_a_table_meets_the_delay_of_the_whole() {
             trips.iter().map(|trip| trip.arrive - trip.depart).sum::<u64>() / trips.len() as u64 / 1000,
         )
     };
-    // Twice the capacity for an hour delays the average trip by half an hour. A sample's queue begins only
-    // once the capacity that the link has saved up is gone, which is 1.8 headways of 20 s.
-    for (sample, trips, delay) in [("1", 3600, 1800), ("0.1", 360, 1800 - 36)] {
+    // Twice the capacity for an hour delays the average trip by half an hour.
+    for (sample, trips) in [("1", 3600), ("0.1", 360)] {
         let (count, seconds) = mean_seconds(sample);
-        assert!(count == trips && seconds.abs_diff(200 + delay) < 20, "{count} trips of {seconds} s");
+        assert!(count == trips && seconds.abs_diff(200 + 1800) < 20, "{count} trips of {seconds} s");
     }
 }
 
