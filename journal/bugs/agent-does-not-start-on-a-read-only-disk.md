@@ -13,3 +13,5 @@ are in memory holds the peers' port instead, which the next agent must take.
 **The tests.** `a_supervised_etcd_starts_on_a_disk_that_has_no_room_at_all` and the test after it, in `crates/cluster/register/tests/processes/full_disk.rs`.
 
 **The cost.** A little memory on such a machine. If a disk turns read-only under a running agent, its host has no member until the agent is restarted.
+
+**Tried against it.** The first case was run again. Three real agents started on disks with no room and no `etcd` folder, and so did one on a read-only disk. They served a finished run.
