@@ -493,12 +493,8 @@ Earlier readers had found these looser than what they replaced. Whoever read the
 | `the_pieces_make_the_ordinary_frame_and_share_their_memory` (`7d0a6bf`) | That a worker queues its saved state without copying it | `saved_state_is_queued_once_and_without_being_copied` demands the very same buffers, and a small frame |
 | `crowds_and_floods_are_dropped_with_bounded_memory` | It [passed without the limit on strangers](bugs/crowd-was-too-small-to-fail.md) | It fails without it |
 
-## A machine on which decay has just been found
-
-In seed 130202204 a machine whose workers had kept dying was given work again, and failed that epoch too, on a piece that had decayed 20 s before. The run did without it for a while, as it should.
-The simulator's `check_allotment` dated the fault from the decay, and called the machine fit. It now gives it the usual 8 s from when it reports the damage.
-
 ## Three reproducers of traffic, and a sample's delay
+## Three reproducers of traffic
 
 Only their author has read these changes.
 

@@ -104,11 +104,7 @@ impl World<'_> {
     /// A broadcast is first seen as the coordinator sends it.
     pub(super) fn observe_sharing(&mut self, sender: Life, message: &Message) {
         // A coordinator's own heartbeats never reach the network, so the sender is asked what its last one said.
-        let is_sick = self.agent(sender).is_some_and(|agent| agent.state.ailment().is_some());
-        // Decay fails an epoch only when the piece is read, which may be long after it struck.
-        let has_found_decay = matches!(message, Message::AgentHeartbeat(heartbeat, ..)
-            if heartbeat.epochs.iter().flat_map(|(_, trouble)| trouble).any(|it| it.reason.ends_with("is damaged")));
-        if is_sick || has_found_decay {
+        if self.agent(sender).is_some_and(|agent| agent.state.ailment().is_some()) {
             self.checker.allotments.sick_at.insert(sender.machine, self.now);
         }
         let &Message::ToAgent { epoch, body: ToAgent::Broadcast(ref broadcast) } = message else { return };
