@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
 
-use crate::message::TroubleSource;
+use super::roster::Roster;
+use crate::message::{Ailment, TroubleSource};
 use crate::relay::Unanswered;
 use crate::timing::{FIRST_RETEST, LONGEST_RETEST};
 
@@ -34,6 +35,8 @@ struct Suspect {
     /// When it may try again. That is set once the run has saved something without it.
     back_at: Option<Duration>,
     blame: Blame,
+    /// Whether it has found itself sick since its last strike, which accounts for them all.
+    has_owned_up: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -102,6 +105,15 @@ impl Suspects {
         }
     }
 
+    /// A machine that has owned up tests itself, so the run holds nothing against it once it is well.
+    pub fn note_health(&mut self, roster: &Roster) {
+        self.by_machine.retain(|machine, it| {
+            let ailment = roster.heartbeat(machine).map(|heartbeat| heartbeat.ailment);
+            it.has_owned_up |= ailment == Some(Some(Ailment::WorkersDie));
+            !it.has_owned_up || ailment != Some(None)
+        });
+    }
+
     pub fn note_checkpoint(&mut self, now: Duration, has_taken_part: impl Fn(&Address) -> bool) {
         self.deaths.clear();
         self.failures_in_a_row = 0;
@@ -135,7 +147,7 @@ impl Suspects {
 
     fn strike(&mut self, machine: &Address, points: u32) {
         let suspect = self.by_machine.entry(machine.clone()).or_default();
-        (suspect.points, suspect.back_at) = (suspect.points + points, None);
+        (suspect.points, suspect.back_at, suspect.has_owned_up) = (suspect.points + points, None, false);
         suspect.blame.last_failure = self.failures;
     }
 }
