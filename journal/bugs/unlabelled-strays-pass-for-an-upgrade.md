@@ -10,14 +10,18 @@ This bug is open. It is what is left of [a stray run that shadows one at home](s
 within two seconds that its disk has runs and came from nowhere else. That test is `an_earlier_builds_disks_do_not_pass_for_an_upgrade_beside_a_host_that_has_this_clusters_label`. It costs those two
 seconds in an upgrade with a host down, and one more question between agents, `GET /native/CLUSTER`.
 
-**What was mended next.** A disk with no run shows nothing of where it served, so it spares every run that is listed once all hosts are heard, unless that was submitted under its own record.
-A disk whose runs do not name some host serves them at once, but holds back its other deletions until that host has said whether it was at home here. A host that was itself upgraded long ago now
-counts as at home, and a new disk that has only taken runs since does not. The tests are `an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade`,
-`an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled_host_that_is_down` and `an_upgrade_keeps_a_deletion_though_a_new_disk_takes_a_run_before_the_last_host_is_up`.
-It costs this: while a deletion is held back, its id gets 503 and could be used again. And if no disk that knows of a deletion has any run, a host that missed it with its whole record
+**What was mended next.** A disk with no run shows nothing of where it served. So it waits until all hosts are heard, and spares every run that is listed, unless that was submitted under its own record.
+A host that was itself upgraded long ago now counts as at home, and a new disk that has only taken runs since does not. No disk deletes a run that a later record than its own took. The tests are
+`an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade`, `an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_that_was_upgraded_before`,
+`an_upgrade_keeps_a_deletion_though_a_new_disk_takes_a_run_before_the_last_host_is_up` and `an_id_is_not_used_again_while_its_deletion_waits_for_a_host`.
+It costs this: while a deletion waits, its id gets 503. And if no disk that knows of a deletion has any run, a host that missed it with its whole record
 [brings the run back](deleted-run-returns-if-no-host-knows.md), where it used to be destroyed whether or not it was the same run.
 
-**Why the rest cannot be.** What is left are disks with runs that were saved at these very addresses, beside a host that is unlabelled too. Take a cluster whose third host is switched off, which then
+**What was tried, and undone.** At `1e2576f`, disks that had runs also held their deletions back, until every host that those runs did not name had answered. That spared a labelled host that was down.
+But it struck every upgrade with a host down: a deleted id was accepted again and its new run was later destroyed, and after a restart a deleted run came back for good. Even with those mended,
+such an upgrade would answer for no deleted id until the host returned.
+
+**Why the rest cannot be.** What is left are disks with runs that were saved at these very addresses, beside a host that is down or is unlabelled too. Take a cluster whose third host is switched off, which then
 loses its record, finishes one run, deletes another, and is upgraded. Two disks have a run, a tombstone and an epoch of one record, and the third has the deleted run and an epoch of another. Those are
 the same files as if the two had served another cluster. This history demands that the run go, and the other that it stay. We keep what the earlier build did, since an upgrade is usual and a
 second cluster at the same addresses is not. A copy of a disk that deleted a run elsewhere, and began no epoch, likewise has the files of a host that is upgraded late.

@@ -574,7 +574,7 @@ fn an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade() {
 }
 
 #[test]
-fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled_host_that_is_down() {
+fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_that_was_upgraded_before() {
     const KEPT: &str = "/runs/00000000000000cc";
     let mut first = Cluster::start(3);
     // It was once upgraded itself.
@@ -587,13 +587,42 @@ fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled
     [RUN, OTHER, KEPT].iter().for_each(|run| finish(&second, run));
     [RUN, OTHER].iter().for_each(|run| command(&second, Method::DELETE, run, Vec::new()));
     second.kill_together(0..2);
+    first.boot(2);
+    eventually("the third host", || first.api.request(Method::GET, 2, "/health").send().ok());
     for machine in 0..2 {
         as_an_earlier_build_left_it(&second, machine);
         move_disk((&second, machine), (&first, machine));
         first.boot(machine);
     }
-
-    assert_eq!(status_of(&first, KEPT), StatusCode::OK);
-    first.boot(2);
     assert_only_the_other_is_deleted(&first);
+}
+
+#[test]
+fn an_id_is_not_used_again_while_its_deletion_waits_for_a_host() {
+    let mut cluster = Cluster::start(3);
+    finish(&cluster, RUN);
+    delete(&cluster, RUN);
+    cluster.kill_together(0..3);
+    (0..3).for_each(|machine| as_an_earlier_build_left_it(&cluster, machine));
+    (0..2).for_each(|machine| cluster.boot(machine));
+    finish(&cluster, OTHER);
+    let submit = || cluster.api.request(Method::PUT, 0, RUN).body(submission(&[], &settings())).send().ok();
+    assert!(!eventually("an answer", submit).status().is_success());
+}
+
+#[test]
+#[should_panic(expected = "the deleted run is back")]
+fn a_deletion_holds_in_an_upgrade_though_no_disk_that_knows_of_it_has_a_run() {
+    let mut cluster = Cluster::start(3);
+    finish_with(&cluster, RUN, submission(&[], &on_every_machine()));
+    cluster.kill_together(0..3);
+    (0..2).for_each(|machine| fs::remove_dir_all(cluster.data(machine).join("saved")).unwrap());
+    for machine in 0..2 {
+        let disk = RealDisk::inside(cluster.data(machine));
+        PieceStore(&disk).keep_epoch(EpochId { number: 9, lineage: Lineage(7) }).unwrap();
+        let deleted = [Tombstone { run: RunId(0xaa), copies: 2 }];
+        PieceStore(&disk).keep_tombstones_as_names(&deleted.into_iter().collect()).unwrap();
+    }
+    as_an_earlier_build_left_it(&cluster, 2);
+    assert!(status_of(&cluster.booted(), RUN).is_client_error(), "the deleted run is back");
 }

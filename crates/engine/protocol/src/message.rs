@@ -113,8 +113,6 @@ pub enum TroubleSource {
     Memory,
     /// The run's own input, which no machine could read.
     Input,
-    /// A worker's budget, which cannot hold work that must be done.
-    Budget,
     /// Anything else on the machine itself.
     Machine,
 }

@@ -11,7 +11,8 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, DiskSummary, HistoryId, Lineage, Parcel, PieceStore, Storage, TOMBSTONES_FILE, Tombstones,
+    Address, DiskSummary, EpochId, HistoryId, Lineage, Parcel, PieceStore, Storage, TOMBSTONES_FILE,
+    Tombstones,
 };
 use tidewarp_protocol::Brought;
 
@@ -225,6 +226,7 @@ pub(crate) fn brought(disk: &dyn Storage, present: ClusterId) -> io::Result<Brou
 
 /// What the manifests that a disk has brought show of it.
 pub(crate) struct Past {
+    pub epoch: EpochId,
     pub runs: BTreeSet<HistoryId>,
     /// That shows that it has moved, as a disk with no label cannot otherwise.
     pub had_other_address: bool,
@@ -237,6 +239,7 @@ pub(crate) fn past(summary: &DiskSummary, brought: &Brought) -> Past {
     let manifests = Vec::from_iter(manifests.filter(|manifest| brought.origins(manifest).is_some()));
     let latest = summary.latest.as_ref().filter(|latest| brought.origins(&latest.summary()).is_some());
     Past {
+        epoch: summary.epoch,
         runs: manifests.iter().map(|manifest| manifest.history).collect(),
         had_other_address: !manifests.is_empty() && manifests.iter().all(|manifest| manifest.has_moved),
         machines: latest.map(|latest| latest.scenario.holders.clone()).unwrap_or_default(),

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{Address, HistoryId, Lineage, Storage, Tombstone, Tombstones};
+use tidewarp_checkpoint::{Address, EpochId, HistoryId, RunId, Storage, Tombstone, Tombstones};
 use tidewarp_format::TOMBSTONES;
 use tidewarp_protocol::{AgentInput, Brought, Census, Entry, Findings, Inquiry, Record};
 use tokio::time::{sleep, timeout};
@@ -109,19 +109,25 @@ impl Api {
                 Err(_) => sleep(ASKING_INTERVAL).await,
             }
         };
+        self.held_back.send_replace(deleted.clone());
         let is_upgrade = former.lineage().is_some()
             && !past.had_other_address
             && (origin.is_inherited
-                || timeout(ANSWER_LIMIT, self.await_a_native_host(former, &[])).await != Ok(true));
+                || timeout(ANSWER_LIMIT, self.await_a_native_host(former)).await != Ok(true));
         let deleted = match () {
             () if are_back => deleted,
-            () if is_upgrade && !origin.is_inherited && !self.has_the_record_of(former).await => {
-                self.after_an_upgrade_in_doubt(former, deleted, &past).await
+            () if is_upgrade
+                && !origin.is_inherited
+                && past.runs.is_empty()
+                && !self.has_the_record_of(former).await =>
+            {
+                self.sparing_runs_of_strangers(former, deleted, &past).await
             }
-            () if is_upgrade => self.sparing_runs_of_this_record(deleted).await,
+            () if is_upgrade => self.sparing_later_runs(deleted, &past).await,
             () => self.sparing_listed_runs(deleted, &past).await,
         };
         self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
+        self.held_back.send_replace(Tombstones::default());
         // If the disk fails to note this, the others are asked again at the next start.
         if !origin.is_inherited {
             self.on_disk(move |disk| moved_disk::become_heir(disk, former, &deleted)).await.ok();
@@ -138,76 +144,53 @@ impl Api {
         self.settle_with(past.runs.iter().copied().filter(is_shadowed).collect()).await;
     }
 
-    /// Only its runs show that an unlabelled disk served here, and only with the machines that they name. The other hosts may
-    /// have runs of their own. So the disk's runs are served at once, but a deletion that may be of another's waits for those hosts.
-    async fn after_an_upgrade_in_doubt(
+    /// Only its runs could show that an unlabelled disk served here. So it spares what is listed, as one that has moved does,
+    /// but at no time a run that was submitted under its own record.
+    async fn sparing_runs_of_strangers(
         &self,
         former: ClusterId,
         deleted: Tombstones,
         past: &Past,
     ) -> Tombstones {
-        let has_stayed = async {
-            let has_stranger = tokio::select! {
-                biased;
-                has_stranger = self.await_a_native_host(former, &past.machines) => has_stranger,
-                _ = self.await_census(past) => {
-                    timeout(ANSWER_LIMIT, self.await_a_native_host(former, &past.machines)).await == Ok(true)
-                }
-            };
-            !has_stranger && !past.runs.is_empty()
-        };
-        let inherited = async {
-            if has_stayed.await {
-                self.sparing_runs_of_this_record(deleted.clone()).await
-            } else {
-                let unlisted = self.sparing_listed_runs(deleted.clone(), past).await;
-                unlisted.iter().chain(self.of_its_own_runs(former, &deleted, past).await.iter()).collect()
+        let own = async || {
+            let (record, mut own) = (self.await_record(|_| true).await, Vec::new());
+            for (tombstone, entry) in deleted.iter().filter_map(|it| Some((it, record.entry(it.run)?))) {
+                let submitted_in = self.submitted_in(entry).await;
+                own.extend(submitted_in.filter(|it| Some(it.lineage) == former.lineage()).map(|_| tombstone));
             }
+            Tombstones::from_iter(own)
         };
         let meanwhile = async {
-            let mut is_settled = false;
             loop {
-                let own = self.of_its_own_runs(former, &deleted, past).await;
-                self.context.agent.tell(AgentInput::Inherited(own)).await;
-                if !std::mem::replace(&mut is_settled, true) {
-                    self.settle_at_once(past).await;
-                }
+                self.context.agent.tell(AgentInput::Inherited(own().await)).await;
                 sleep(SETTLING_INTERVAL).await;
             }
         };
-        tokio::select! { inherited = inherited => inherited, never = meanwhile => never }
+        let unlisted = tokio::select! {
+            unlisted = self.sparing_listed_runs(deleted.clone(), past) => unlisted,
+            never = meanwhile => never,
+        };
+        unlisted.iter().chain(own().await.iter()).collect()
     }
 
-    /// The deletions of runs that the disk has brought, or that were submitted under the record that it last worked for.
-    async fn of_its_own_runs(&self, former: ClusterId, deleted: &Tombstones, past: &Past) -> Tombstones {
-        let (record, mut own) = (self.await_record(|_| true).await, Tombstones::default());
-        for tombstone in deleted.iter() {
-            let is_own = match record.entry(tombstone.run) {
-                Some(entry) => self.submitted_under(entry).await.is_some_and(|it| {
-                    Some(it) == former.lineage()
-                        || (it != record.lineage() && past.runs.contains(&entry.history))
-                }),
-                None => past.runs.iter().any(|history| history.run == tombstone.run),
-            };
-            if is_own {
-                own.insert(tombstone);
-            }
+    async fn submitted_in(&self, entry: &Entry) -> Option<EpochId> {
+        Some(self.manifest(entry.run(), entry.manifest).await.ok()?.submitted_in)
+    }
+
+    /// An id whose deletion may yet turn out to hold here must not be given to a new run.
+    pub(super) async fn refuse_if_held_back(&self, run: RunId) -> Result<(), Failure> {
+        let is_held_back = self.held_back.borrow().contains(run);
+        if is_held_back && self.record().await?.entry(run).is_none() {
+            return Err(Failure::unsure(
+                "a run with this id may have been deleted; some host has yet to be heard",
+            ));
         }
-        own
-    }
-
-    async fn submitted_under(&self, entry: &Entry) -> Option<Lineage> {
-        Some(self.manifest(entry.run(), entry.manifest).await.ok()?.submitted_in.lineage)
+        Ok(())
     }
 
     /// The other hosts may have served this cluster before the disks came, and have runs of their own with those ids.
+    /// A machine that was left behind has none, and may never be heard.
     async fn sparing_listed_runs(&self, deleted: Tombstones, past: &Past) -> Tombstones {
-        let record = self.await_census(past).await;
-        deleted.iter().filter(|it| record.entry(it.run).is_none()).collect()
-    }
-
-    /// A machine that was left behind has no run from here, and may never be heard.
-    async fn await_census(&self, past: &Past) -> Record {
         let was_left_behind =
             |it: &Address| past.machines.contains(it) && !self.context.identity.hosts.contains(it);
         let has_heard_all = |record: &Record| match &record.census {
@@ -215,17 +198,21 @@ impl Api {
             Census::Incomplete { unheard } => !unheard.is_empty() && unheard.iter().all(was_left_behind),
             Census::NotTaken => false,
         };
-        self.await_record(has_heard_all).await
+        let record = self.await_record(has_heard_all).await;
+        deleted.iter().filter(|it| record.entry(it.run).is_none()).collect()
     }
 
     /// A record that lists a run which was submitted under it has never deleted that. A cluster that the earlier build ran
-    /// from a copy of the disk has.
-    async fn sparing_runs_of_this_record(&self, deleted: Tombstones) -> Tombstones {
+    /// from a copy of the disk has. Nor has the disk's own record deleted a run that a later one took.
+    async fn sparing_later_runs(&self, deleted: Tombstones, past: &Past) -> Tombstones {
         let (record, mut inherited) = (self.await_record(|_| true).await, Tombstones::default());
-        let lineage = record.lineage();
+        let is_later = |it: EpochId| {
+            it.lineage == record.lineage()
+                || (it.lineage != past.epoch.lineage && it.number > past.epoch.number)
+        };
         for tombstone in deleted.iter() {
-            let is_spared = match record.entry(tombstone.run).filter(|it| it.decided_in.lineage == lineage) {
-                Some(entry) => self.submitted_under(entry).await.is_none_or(|it| it == lineage),
+            let is_spared = match record.entry(tombstone.run) {
+                Some(entry) => is_later(self.submitted_in(entry).await.unwrap_or(entry.decided_in)),
                 None => false,
             };
             if !is_spared {
@@ -245,10 +232,9 @@ impl Api {
     }
 
     /// Whether one of the first hosts was at home here without these disks, and so may have runs that they never knew.
-    async fn await_a_native_host(&self, former: ClusterId, except: &[Address]) -> bool {
+    async fn await_a_native_host(&self, former: ClusterId) -> bool {
         let identity = &self.context.identity;
-        let others = identity.hosts.iter().take(FIRST_HOSTS);
-        let others = others.filter(|&host| *host != identity.address && !except.contains(host));
+        let others = identity.hosts.iter().take(FIRST_HOSTS).filter(|&host| *host != identity.address);
         let is_native = async |host: &Address| loop {
             let decode = |body: Bytes| serde_json::from_slice::<bool>(&body).ok();
             match self.fetch_from_any(vec![host.clone()], &format!("/native/{former}"), decode).await {

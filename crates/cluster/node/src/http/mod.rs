@@ -66,6 +66,8 @@ struct Api {
     open_streams: Gauge,
     /// Whether the disk has been found to have come alone from another cluster, even if it cannot note that.
     has_stray_disk: AtomicBool,
+    /// The deletions that the disk has brought, until it is known which of them hold here.
+    held_back: tokio::sync::watch::Sender<tidewarp_checkpoint::Tombstones>,
 }
 
 type Shared = State<Arc<Api>>;
@@ -80,6 +82,7 @@ impl Api {
             budget,
             open_streams: Gauge::default(),
             has_stray_disk: AtomicBool::new(false),
+            held_back: Default::default(),
             context,
         })
     }

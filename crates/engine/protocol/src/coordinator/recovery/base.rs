@@ -169,21 +169,15 @@ impl<'a> Choices<'a> {
     fn for_repair(
         &self,
         entry: Option<&Entry>,
-        manifests: &[Arc<Manifest>],
+        manifests: &'a [Arc<Manifest>],
     ) -> Result<(&'a Arc<Manifest>, Outcome), NoBase> {
         let wanted = self.wanted.ok_or(NoBase::MissingManifest)?;
         match entry {
             Some(Entry { outcome: stop @ Outcome::Stopped { .. }, gvt, standing, .. }) => {
-                // A new record may have found a checkpoint that a stop overtook. Nobody has looked after that one's copies.
-                let overtook = |it: &&Arc<Manifest>| {
-                    *standing == Standing::CatchingUp
-                        && it.id > wanted.id
-                        && matches!(it.outcome, Outcome::Stopped { .. })
-                };
-                let least =
-                    manifests.iter().filter(overtook).max_by_key(|it| it.id).map_or(*gvt, |stop| stop.gvt);
-                let whole = self.best.filter(|best| best.gvt >= wanted.gvt.min(least));
-                Ok((whole.unwrap_or(wanted), stop.clone()))
+                let own = stop_that_overtook(wanted, manifests).filter(|_| *standing == Standing::CatchingUp);
+                let whole =
+                    self.best.filter(|best| best.gvt >= wanted.gvt.min(own.map_or(*gvt, |it| it.gvt)));
+                Ok((whole.or(own).unwrap_or(wanted), stop.clone()))
             }
             _ if wanted.is_final() => Err(self.shortage()),
             _ => Err(NoBase::MissingManifest),
@@ -197,6 +191,19 @@ impl<'a> Choices<'a> {
             Some(_) => NoBase::MissingPieces(self.missing.clone()),
         }
     }
+}
+
+/// A new record may have found a checkpoint that was never published, and whose copies nobody has looked after. It may even
+/// have restated that one, so it is dated by its state.
+fn stop_that_overtook<'a>(
+    checkpoint: &Manifest,
+    manifests: &'a [Arc<Manifest>],
+) -> Option<&'a Arc<Manifest>> {
+    let cuts = checkpoint.state.iter().filter_map(|state| state.piece.id.kind.cut());
+    let made_in = cuts.map(|cut| cut.epoch).max().unwrap_or(checkpoint.id.epoch.number);
+    let is_stop =
+        |it: &&Arc<Manifest>| it.gvt < checkpoint.gvt && matches!(it.outcome, Outcome::Stopped { .. });
+    manifests.iter().filter(is_stop).filter(|it| it.id.epoch.number > made_in).max_by_key(|it| it.id)
 }
 
 impl NoBase {

@@ -106,6 +106,18 @@ fn a_new_record_does_not_leave_a_stopped_runs_checkpoint_for_a_broken_one_that_t
 }
 
 #[test]
+fn nor_while_a_host_is_late_or_after_it_has_restated_the_broken_one() {
+    let found = Entry { outcome: cancelled(), ..entry(&manifest(2, 70), CatchingUp) };
+    let stop = Manifest { outcome: cancelled(), ..manifest(3, 50) };
+    let restated = Manifest { outcome: cancelled(), id: manifest(4, 70).id, ..manifest(2, 70) };
+    for (further, is_whole) in [(manifest(2, 70), false), (restated, true)] {
+        let is_held = |id: &PieceId| is_whole && stop.pieces().any(|piece| piece.id == *id);
+        let choice = choose(Repair, Some(&found), &[stop.clone().into(), further.into()], is_held, BUILD);
+        assert_eq!(summarise(choice), Ok((Some(50), Some(70), CatchingUp)));
+    }
+}
+
+#[test]
 fn another_build_may_repair_or_recompute_but_not_load() {
     let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
     let choice = |goal| summarise(choose_among(goal, &stopped, &[50], &[], BUILD + 1));
