@@ -1,11 +1,11 @@
 //! From what was found to what an epoch starts with: its opening manifest, and its members' work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{
-    Address, Cancels, CheckpointId, EpochId, Lineage, Manifest, Outcome, Parcel, PieceId, Settings,
-    Statistics, StopReason,
+    Address, Cancels, CheckpointId, EpochId, Lineage, Manifest, ManifestSummary, Outcome, Parcel, PieceId,
+    Settings, Statistics, StopReason,
 };
 use tidewarp_model::{TileGeometry, WorkerId};
 
@@ -25,7 +25,7 @@ const INDEXES_IN_THE_BUDGET: u64 = 8;
 /// Its span as it comes in, and its places in the index while that is sorted.
 const BYTES_FOR_A_BUNDLE: u64 = 256;
 
-/// The first few are enough to lead to the next run's.
+/// The first few that took a run are enough to lead to the rest.
 const MOST_RECORDS_NOTED: usize = 16;
 
 /// What it takes to start workers.
@@ -100,7 +100,8 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
-    manifest.saved_under = records_since_submission(&manifest, findings);
+    let known = context.record.runs.iter().flat_map(|entry| context.roster.manifests(entry.run()));
+    manifest.saved_under = records_since_submission(&manifest, &findings.manifests, known);
     (manifest.outcome, manifest.cancellation, manifest.cancels) =
         (base.outcome, base.cancellation, base.cancels);
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
@@ -162,14 +163,24 @@ pub fn plan_epoch(
 }
 
 /// If the run's own record is back, as from a backup, those that it had been saved under meanwhile are no longer later.
-fn records_since_submission(manifest: &Manifest, findings: &Findings) -> Vec<Lineage> {
+/// Where there are too many, those that took any of the `known` runs are kept first.
+fn records_since_submission<'a>(
+    manifest: &Manifest,
+    found: &[Arc<Manifest>],
+    known: impl Iterator<Item = &'a ManifestSummary>,
+) -> Vec<Lineage> {
     let mut records = Vec::new();
-    let is_own = manifest.submitted_in.lineage == findings.epoch.lineage;
-    let found = findings.manifests.iter().filter(|it| !is_own && it.submitted_in == manifest.submitted_in);
+    let is_own = manifest.submitted_in.lineage == manifest.id.epoch.lineage;
+    let found = found.iter().filter(|it| !is_own && it.submitted_in == manifest.submitted_in);
     for record in found.flat_map(|it| Vec::from_iter(it.summary().later_records())) {
-        if records.len() < MOST_RECORDS_NOTED && !records.contains(&record) {
+        if !records.contains(&record) {
             records.push(record);
         }
+    }
+    if records.len() > MOST_RECORDS_NOTED {
+        let with_runs = BTreeSet::from_iter(known.map(|it| it.submitted_in.lineage));
+        records.sort_by_key(|record| !with_runs.contains(record));
+        records.truncate(MOST_RECORDS_NOTED);
     }
     records
 }
@@ -274,4 +285,23 @@ fn share_out(
         most_bundles,
     };
     Start { work, geometry, follows_failure }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::manifest;
+
+    #[test]
+    fn the_record_that_took_the_next_run_is_noted_however_many_came_before_and_after() {
+        let epoch = |record| EpochId { number: 1, lineage: Lineage(record) };
+        let next = Manifest { submitted_in: epoch(130), ..manifest(1, 0) }.summary();
+        let mut last = manifest(1, 0);
+        for record in 100..160 {
+            let found = [last.clone().into()];
+            last.id.epoch = epoch(record);
+            last.saved_under = records_since_submission(&last, &found, [&next].into_iter());
+        }
+        assert!(last.saved_under.contains(&Lineage(130)) && last.saved_under.len() == MOST_RECORDS_NOTED);
+    }
 }
