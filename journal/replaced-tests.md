@@ -494,9 +494,8 @@ Earlier readers had found these looser than what they replaced. Whoever read the
 | `crowds_and_floods_are_dropped_with_bounded_memory` | It [passed without the limit on strangers](bugs/crowd-was-too-small-to-fail.md) | It fails without it |
 
 ## Three reproducers of traffic, and a sample's delay
-## Three reproducers of traffic
 
-Only their author has read these changes.
+These are their author's verdicts. A second reader's are in the next section.
 
 | test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
@@ -504,3 +503,26 @@ Only their author has read these changes.
 | `small-sample-understates-a-benefit` | No. Its case was mended, and is in `verdicts.rs` with the same 8% | `tiny-sample-understates-a-benefit` is the same on a fiftieth |
 | `large-city-report-leaves-out-origin-waits` | It was too weak, and checked a flag | Stricter. It compares the worst links and their hours |
 | `a_sample_of_a_table_meets_the_delay_of_the_whole` | Yes. It demanded that a tenth's queue be 36 s too short, which was [the bug](bugs/sample-understates-a-benefit.md) | As strict. The same 20 s, around the whole's 2,000 s. The tenth takes 2,002 |
+
+## The tightenings, and the tests of the last fixes
+
+Someone who had changed none of them read these from `04323e0` to `886a668`, and ran the removed reproducers but for `study-stays...`.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The simulator's `check_stop_is_final` | Yes. It blamed the very entry by which a resumption took effect | Yes. The only entry that is newly excused sets a stopped run going, after a resumption has reached an agent. A run that stays stopped is judged as before |
+| `promptly`, in `cluster/passage.rs` | The 30 s were too loose | Stricter than those. It is looser than the first 3 s by the time that its thread waits for a core, which on a crowded machine can be most of it |
+| `the_scenarios_that_a_new_coordinator_takes_up...`, `crowds_and_floods...`, `finishes` in `limits/main.rs` | They were too weak | Stricter. Each only adds a demand. The crowd's shows nothing if it takes over 5 s to come in |
+| `a_damaged_copy_is_passed_over...` | It was too weak | Stricter in both branches, but for the same digest at a later GVT, which must now bring no fewer parts and the same rows |
+| `it_leads_to_the_whole_list_at_once...`, `saved_state_is_queued_once...`, `so_does_one_that_has_only_just_finished`, the 16 attempts, `resumed-with-more-copies-as-first-seen` | They had been lost | They are additions. `Machines::start` gives its agents the same options as before |
+| `runs_are_listed_oldest_first`, `a_run_on_two_machines_soon_finds...`, `a_lifted_cancel_does_not_win_while...` | No. Their bugs are mended | Word for word, and no longer expected to fail |
+| The reproducer `unlisted-folder-takes-another-part`, removed | No, and it now passes | Stricter. `a_folder_without_checksums_or_a_digest_takes_no_stray` has its case, two more strays, and demands every true row |
+| `an_event_that_cannot_fit_stops_the_run...`, `the_events_of_one_tick...`, `a_call_that_just_fits...` | The first two demanded stops that broke a promise | Stricter. They demand the oracle's results within the same budget. The two models that now finish end two delays sooner, after the heavy event |
+| `limits/rig.rs` | No. It follows the workers' new interface | As strict as that allows. A worker's rows may now come in several sorted runs, and their merge must still have the oracle's digest |
+| The reproducer `index-of-rows-escapes-the-budget`, removed | No | **Looser.** `any_slice_is_found_among_bundles...` holds the bundles to a number, but nothing checks the number that the coordinator gives, or an agent's memory. The reproducer did not finish in its 200 s on three busy cores |
+| The reproducer `study-converges-beside-a-congested-detour`, removed | No, and it now passes, with 106 hours either way | Stricter. Its test has the same roads, and bounds the hours whether or not the study converges |
+| The reproducer `study-stays-at-two-short-bottlenecks`, removed | Yes. A full link of 50 m takes half as long as one of 100 m, and the next half is free, so that way beats the detour. The 843 hours were not calculated again | As strict, on the roads that it described. Its own roads keep a test with a bound on both sides |
+| The reproducer `earlier-sample-ends-with-other-traffic`, removed | No, and it now passes | Stricter. `editions.rs` demands the earlier digest, and a stop if the totals are false |
+| `small-sample-understates-a-benefit`, and `a_sample_of_a_table_meets_the_delay_of_the_whole` | The first was right, and now passes. The second allowed for the bias | As strict. The same 8% and the same 20 s, around the whole's figure |
+| `large-city-report-leaves-out-origin-waits` | It was too weak | Stricter. It compares the figures |
+| `an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled_host_that_is_down` | No. [Its fix was undone](bugs/unlabelled-strays-pass-for-an-upgrade.md) | **Looser:** the host is now up. The old test is back as `nor_do_they_while_that_host_is_down`, and is expected to fail |

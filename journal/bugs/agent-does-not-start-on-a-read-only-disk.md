@@ -15,3 +15,6 @@ are in memory holds the peers' port instead, which the next agent must take.
 **The cost.** A little memory on such a machine. If a disk turns read-only under a running agent, its host has no member until the agent is restarted.
 
 **Tried against it.** The first case was run again. Three real agents started on disks with no room and no `etcd` folder, and so did one on a read-only disk. They served a finished run.
+
+**Tried against it again.** Three real agents served every saved row from full disks, with one disk read-only, and with all three. The one was killed and started four times in a row, and then gave the deciding vote.
+With all read-only, etcd formed again after two hosts were lost. Nothing was left in `/dev/shm` after they were killed.

@@ -9,3 +9,5 @@
 **The test.** The kept case `tied-build-stops-a-run`. In seed 100805494, which seemed to be of this kind, [the checker was wrong](../replaced-tests.md). It is the kept case `minority-build-keeps-the-office`.
 
 **The cost.** After a loss of the record, a run that no group can carry on may see one more change of office before it stops.
+
+**Tried against it.** 271 variants of six kept cases of cancels, builds and guests had up to three more faults or commands, at `462deb3`. No run was stopped falsely. One variant of `minority-build-has-a-run-at-work`, with one more resumption, is found to wait for a fault to end. It is so at `04323e0` too, and was not diagnosed.

@@ -22,3 +22,6 @@ see [what that did to a finished study](resume-undoes-an-earlier-study.md).
 
 The editions were tried by their author only. `bd93a2d`, `79c8876` and `04323e0` each made a sample's run, sequentially and on workers, two runs with an incident, a study and a comparison.
 All were verified, reported on and resumed. Four of each were mended after a part was removed. Each study, with its `final` removed, ended with both digests that it had had.
+
+**Tried against it again.** Finished samples of all three builds lost their last part, a whole table, the later parts of both tables, or every part. `resume` mended all twelve to their old digests, and the build that had made each verified it.
+But [an unfinished comparison can mix two editions](resumed-comparison-mixes-editions.md).

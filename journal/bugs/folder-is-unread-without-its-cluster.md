@@ -9,3 +9,5 @@ By reading, `follow` also ended short of the folder if the cluster or a part wen
 If there is no summary, `status` still fails, since a cluster's run outlives a command that is killed.
 
 **The test.** `a_stopped_folder_is_read_without_its_cluster_or_its_credentials`, in `crates/cli/tests/end_to_end/unfinished_folders.rs`. The fix cost nothing.
+
+**Tried against it.** A stopped and a killed folder were read without credentials and with the cluster off, from the start, the middle, the last row and beyond. `follow` gave the true rows and 3 each time, and `status` 0 only for the stopped one.

@@ -9,3 +9,5 @@
 **The test.** `a_guest_hails_the_hosts_while_its_claim_goes_unanswered` in `crates/engine/protocol/src/election.rs`, and the kept case `guest-claims-in-vain`.
 
 **The cost.** None.
+
+**Tried against it.** 271 variants of six kept cases of cancels, builds and guests had up to three more faults or commands, at `462deb3`. No list omitted a run.

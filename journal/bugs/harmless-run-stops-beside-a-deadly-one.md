@@ -15,3 +15,5 @@ A last turn of 60 s was tried first. In the kept case `allotment-has-a-filtered-
 
 **What is open.** That other run is then blamed, if it has saved nothing either. The record is the same whether the first run was slow to kill or the second was quick, and only
 a turn without an end would tell, which stalls the rest. `a_run_is_not_blamed_for_one_that_is_slow_to_end_its_coordinator` is expected to fail.
+
+**Tried against it.** 262 variants of kept cases of relays, pauses and a failing register had up to three more faults, among them filtered relays, pauses, deadly runs and a failing register. All kept the promises, at `0fa4726`. None had a slow suspect on purpose.

@@ -34,3 +34,6 @@ shows it, and is expected to fail. Sending them from within the call has not bee
 **Tried against it,** by its author, with real processes of a debug build. The study above kept the sequential digest on one worker, and on two with tiles moving and workers killed.
 Broadcasts to 300,000 and a million LPs in each call kept the sequential events' digest on four workers. The largest worker took 133 to 148 MiB of 128, but 52 to 61 of 40, and
 82 of 64 on eight. With 40 MiB the receivers took as much as the sender, and none was ever seen under 22. That excess was not looked into further.
+
+**Tried against it again.** About 65 PHOLD runs had 30,000 to 200,000 events pending within a few ticks, on one to four real workers with 16 to 32 MiB. A third of those ended before their first event, and in ten a worker was killed.
+All had the sequential digest, but for two whose state did not fit one worker, which `04323e0` stops too.

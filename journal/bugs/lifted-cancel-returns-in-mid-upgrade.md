@@ -14,3 +14,5 @@ and stops only when its patience ends, for a missing manifest. A first form of t
 
 **Tried against it.** Against the first form, about 180 variants of the kept case had up to three more faults or commands. In two the cancel came back, while other hosts were down or on another build.
 At `1e2576f` one of those still failed, since the stop at the end of the patience named the cancel. It is now the kept case `lifted-cancel-outlasts-the-patience`.
+
+**Tried against it again.** 271 variants of six kept cases of cancels, builds and guests had up to three more faults or commands, at `462deb3`. No cancel came back.

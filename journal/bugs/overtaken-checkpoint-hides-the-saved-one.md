@@ -13,3 +13,6 @@ The first form did so only if it was whole, and so failed if a host was late aft
 `a_tail_that_follows_the_last_part_is_read_though_the_summary_counts_further_parts` in `crates/cli/tests/end_to_end/unfinished_folders.rs`.
 
 **The cost.** None.
+
+**Tried against it.** The first story, with its two further losses, kept every saved row with real agents, at `462deb3`. At `886a668` so did ten single losses, old disks and power cuts on five hosts, some with a host late,
+among 25 resumptions, submissions and deletions, by 43 reads and 43 salvages. Nor did a stopped run lose rows that had lost its state, was computed again for a moment and cancelled, and then went through two power cuts.

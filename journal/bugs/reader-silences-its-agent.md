@@ -31,3 +31,6 @@ stall itself, and `a_short_pause_of_a_machine_that_the_run_needs_ends_no_epoch` 
 
 **The cost.** A run that needs every machine, and really loses one, says so 1.1 s later. With eighteen readers and no spinning threads, the run went 0, 1 and 12% slower than before,
 in three pairs of 15 s on a shared machine. What readers cost the main job was not measured again.
+
+**Tried against it.** Twelve readers streamed a finished run from one of three agents, beside a run that kept their three cores busy. In two pairs of tries that run kept 55% and 61% of its pace, and 66% and 50% at `04323e0`.
+No reader waited over 1.3 s, and no epoch ended. Pauses were tried only in [variants of kept cases](run-on-few-machines-tries-every-relay.md).

@@ -11,3 +11,5 @@ One more `--recompute` mends a study that was ruined.
 **The test.** `a_study_that_comes_out_otherwise_is_computed_again_whole_and_keeps_its_earlier_results`, in `crates/cli/tests/end_to_end/studies.rs`.
 
 **The cost.** The earlier folder takes room until its user removes it. A `final` that had not finished is set aside too. `chain-record.json` has one more key while the chain is computed again.
+
+**Tried against it.** A study and a comparison of `bd93a2d`, of `79c8876` and of this build were each resumed, computed again, reported on and resumed once more. All exited with 0, and this build's kept their digests.

@@ -13,3 +13,5 @@ and has neither the run nor an attempt at it. A record that is older than the ag
 With three real agents, one was also killed as soon as it had the scenario. It kept that before the fix, and removed it after.
 
 **The cost.** One more listing of each disk or store every ten seconds.
+
+**Tried against it.** A stopped run's only copy of its scenario was left on a disk with nothing else of the run, whose agent was alone for 11 s before the others came. It was kept, and copied again.

@@ -15,3 +15,5 @@ kind of filter. Seeds 120,000,000 to 120,002,999 passed.
 
 **The cost.** Two new messages, which only agents of the same build read. Such a failure lasts up to 3 s longer, if one of those machines cannot be reached.
 Only the way from the coordinator is tried, so a filter that lets it through and stops others is still found by trying.
+
+**Tried against it.** 262 variants of kept cases of relays, pauses and a failing register had up to three more faults, among them filtered relays, pauses, deadly runs and a failing register. All kept the promises, at `0fa4726`. No real port was filtered.

@@ -13,3 +13,5 @@
 **The cost.** None. A queued run that is found late now keeps its place in the queue too.
 
 **What is left.** [Two records that never met](records-that-never-met-are-listed-by-number.md).
+
+**Tried against it.** Two runs were listed in order after three and after eighteen power cuts between them, and two more after them, with real agents that were all up.

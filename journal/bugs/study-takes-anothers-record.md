@@ -12,3 +12,5 @@ again a report whose files are missing or unproved, and with `--no-report` it se
 and `test_another_studys_record_is_not_taken_for_a_studys_own`.
 
 **The cost.** A record that has been edited, if only in its layout, is refused until `resume`. The first `resume` of an earlier build's study makes the reports of its results folders again.
+
+**Tried against it.** No sound record was refused by `report` or `compare`, in studies and comparisons of `bd93a2d`, `79c8876` and this build without its checksums, made sequentially and on workers. Python was not tried.

@@ -22,3 +22,6 @@ A folder of that build which has more true rows than its summary counts is refus
 
 **Tried against it.** In stopped folders of `bd93a2d`, sequential and local, `follow` refused a copy of the last part or of the tail under the next name, with `--from` too, and read the unharmed ones whole.
 But **a copy in the place of a counted part** was printed as that part, at `04323e0`, when only the rows were counted. The digest now shows it.
+
+**Tried against it again.** No sound folder was refused. `bd93a2d` was killed or stopped, sequentially and on workers, and salvaged, in PHOLD, the synthetic city with an incident, a town, its sample, and the town with trips before
+`start`. `follow` gave the same bytes as `04323e0`, and `report` the same code. So did `follow` in 54 more killed runs with other starts, meant to make the first difference fall where a part begins. No stray was tried.

@@ -429,7 +429,7 @@ fn assert_only_the_other_is_deleted(cluster: &Cluster) {
     eventually("the deletions to be inherited", || {
         is_deleted(cluster, OTHER).filter(|&is_deleted| is_deleted)
     });
-    assert!(!eventually("an answer", || is_deleted(cluster, RUN)));
+    assert!(!eventually("an answer", || is_deleted(cluster, RUN)), "the strays have deleted the run");
 }
 
 #[test]
@@ -573,9 +573,10 @@ fn an_earlier_builds_disks_that_have_no_run_do_not_pass_for_an_upgrade() {
     assert_only_the_other_is_deleted(&cluster.booted());
 }
 
-#[test]
-fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_that_was_upgraded_before() {
-    const KEPT: &str = "/runs/00000000000000cc";
+const KEPT: &str = "/runs/00000000000000cc";
+
+/// No agent is up. The first two disks served another cluster at these addresses, under an earlier build.
+fn with_strays_that_kept_their_addresses() -> Cluster {
     let mut first = Cluster::start(3);
     // It was once upgraded itself.
     fs::write(first.data(2).join("saved/heir-of-0000000000000007"), "").unwrap();
@@ -587,14 +588,31 @@ fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_tha
     [RUN, OTHER, KEPT].iter().for_each(|run| finish(&second, run));
     [RUN, OTHER].iter().for_each(|run| command(&second, Method::DELETE, run, Vec::new()));
     second.kill_together(0..2);
-    first.boot(2);
-    eventually("the third host", || first.api.request(Method::GET, 2, "/health").send().ok());
     for machine in 0..2 {
         as_an_earlier_build_left_it(&second, machine);
         move_disk((&second, machine), (&first, machine));
-        first.boot(machine);
     }
-    assert_only_the_other_is_deleted(&first);
+    first
+}
+
+#[test]
+fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_that_was_upgraded_before() {
+    let mut cluster = with_strays_that_kept_their_addresses();
+    cluster.boot(2);
+    eventually("the third host", || cluster.api.request(Method::GET, 2, "/health").send().ok());
+    (0..2).for_each(|machine| cluster.boot(machine));
+    assert_only_the_other_is_deleted(&cluster);
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the strays have deleted the run")]
+fn nor_do_they_while_that_host_is_down() {
+    let mut cluster = with_strays_that_kept_their_addresses();
+    (0..2).for_each(|machine| cluster.boot(machine));
+    assert_eq!(status_of(&cluster, KEPT), StatusCode::OK);
+    cluster.boot(2);
+    assert_only_the_other_is_deleted(&cluster);
 }
 
 #[test]
