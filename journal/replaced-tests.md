@@ -519,7 +519,7 @@ Someone who had changed none of them read these from `04323e0` to `886a668`, and
 | The reproducer `unlisted-folder-takes-another-part`, removed | No, and it now passes | Stricter. `a_folder_without_checksums_or_a_digest_takes_no_stray` has its case, two more strays, and demands every true row |
 | `an_event_that_cannot_fit_stops_the_run...`, `the_events_of_one_tick...`, `a_call_that_just_fits...` | The first two demanded stops that broke a promise | Stricter. They demand the oracle's results within the same budget. The two models that now finish end two delays sooner, after the heavy event |
 | `limits/rig.rs` | No. It follows the workers' new interface | As strict as that allows. A worker's rows may now come in several sorted runs, and their merge must still have the oracle's digest |
-| The reproducer `index-of-rows-escapes-the-budget`, removed | No | **Looser.** `any_slice_is_found_among_bundles...` holds the bundles to a number, but nothing checks the number that the coordinator gives, or an agent's memory. The reproducer did not finish in its 200 s on three busy cores |
+| The reproducer `index-of-rows-escapes-the-budget`, removed | No | **Looser.** `any_slice_is_found_among_bundles...` holds the bundles to a number, but nothing checks the number that the coordinator gives, or an agent's memory. The reproducer now passes, with a growth of 59 MiB where 80 are allowed. Beside a build on the same three cores it did not finish in its 200 s |
 | The reproducer `study-converges-beside-a-congested-detour`, removed | No, and it now passes, with 106 hours either way | Stricter. Its test has the same roads, and bounds the hours whether or not the study converges |
 | The reproducer `study-stays-at-two-short-bottlenecks`, removed | Yes. A full link of 50 m takes half as long as one of 100 m, and the next half is free, so that way beats the detour. The 843 hours were not calculated again | As strict, on the roads that it described. Its own roads keep a test with a bound on both sides |
 | The reproducer `earlier-sample-ends-with-other-traffic`, removed | No, and it now passes | Stricter. `editions.rs` demands the earlier digest, and a stop if the totals are false |
