@@ -504,6 +504,8 @@ impl Coordinator {
                 self.queue.stand_aside(run);
                 self.requeue(run);
             }
+            JobEvent::LacksRoomSince(Some(since)) => _ = self.queue.without_room_since.insert(run, since),
+            JobEvent::LacksRoomSince(None) => _ = self.queue.without_room_since.remove(&run),
             JobEvent::Resign => self.is_resigning = true,
             JobEvent::Opened => {
                 self.is_short = false;

@@ -7,6 +7,7 @@
 //! machines, which no other of their class has.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, RunId};
 
@@ -63,6 +64,9 @@ pub struct Queue {
     crowded_out: BTreeMap<RunId, BTreeSet<RunId>>,
     /// How often that has befallen each run since its last checkpoint.
     crowdings: BTreeMap<RunId, u32>,
+    /// Since when each run has kept finding that its state has no room. It may save a checkpoint before it finds that, and may
+    /// go back to the queue afterwards, and neither gives it a new patience.
+    pub without_room_since: BTreeMap<RunId, Duration>,
 }
 
 struct Started {
@@ -178,6 +182,7 @@ impl Queue {
     pub fn release(&mut self, record: &Record) {
         let goes_on = |&run: &RunId| record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
         self.crowdings.retain(|run, _| goes_on(run));
+        self.without_room_since.retain(|run, _| goes_on(run));
         self.crowded_out.retain(|run, others| {
             others.retain(goes_on);
             goes_on(run) && !others.is_empty()
