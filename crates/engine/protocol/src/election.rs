@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, Lineage};
+use tidewarp_checkpoint::{Address, CheckpointId, Lineage};
 
 use crate::coordinator::Coordinator;
 use crate::incumbent::Incumbent;
@@ -46,8 +46,10 @@ pub struct Election {
     patience: Option<Duration>,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
-    /// Whether it has abdicated since it last took a census or helped to save a checkpoint.
+    /// Whether it has abdicated since it last took a census, or learnt that a checkpoint was saved.
     has_had_turn: bool,
+    /// The manifests of the runs that had started when it last left office.
+    left_behind: Vec<CheckpointId>,
     /// Since when it has let pass a chance to take office.
     deferring_since: Option<Duration>,
 }
@@ -111,6 +113,7 @@ impl Election {
             patience: None,
             is_feeble: false,
             has_had_turn: false,
+            left_behind: Vec::new(),
             deferring_since: None,
         }
     }
@@ -425,6 +428,8 @@ impl Election {
         let predecessor = self.leader.replace(record.coordinator.clone());
         (self.term, self.next_request) = (record.term, now);
         (self.patience, self.deferring_since) = (None, None);
+        // Others have got on with a run since, perhaps on a build whose checkpoints this agent does not help to save.
+        self.has_had_turn &= started_manifests(&record).all(|it| self.left_behind.contains(&it));
         let coordinator = Coordinator::new(now, &self.config, record.clone(), predecessor, outbox);
         self.role = Role::Leader(Leadership {
             coordinator,
@@ -459,10 +464,15 @@ impl Election {
         {
             tracing::warn!(term = self.term, "no longer coordinating the cluster");
             self.has_had_turn |= leadership.coordinator.is_abdicating();
+            self.left_behind = started_manifests(leadership.coordinator.record()).collect();
             leadership.coordinator.resign(outbox);
             self.leader = None;
         }
     }
+}
+
+fn started_manifests(record: &Record) -> impl Iterator<Item = CheckpointId> {
+    record.unfinished().filter(|entry| entry.turn == Turn::Started).map(|entry| entry.manifest)
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::Fault;
+use tidewarp_simulator::{Case, Fault};
 
 use crate::wire::{finish_after, needed_an_operator};
 
@@ -14,4 +14,11 @@ fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_f
         let story = finish_after(seed, 2, &blows, |plan| plan.settings.patience = Duration::from_secs(3));
         assert!(needed_an_operator(&story), "it waited for a minute in seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "stopped for a reason that is not so")]
+fn a_build_that_ties_waits_for_the_other_to_get_over_a_fault() {
+    let case = Case::parse(include_str!("../../open-cases/tied-build-has-had-its-turn.ron")).unwrap();
+    (1..32).for_each(|attempt| _ = case.attempt(attempt, false));
 }

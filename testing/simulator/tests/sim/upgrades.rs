@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Fault, Mark, PlannedFault, Story, Unscripted};
+use tidewarp_simulator::{Case, Fault, Mark, PlannedFault, Story, Unscripted};
 
 use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
 
@@ -54,4 +54,9 @@ fn holders_that_are_upgraded_last_have_the_runs_patience_to_come_back() {
         });
         assert!(!needed_an_operator(&story), "{story:?}");
     }
+}
+
+#[test]
+fn a_build_that_ties_gives_way_again_if_the_other_has_got_on_meanwhile() {
+    Case::parse(include_str!("../../open-cases/tied-build-has-had-its-turn.ron")).unwrap().attempt(0, false);
 }
