@@ -83,6 +83,23 @@ impl Models {
         })
     }
 
+    /// Those that can have made a folder. One that lacks a table of the folder's would vouch for it unseen.
+    pub(crate) fn earlier_models_for(
+        &self,
+        folder: &Folder,
+        spec: &ModelSpec,
+        scenario: &Scenario,
+    ) -> anyhow::Result<impl Iterator<Item = (String, Box<dyn AnyModel>)>> {
+        let (counted, mut tables) = (folder.summary()?.unwrap_or_default().rows, Vec::new());
+        for table in &spec.tables {
+            if counted.contains_key(&table.name) || !folder.file_names(&table.name)?.is_empty() {
+                tables.push(table.clone());
+            }
+        }
+        let has_all = move |spec: ModelSpec| tables.iter().all(|table| spec.tables.contains(table));
+        Ok(self.earlier_models(scenario).filter(move |(_, model)| has_all(model.spec())))
+    }
+
     fn build_with(&self, scenario: &Scenario, agent: Option<OwnAgent>) -> anyhow::Result<Box<dyn AnyModel>> {
         let model = match self.find(scenario) {
             Some(known) => (known.build)(&Scenario {

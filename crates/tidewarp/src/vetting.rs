@@ -47,7 +47,7 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
         let may_differ = has_digest.is_none() && models.hooks(&scenario).had_other_rows(&scenario);
         let mut vetted = compute_again(folder, &*model, tables, may_differ)?;
-        let mut earlier_models = models.earlier_models(&scenario);
+        let mut earlier_models = models.earlier_models_for(folder, spec, &scenario)?;
         while !matches!(vetted, Some(Vetted::Proved))
             && let Some((_, earlier)) = earlier_models.next()
         {

@@ -55,6 +55,53 @@ fn a_run_of_an_earlier_build_is_verified_reported_on_and_mended() {
     }
 }
 
+/// Such a build noted nothing as it went. The lost parts are made again before those that are left show its rules.
+#[test]
+fn a_killed_run_that_has_lost_parts_is_not_mended_by_other_rules() {
+    let rig = sample();
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,4,1700000\n");
+    fs::remove_dir_all(rig.path("roads")).unwrap();
+    rig.import("--sample 0.1 --accept demand");
+    let run = "run roads/scenario.toml --set end=2400:00 --set queues.edition=2 --sequential --no-report";
+    rig.ok(&format!("{run} --out out"));
+    let digest = rig.summary("out").digest;
+    forget_edition(&rig, "out/run.json");
+    fs::remove_dir_all(rig.path("out/.made")).unwrap();
+    for name in [".tidewarp-checksums", "summary.json"] {
+        fs::remove_file(rig.path("out").join(name)).unwrap();
+    }
+    for table in ["trips", "link_stats", "link_delays", "origin_waits"] {
+        rig.parts("out", table).iter().rev().skip(1).for_each(|part| fs::remove_file(part).unwrap());
+    }
+    rig.ok("resume out");
+    assert_eq!(rig.summary("out").digest, digest);
+}
+
+/// The first edition has no such table, and gives all the other rows.
+#[test]
+fn wrong_incident_waits_do_not_pass_for_an_earlier_builds() {
+    let rig = fork(3000, 1700);
+    rig.import("--accept demand");
+    for (out, capacity) in [("out", 0.0), ("other", 0.3)] {
+        let incident = format!("incident=[{{links=['main'],from='07:10',to='07:30',capacity={capacity}}}]");
+        rig.ok(&format!("run roads/scenario.toml --set {incident} --sequential --out {out}"));
+    }
+    rig.edit("out/summary.json", |summary| summary["state"] = "stopped".into());
+    rig.ok("verify out");
+    let part = &rig.parts("out", "incident_waits")[0];
+    fs::remove_file(part).unwrap();
+    rig.start("verify out").exits_with(4).says("incident_waits row 0");
+
+    fs::copy(&rig.parts("other", "incident_waits")[0], part).unwrap();
+    for name in [".tidewarp-checksums", "summary.json"] {
+        fs::remove_file(rig.path("out").join(name)).unwrap();
+    }
+    fs::remove_dir_all(rig.path("out/.made")).unwrap();
+    rig.start("verify out").exits_with(4).says("incident_waits row 0");
+    let followed = rig.start("follow out --table incident_waits").wait();
+    assert!(followed.stderr.contains("another run's file") || followed.stderr.contains("not the run's"));
+}
+
 #[test]
 fn a_study_that_an_earlier_build_left_ends_with_the_traffic_that_it_had_judged() {
     let rig = sample();

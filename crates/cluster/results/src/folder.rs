@@ -169,7 +169,7 @@ impl Folder {
     }
 
     /// Of the parts that a table's folder has, in order.
-    pub(crate) fn part_numbers(&self, table: &str) -> Result<Vec<usize>, Error> {
+    pub fn part_numbers(&self, table: &str) -> Result<Vec<usize>, Error> {
         Ok(self.list(table)?.iter().filter_map(|name| part_number(name)).collect())
     }
 

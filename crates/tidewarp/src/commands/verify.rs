@@ -18,11 +18,12 @@ pub struct Options {
 pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
     let scenario = Request::load(&folder)?.scenario;
-    let difference = match compare(&folder, &*models.build(&scenario)?) {
+    let model = models.build(&scenario)?;
+    let difference = match compare(&folder, &*model) {
         Err(error) if Exit::of(&error) == Some(Exit::Different) => error,
         verdict => return say(verdict?),
     };
-    for (rules, model) in models.earlier_models(&scenario) {
+    for (rules, model) in models.earlier_models_for(&folder, &model.spec(), &scenario)? {
         match compare(&folder, &*model) {
             Err(error) if Exit::of(&error) == Some(Exit::Different) => {}
             verdict => {

@@ -68,6 +68,13 @@ fn simulate_by(
     interrupt: &Interrupt,
 ) -> anyhow::Result<Summary> {
     let spec = model.spec();
+    let mut tables = Vec::from_iter(spec.tables.iter().map(|_| Output::default()));
+    if earlier.is_none_or(|earlier| earlier.rows.is_empty()) && !folder.has_marks()? {
+        for (table, output) in spec.tables.iter().zip(&mut tables) {
+            output.unnoted_parts =
+                folder.part_numbers(&table.name)?.last().map_or(0, |last| last.saturating_add(1));
+        }
+    }
     let mut run = Run {
         spec: &spec,
         folder,
@@ -75,7 +82,7 @@ fn simulate_by(
         catch_up: earlier.and_then(|earlier| CatchUp::with(earlier, &spec)),
         noted: earlier.cloned().unwrap_or_default(),
         saved: Outcome { gvt: spec.start, ..Outcome::default() },
-        tables: spec.tables.iter().map(|_| Output::default()).collect(),
+        tables,
         timeline: Vec::new(),
         events_in_timeline: 0,
     };
@@ -98,6 +105,8 @@ struct Output {
     /// How many parts have been made, and the digest of their rows.
     parts: usize,
     digest: RowDigest,
+    /// How far the parts of an earlier build go, if it was killed and so left no count of its rows.
+    unnoted_parts: usize,
     /// Those that are not yet appended.
     held: Vec<(CheckedPart, RowDigest)>,
     /// Rows that do not yet fill a part.
@@ -161,10 +170,15 @@ impl Run<'_> {
         }
         self.saved.clone_from(oracle.outcome());
         match self.catch_up.as_ref().map_or(Some(true), |catch_up| catch_up.verdict(has_ended)) {
-            Some(true) => self.append_held_parts(has_ended),
+            Some(true) if has_ended || !self.has_parts_to_meet() => self.append_held_parts(has_ended),
             Some(false) => anyhow::bail!(DIFFERS),
-            None => Ok(()),
+            _ => Ok(()),
         }
+    }
+
+    /// They may yet show that the run had other rules, so no gap before them is filled until then.
+    fn has_parts_to_meet(&self) -> bool {
+        self.tables.iter().any(|output| output.parts < output.unnoted_parts)
     }
 
     /// Makes a table's next part, unless the folder has it.
@@ -220,7 +234,7 @@ impl Run<'_> {
     /// The remaining rows of a run that has stopped are its tails.
     fn conclude(&mut self, reason: Option<String>) -> anyhow::Result<Summary> {
         let Some(reason) = reason else { return Ok(self.summary(None)) };
-        anyhow::ensure!(self.catch_up.is_none(), reason);
+        anyhow::ensure!(self.catch_up.is_none() && !self.has_parts_to_meet(), reason);
         let mut tails = Vec::new();
         for (table, output) in self.spec.tables.iter().zip(&mut self.tables) {
             if !output.waiting.is_empty() {
