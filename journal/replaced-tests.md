@@ -521,7 +521,7 @@ Someone who had changed none of them read these from `04323e0` to `886a668`, and
 | `limits/rig.rs` | No. It follows the workers' new interface | As strict as that allows. A worker's rows may now come in several sorted runs, and their merge must still have the oracle's digest |
 | The reproducer `index-of-rows-escapes-the-budget`, removed | No | **Looser.** `any_slice_is_found_among_bundles...` holds the bundles to a number, but nothing checks the number that the coordinator gives, or an agent's memory. The reproducer now passes, with a growth of 59 MiB where 80 are allowed. Beside a build on the same three cores it did not finish in its 200 s |
 | The reproducer `study-converges-beside-a-congested-detour`, removed | No, and it now passes, with 106 hours either way | Stricter. Its test has the same roads, and bounds the hours whether or not the study converges |
-| The reproducer `study-stays-at-two-short-bottlenecks`, removed | Yes. A full link of 50 m takes half as long as one of 100 m, and the next half is free, so that way beats the detour. The 843 hours were not calculated again | As strict, on the roads that it described. Its own roads keep a test with a bound on both sides |
+| The reproducer `study-stays-at-two-short-bottlenecks`, removed | Yes. A full link of 50 m takes half as long as one of 100 m, and the next half is free, so that way beats the detour. A third reader's own calculation, with even departures, gives 842 hours, and at most 47 s that way against the detour's 78. With two links of 100 m it gives 121 | As strict, on the roads that it described. Its own roads keep a test with a bound on both sides |
 | The reproducer `earlier-sample-ends-with-other-traffic`, removed | No, and it now passes | Stricter. `editions.rs` demands the earlier digest, and a stop if the totals are false |
 | `small-sample-understates-a-benefit`, and `a_sample_of_a_table_meets_the_delay_of_the_whole` | The first was right, and now passes. The second allowed for the bias | As strict. The same 8% and the same 20 s, around the whole's figure |
 | `large-city-report-leaves-out-origin-waits` | It was too weak | Stricter. It compares the figures |

@@ -27,3 +27,8 @@ Ten end over a fifth below the measure, where seven did, and eight of those say 
 Lima at three times its demand, Anaheim, Barcelona, Winnipeg, Eastern Massachusetts and Sioux Falls have the digests that they had.
 
 **Tried against it.** Only those forks, on which the drained ways were chosen, and 120 on which the rest was.
+
+**Tried against it again.** Someone else drew 150 forks from other lengths, capacities and seeds, with the same measure. `bd93a2d`, `04323e0` and this rule converged in 119, 117 and 112. They did so over a quarter too high
+in 36, 6 and 3, and ended that high in 58, 8 and 5. Of the eleven that converged before and no longer do, nine end nearer the measure, or within 2% of it. [Those three are new](study-converges-beside-a-third-way.md).
+One fork, whose full link and detour take within a second of each other, ends at 86 hours for 1,007, and says that it did not converge. `04323e0` converged there at 180.
+The whole of Gold Coast and of `equil` have the digests that `04323e0` gives. Berlin-Center and DTALite's Chicago take the iterations and hours that `bd93a2d` does. The guide's figures for Lima came out again.

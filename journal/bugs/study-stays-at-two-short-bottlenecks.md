@@ -23,3 +23,6 @@ its links are full did no better, and took drivers off a link that really was th
 `testing/known-bugs/traffic/study-swings-between-short-bottlenecks` is expected to fail.
 
 **Tried against it.** Only those forks, and 40 on which the rule was chosen.
+
+**Tried against it again.** A separate calculation gives 842 hours for the first reproducer's roads, 121 for two links of 100 m, and 131 for the case that still fails.
+[Fresh forks](study-converges-beside-a-congested-detour.md) were mostly better, but [three with an incident converge too high](study-converges-beside-a-third-way.md).
