@@ -526,3 +526,13 @@ Someone who had changed none of them read these from `04323e0` to `886a668`, and
 | `small-sample-understates-a-benefit`, and `a_sample_of_a_table_meets_the_delay_of_the_whole` | The first was right, and now passes. The second allowed for the bias | As strict. The same 8% and the same 20 s, around the whole's figure |
 | `large-city-report-leaves-out-origin-waits` | It was too weak | Stricter. It compares the figures |
 | `an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_labelled_host_that_is_down` | No. [Its fix was undone](bugs/unlabelled-strays-pass-for-an-upgrade.md) | **Looser:** the host is now up. The old test is back as `nor_do_they_while_that_host_is_down`, and is expected to fail |
+
+## The tests of heavy ticks, made strict again
+
+Another reader of `0fa4726` agrees with the verdicts above, and has put back what was lost. Only that reader has read these changes.
+
+| test | what had been lost | now |
+|---|---|---|
+| `an_event_that_cannot_fit_stops_the_run_only_for...` | Two of its models ended after two delays, where they had four | They have four again, and must finish within the budget |
+| `limits/rig.rs` | Rows that `close` sent ahead out of order would have begun a new run, and passed | All that one cut gives is one run again |
+| The reproducer `index-of-rows-escapes-the-budget` | Nothing checked the number of bundles that the coordinator gives, or that agents keep to it | `the_index_of_rows_keeps_to_an_eighth_of_the_coordinators_budget` does, in the simulator, and demands the oracle's rows. It counts spans, and no test weighs a real agent's index |

@@ -11,3 +11,5 @@ until the model is built. If the spool lost a portion, the run stopped for repea
 **The test.** `a_scenario_that_the_spool_has_lost_is_fetched_again`, which fails without the fix.
 
 **The cost.** A saved scenario that this build cannot decode stops its run only after the usual number of failures.
+
+**Tried against it,** only by reading. A real agent's builder fails on such a scenario until the agent opens it itself, which gives the very verdict that the fix looks for. No spool was harmed at that moment in a real cluster.

@@ -37,3 +37,11 @@ Broadcasts to 300,000 and a million LPs in each call kept the sequential events'
 
 **Tried against it again.** About 65 PHOLD runs had 30,000 to 200,000 events pending within a few ticks, on one to four real workers with 16 to 32 MiB. A third of those ended before their first event, and in ten a worker was killed.
 All had the sequential digest, but for two whose state did not fit one worker, which `04323e0` stops too.
+
+**Tried against it on a release build,** by someone else. 238 drawn runs on one to four real workers with 16 to 32 MiB had calls of up to 150,000 rows or 50,000 messages, or heavy ticks in a row, up to the last.
+Half had tiles moving every 5 or 20 ms, and 84 had lock-step, no pacing or a step that was far too long. In 100 a worker was killed or paused, or the command was ended and resumed. None stalled. 193 had the sequential digests, and in 45
+a heavy handler failed or panicked, and the reason was the sequential one. 293 fresh plans of the simulator with such ticks kept the promises, half with agents of 1 MiB and a fifth with a failing handler.
+Two heavy PHOLD runs that `04323e0` had begun were refused as another build's, and `--recompute` gave the sequential digest. In three PHOLD cases with heavy ticks, this build took no more checkpoints than that one. Slow events in a tile that moves in mid-tick were not tried.
+
+The budget did not always hold. Of the excess that the author saw, 14 to 25 MiB are the program's shared pages. The rest is two open bugs, of [decoded plans](decoded-plans-escape-the-budget.md) and of [repeated broadcasts](repeated-broadcast-escapes-the-budget.md).
+And in 16 of the drawn runs, a worker's own pages and 8 MiB for the program came to 1.3 to 1.6 times its budget. Thirteen had tiles moving at random, and three had bursts of messages at 16 MiB. Those were not diagnosed.

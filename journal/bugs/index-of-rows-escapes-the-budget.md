@@ -10,6 +10,6 @@ Each agent held those of its own workers too. That was about half a byte for eac
 bundles each worker may have, so that a run's index keeps to an eighth of its budget, and agents double the bundles' length until that holds. This also covers the rows
 of `close` and of one tick, which more frequent cuts would not. A bundle has at most 65,536 rows, where the index is about as long as the manifest's list of parts.
 
-**The test.** `any_slice_is_found_among_bundles_however_few_they_must_be`.
+**The test.** `any_slice_is_found_among_bundles_however_few_they_must_be`. In the simulator, `the_index_of_rows_keeps_to_an_eighth_of_the_coordinators_budget` counts what agents really list.
 
 **The cost.** Packed rows are copied once more in the worker, and a block has about 20 bytes more. Where bundles are long, a part's maker is sent more rows that it does not need.

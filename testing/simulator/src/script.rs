@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewarp_balance::Move;
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{Frame, Poll};
+use tidewarp_protocol::{Frame, Message, Poll};
 
 use crate::Mark;
 
@@ -43,6 +43,14 @@ pub trait Script {
     /// May overrule what chance has drawn for the fault that is about to strike.
     fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
         drawn
+    }
+
+    /// Sees a message leave an agent.
+    fn told(&mut self, _message: &Message) {}
+
+    /// Every agent's own `--memory`.
+    fn agent_budget(&self) -> u64 {
+        512 << 20
     }
 
     /// Sees each mark as it is reached.

@@ -147,6 +147,7 @@ impl World<'_> {
     }
 
     fn observe_message(&mut self, message: &Message) {
+        self.script.told(message);
         if let Message::ToAgent { epoch, body: ToAgent::Broadcast(Broadcast::Begin { members, work, .. }) } =
             message
         {

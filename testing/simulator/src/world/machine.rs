@@ -135,7 +135,7 @@ impl World<'_> {
             machine_timeout: MEMBER_SILENCE,
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
             memory_bytes: self.plan.cluster.memory_bytes,
-            budget_bytes: 512 << 20,
+            budget_bytes: self.script.agent_budget(),
         };
         (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);
         if machine.lives > 1 {

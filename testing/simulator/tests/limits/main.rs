@@ -119,7 +119,7 @@ fn is_cut_short(trial: Trial) -> Findings {
 fn an_event_that_cannot_fit_stops_the_run_only_for_what_it_adds_to_the_state() {
     let [rows, changes, messages] = too_heavy(Heavy { opens: DELAY, ..tokens(4, 4 * DELAY) });
     for model in [rows, changes] {
-        keeps_to_its_budget(trial(Heavy { end: 2 * DELAY, ..model }, &[8, 8]));
+        keeps_to_its_budget(trial(model, &[8, 8]));
     }
     let stop = is_cut_short(trial(messages, &[8, 8])).stop.unwrap();
     assert!(stop.contains("no room for the state: one call has sent over 699050 messages"), "{stop}");
@@ -240,5 +240,26 @@ fn one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
     assert!(
         findings.peak_bytes < trial.settings.memory * 5 / 4,
         "the messages are all held at once: {findings:?}"
+    );
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "two broadcasts are held at once")]
+fn one_broadcast_after_another_keeps_its_workers_to_the_budget() {
+    let once = Heavy {
+        holders: 1,
+        messages: 1_200_000,
+        come_together: true,
+        start_together: true,
+        ..tokens(4096, 1)
+    };
+    let settings = Settings { memory: 40 << 20, ..Settings::default() };
+    keeps_to_its_budget(Trial { settings: settings.clone(), ..trial(once.clone(), &[8; 4]) });
+    let trial = Trial { settings, most_rounds: 100_000, ..trial(Heavy { end: 4 * DELAY, ..once }, &[8; 4]) };
+    let findings = finishes(&trial);
+    assert!(
+        PROGRAM_BYTES + findings.peak_bytes <= trial.settings.memory * 5 / 4,
+        "two broadcasts are held at once: {findings:?}"
     );
 }

@@ -33,6 +33,8 @@ pub struct Heavy {
     pub messages: u64,
     /// Whether they all go to LP 0.
     pub is_for_the_first: bool,
+    /// Whether they all come with the token's next hop.
+    pub come_together: bool,
     pub takes: Duration,
     /// Items that are put on a queue, and taken off again.
     pub passing_items: u64,
@@ -88,11 +90,8 @@ impl Model for Heavy {
             return;
         }
         let roams = mix(draw) % 1_000_000 < self.roaming_ppm;
-        lp.send(
-            if roams { (draw >> 32) as u32 % self.lps } else { lp.id() },
-            1 + draw % (2 * DELAY),
-            draw << 1,
-        );
+        let hop = 1 + draw % (2 * DELAY);
+        lp.send(if roams { (draw >> 32) as u32 % self.lps } else { lp.id() }, hop, draw << 1);
         if self.is_only_a_guess && lp.id() == 1 {
             return lp.send(0, 1, WARNING);
         }
@@ -109,7 +108,7 @@ impl Model for Heavy {
         for draw in (0..self.messages).map(|message| mix(draw ^ message)) {
             lp.send(
                 if self.is_for_the_first { 0 } else { draw as u32 % self.lps },
-                1 + (draw >> 32) % DELAY,
+                if self.come_together { hop } else { 1 + (draw >> 32) % DELAY },
                 draw | 1,
             );
         }

@@ -138,7 +138,7 @@ impl Rig {
     }
 
     fn deliver(&mut self, from: usize) {
-        SENT_AHEAD.take().into_iter().for_each(|blocks| add_rows(&mut self.runs[from], blocks));
+        let mut sent_ahead = SENT_AHEAD.take();
         while let Some(output) = self.workers[from].0.poll_output() {
             match &output {
                 WorkerOutput::Frame { to, bytes, .. } => {
@@ -147,13 +147,16 @@ impl Rig {
                 WorkerOutput::Notice(Notice::Report(report)) => self.report += report.clone(),
                 WorkerOutput::Notice(Notice::Cut(cut)) => {
                     self.sums += cut.sums.clone();
-                    add_rows(&mut self.runs[from], copy(&cut.rows[0]));
+                    // What a cut itself sends ahead must be in order, with no new run to excuse it.
+                    let blocks = sent_ahead.drain(..).flatten().chain(copy(&cut.rows[0]));
+                    add_rows(&mut self.runs[from], blocks.collect());
                     self.runs[from].push(Vec::new());
                 }
                 WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready { .. }), "{notice:?}"),
             }
             self.workers[from].1.charge(|| drop(output));
         }
+        sent_ahead.into_iter().for_each(|blocks| add_rows(&mut self.runs[from], blocks));
     }
 }
 

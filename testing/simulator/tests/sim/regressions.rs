@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Fault, Mark, Plan, PlannedFault, Story, Stress, Subject, Unscripted, simulate};
+use tidewarp_protocol::{Message, ToCoordinator};
+use tidewarp_simulator::{
+    Fault, Mark, Plan, PlannedFault, Script, Story, Stress, Subject, Unscripted, simulate,
+};
 
 use crate::wire::{finish, quiet_plan};
 
@@ -141,6 +144,37 @@ fn ticks_that_are_run_for_good_keep_the_promises_through_faults_and_moves() {
     });
     let stories = plans.map(|plan| simulate(plan, &mut Unscripted, false));
     assert!(stories.filter(|story| story.marks.contains_key(&Mark::RowsSentAhead)).count() >= 8);
+}
+
+/// Without bundles, each machine would list nearly 800 blocks for the closing cut.
+#[test]
+fn the_index_of_rows_keeps_to_an_eighth_of_the_coordinators_budget() {
+    const BUDGET: u64 = 1 << 20;
+    const BYTES_FOR_A_SPAN: u64 = 256;
+    struct LongestList(u64);
+    impl Script for LongestList {
+        fn told(&mut self, message: &Message) {
+            if let Message::ToCoordinator { body: ToCoordinator::Cut(cut), .. } = message {
+                self.0 = self.0.max(cut.spans.iter().flatten().count() as u64);
+            }
+        }
+
+        fn agent_budget(&self) -> u64 {
+            BUDGET
+        }
+    }
+    let subject = Subject::of::<Stress<1>>(
+        "seed = 1\nlps = 6\ntile_bits = 0\nstart = 0\nend = 1000\nlongest_delay = 100\necho_rows = 1\n\
+         closing_rows = 100_000\ndoom = 1000\ntile_bytes = 0",
+    );
+    let (plan, mut longest) = (Plan { subject, ..quiet_plan(1) }, LongestList(0));
+    let most = BUDGET / 8 / BYTES_FOR_A_SPAN / plan.cluster.machines as u64;
+    finish(plan, &mut longest);
+    assert!(
+        (most / 4..=most).contains(&longest.0),
+        "a machine listed {} spans, and may list {most}",
+        longest.0
+    );
 }
 
 /// Three LPs of 8 KiB, each a tile that takes half of a worker's budget, and a few dozen events.
