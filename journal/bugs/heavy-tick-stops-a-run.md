@@ -44,4 +44,4 @@ a heavy handler failed or panicked, and the reason was the sequential one. 293 f
 Two heavy PHOLD runs that `04323e0` had begun were refused as another build's, and `--recompute` gave the sequential digest. In three PHOLD cases with heavy ticks, this build took no more checkpoints than that one. Slow events in a tile that moves in mid-tick were not tried.
 
 The budget did not always hold. Of the excess that the author saw, 14 to 25 MiB are the program's shared pages. The rest is two open bugs, of [decoded plans](decoded-plans-escape-the-budget.md) and of [repeated broadcasts](repeated-broadcast-escapes-the-budget.md).
-And in 16 of the drawn runs, a worker's own pages and 8 MiB for the program came to 1.3 to 1.6 times its budget. Thirteen had tiles moving at random, and three had bursts of messages at 16 MiB. Those were not diagnosed.
+And in 16 of the drawn runs, a worker's own pages and 8 MiB for the program came to 1.3 to 1.6 times its budget. Thirteen had [tiles moving](moving-tiles-bring-a-heavy-ticks-rows.md), and three had bursts of messages at 16 MiB. They were not diagnosed one by one.

@@ -29,6 +29,7 @@ fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
         most_rounds: 1000,
         is_wary: false,
         has_moves: false,
+        gathering: None,
     }
 }
 
@@ -261,5 +262,18 @@ fn one_broadcast_after_another_keeps_its_workers_to_the_budget() {
     assert!(
         PROGRAM_BYTES + findings.peak_bytes <= trial.settings.memory * 5 / 4,
         "two broadcasts are held at once: {findings:?}"
+    );
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the tiles bring their rows")]
+fn tiles_that_move_in_a_heavy_tick_keep_their_receiver_to_the_budget() {
+    let model = Heavy { rows: 1000, dealt_tiles: 8, start_together: true, ..tokens(1000, 1) };
+    keeps_to_its_budget(trial(model.clone(), &[8; 4]));
+    let findings = finishes(&Trial { gathering: Some(2), ..trial(model, &[8; 4]) });
+    assert!(
+        PROGRAM_BYTES + findings.peak_bytes <= BUDGET * 5 / 4,
+        "the tiles bring their rows: {findings:?}"
     );
 }

@@ -28,6 +28,8 @@ pub struct Trial {
     pub is_wary: bool,
     /// In every tenth round, the last tile moves between the first worker and the last.
     pub has_moves: bool,
+    /// In this round, every tile goes to the first worker.
+    pub gathering: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -64,7 +66,11 @@ impl Trial {
             let cut = (gvt > last_cut && (rig.report.wants_cut || gvt > spec.end)).then_some(0);
             let to = (round / 10 + 1) as WorkerId % 2 * (self.speeds.len() as WorkerId - 1);
             let is_moving = self.has_moves && round % 10 == 0 && cut.is_none();
-            let moves = Vec::from_iter(is_moving.then_some(Move { tile: spec.tiles() - 1, to }));
+            let mut moves = Vec::from_iter(is_moving.then_some(Move { tile: spec.tiles() - 1, to }));
+            if self.gathering == Some(round) && cut.is_none() {
+                let others = spec.tiles().div_ceil(self.speeds.len() as u32)..spec.tiles();
+                moves.extend(others.map(|tile| Move { tile, to: 0 }));
+            }
             rig.poll(&Poll { round, gvt, cut, moves, measure: round % 4 == 0, pace, sent_us: 0 });
             if rig.findings.stop.is_some() {
                 return rig.findings();
