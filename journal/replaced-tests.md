@@ -536,3 +536,14 @@ Another reader of `0fa4726` agrees with the verdicts above, and has put back wha
 | `an_event_that_cannot_fit_stops_the_run_only_for...` | Two of its models ended after two delays, where they had four | They have four again, and must finish within the budget |
 | `limits/rig.rs` | Rows that `close` sent ahead out of order would have begun a new run, and passed | All that one cut gives is one run again |
 | The reproducer `index-of-rows-escapes-the-budget` | Nothing checked the number of bundles that the coordinator gives, or that agents keep to it | `the_index_of_rows_keeps_to_an_eighth_of_the_coordinators_budget` does, in the simulator, and demands the oracle's rows. It counts spans, and no test weighs a real agent's index |
+
+## Tests in which another seed stood for another build
+
+Only their author has read these changes.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `an_earlier_builds_sample_stays_readable_though_this_one_gives_other_rows` | Yes. It demanded that rows which no build gives be read, which was [the bug](bugs/stray-passes-among-rows-of-a-mended-rule.md) | Stricter. `an_earlier_builds_killed_run_stays_readable_and_takes_no_stray` has the earlier builds' own rules, and three strays |
+| `stray-passes-among-rows-of-a-mended-rule` | Its case is mended, and is in that test | `stray-passes-without-its-model` has the same stray, in the case that is left |
+| `a_run_of_an_earlier_build_is_verified_reported_on_and_mended` | No, but the warning that it looked for is gone | Stricter. It counts the rows |
+| Six tests that edit or replace the scenario in a folder, and the reproducer `resumed-comparison-mixes-editions` | No, but [such a folder is now refused](bugs/comparison-takes-anothers-scenario.md) before their case arises | The same checks. Each also removes the fingerprint, which an earlier build did not note |

@@ -1,9 +1,15 @@
-# A comparison takes the scenario of another study's `chain.json`
+# A comparison took the scenario of another study's `chain.json`
 
-This bug is open. No fix has been tried.
+**How it showed.** With the `chain.json` of a study of another seed copied into a study's folder, `compare` exited with 0, and had another digest.
 
-**How it shows.** With the `chain.json` of a study of another seed copied into a study's folder, `compare` exits with 0, and has another digest.
+**The cause.** A request may be amended, so it has no checksum, and nothing tied its scenario to the results. The same went for a run's `run.json`, and for `scenario-files.bin`.
 
-**The cause.** That file has no checksum, and nothing ties it to `chain-record.json`. Its scenario could be held to the one in `final/run.json`, or its hash kept in the record.
+**The fix.** The scenario, with its files, has a fingerprint. A chain keeps it in `chain-record.json`, which so shows up another's record too, and a run lists it among its checksums. Commands refuse a request that does not fit, with 2.
+An earlier build noted none, so a chain's scenario is also held to those of its finished `final`, `base` and `project`. That shows up another's `run.json` in those too.
 
-**The test.** `testing/known-bugs/saving/comparison-takes-anothers-scenario` is expected to fail.
+**The tests.** `a_study_or_a_comparison_takes_no_other_ones_scenario` and `a_run_takes_no_other_ones_scenario`, in `crates/cli/tests/end_to_end/whole_answers.rs`. By hand, studies and comparisons of `bd93a2d`, `79c8876` and
+`04323e0` were reported on, resumed and compared with, and none was refused.
+
+**The cost.** One more key in the record and one more line in the list, which earlier builds pass over. A command hashes the scenario's files when it opens a folder. A scenario can no longer be edited in a results folder.
+
+**What is left.** An earlier build's run, or its chain before any last loading, noted nothing of its scenario but the request itself. Nor has a run that was copied without its hidden files. Only `verify` shows that a run's request is another's there.

@@ -1,16 +1,21 @@
-# A stray file can pass among rows that this build does not compute
+# A stray file passed among rows that this build did not compute
 
-This bug is open, and no fix is possible while such folders are to stay readable.
+**How it showed.** A folder has no checksums and no digest of what it holds, so [its rows are computed again](unlisted-folder-takes-another-part.md). But an earlier build made it, of a
+scenario whose rules have been mended since: a sample, a project's links, or trips before `start`. A later part of the same run, or another run's, was put under
+the next part's name. The readers warned that they could not tell, and gave its rows.
 
-**How it shows.** A folder has no checksums and no digest of what it holds, so [its rows are computed again](unlisted-folder-takes-another-part.md). But an earlier build made it, of a
-scenario whose rules have been mended since: a sample, a project's links, or trips before `start`. Its true rows then differ too. A later part of the same run, or another run's, is put under
-the next part's name. The readers warn that they cannot tell, and give its rows. Python does the same with a model that only another program has.
+**The cause.** Its true rows differed from this build's too, so any difference was excused, unless it was in a file's first row.
 
-**What is still refused.** A file with other columns, too many rows, or rows that begin before the last ones end, as a copy of a part has. So is one whose very first row is the first to
-differ, since two builds would hardly part ways just there.
+**The fix.** `queues.edition` brings the earlier rules back, so the excuse is gone, with the hook `had_other_rows`. The rules that give the most of a folder's rows are taken to have made it, and the first file that
+differs from them is refused. The first edition lacked three rules, so that `verify` failed true runs of `bd93a2d`. It now has them: trips before `start` leave at the start, an incident's circle spares a project's new links,
+and only four systems are in degrees.
 
-**Why no more can be done.** A part's bytes follow from its rows alone, and name neither its run nor its place. A killed sequential run of that build left nothing else. So only the earlier
-model could tell a part of the right size and order from the true one, and that build's `verify` does.
+**The test.** `an_earlier_builds_killed_run_stays_readable_and_takes_no_stray`, in `crates/cli/tests/end_to_end/editions.rs`. The old test and reproducer let another seed stand for
+an earlier build, and no build gives such rows, so they are now refused. By hand, runs of `bd93a2d`, `79c8876` and `04323e0`, with samples and with early trips, were verified, and read whole without their checksums and summaries.
+The two rules for circles have no test.
 
-**The tests.** `an_earlier_builds_sample_stays_readable_though_this_one_gives_other_rows` and `test_the_rows_of_another_programs_model_are_held_to_their_order` show what is refused.
-`testing/known-bugs/saving/stray-passes-among-rows-of-a-mended-rule` is expected to fail.
+**The cost.** A folder with a stray is computed again under as many as four editions. One with no checksums, whose rows no edition gives, is refused.
+
+**What is left.** A program cannot compute the rows of a model that only another program has, and a part's bytes name neither its run nor its place. So there a stray of the right size and order is
+read, with a warning, and no fix is possible while such folders are to stay readable. `test_the_rows_of_another_programs_model_are_held_to_their_order` shows what is refused.
+`testing/known-bugs/saving/stray-passes-without-its-model` is expected to fail.

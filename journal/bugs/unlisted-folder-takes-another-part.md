@@ -18,7 +18,7 @@ The report no longer joins a tail to parts that it does not follow.
 **The cost.** To read such a folder takes as long as a sequential run to its last row, and as much memory, until `resume` has listed checksums. Python pays that once for each table.
 A folder of that build which has more true rows than its summary counts is refused by `follow` and Python until it is resumed.
 
-**What is left.** [Rows that this program cannot compute](stray-passes-among-rows-of-a-mended-rule.md).
+**What is left.** [A model that only another program has](stray-passes-among-rows-of-a-mended-rule.md).
 
 **Tried against it.** In stopped folders of `bd93a2d`, sequential and local, `follow` refused a copy of the last part or of the tail under the next name, with `--from` too, and read the unharmed ones whole.
 But **a copy in the place of a counted part** was printed as that part, at `04323e0`, when only the rows were counted. The digest now shows it.

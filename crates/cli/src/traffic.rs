@@ -20,23 +20,13 @@ impl Hooks for TrafficHooks {
         &[tidewarp_report::LAYER]
     }
 
-    /// The rules for samples, for a project's links and for trips before the start have each been mended.
-    fn had_other_rows(&self, scenario: &Scenario) -> bool {
-        Provenance::of(scenario).is_ok_and(|provenance| provenance.expansion() > 1.0)
-            || scenario
-                .root()
-                .and_then(|root| root.get("project").text())
-                .is_ok_and(|changes| changes != "{}")
-            || TripCounts::of(scenario).is_some_and(|trips| trips.before > 0)
-    }
-
     fn caveats(&self, scenario: &Scenario) -> Vec<String> {
         let of_demand = Provenance::of(scenario).unwrap_or_default().warnings();
         [of_demand, TripCounts::of(scenario).unwrap_or_default().warnings()].concat()
     }
 
     fn earlier_rules(&self, scenario: &Scenario) -> Vec<String> {
-        tidewarp_traffic::Edition::earlier_ones(scenario)
+        tidewarp_import::earlier_rules(scenario)
     }
 
     fn warnings(&self, scenario: &Scenario, summary: &Summary) -> Vec<String> {

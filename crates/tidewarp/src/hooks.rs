@@ -28,12 +28,6 @@ pub trait Hooks: Sync {
         &[]
     }
 
-    /// Whether an earlier build of the model may have given other rows for a scenario. If so, a folder with no checksums is
-    /// read with a warning, and not refused, when this build does not compute its rows.
-    fn had_other_rows(&self, _scenario: &Scenario) -> bool {
-        false
-    }
-
     /// Reasons to doubt any run of a scenario, finished or not. They come before its [`Hooks::warnings`].
     fn caveats(&self, _scenario: &Scenario) -> Vec<String> {
         Vec::new()

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidewarp_checkpoint::{Address, RunId, Settings};
+use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
 use tidewarp_model::Scenario;
-use tidewarp_results::{Folder, Needs, Writer};
+use tidewarp_results::{Error, Folder, Needs, Writer, hex};
 
 use crate::commands::report::AfterRun;
 use crate::distributed::local_files;
@@ -17,6 +17,8 @@ use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
 pub const FILES: &str = "scenario-files.bin";
+/// What the list of checksums calls a run's [fingerprint](Request::fingerprint).
+const SCENARIO: &str = "run.json#scenario";
 /// Any one of them leads to the rest.
 const MOST_HOSTS_KEPT: usize = 5;
 
@@ -97,7 +99,16 @@ impl Request {
             return Err(Exit::BadInput
                 .because(format!("{path} holds a chain of runs; name one of the results folders in it")));
         }
-        Self::load_from(folder, Folder::REQUEST)
+        let request = Self::load_from(folder, Folder::REQUEST)?;
+        match folder.check_as_written(SCENARIO.as_ref(), request.fingerprint().as_bytes()) {
+            Err(Error::Flawed { .. }) => Err(another_scenario(folder, Folder::REQUEST)),
+            checked => Ok(checked.map(|_| request)?),
+        }
+    }
+
+    /// Of the scenario with its files, which must stay as they are. How it is run may change.
+    pub fn fingerprint(&self) -> String {
+        hex(HistoryId::of(RunId(0), &self.scenario).scenario)
     }
 
     /// The same, under the rules that give the tables of the folder's summary, if this build's would give others.
@@ -161,6 +172,10 @@ impl Request {
     }
 
     pub fn save(&self, folder: &Writer, models: &Models) -> anyhow::Result<()> {
+        // A chain's record vouches for its runs, whose scenarios change with `--recompute`.
+        if !folder.has(Folder::REQUEST)? && !Chain::is_in(&folder.within("..")) {
+            folder.vouch_for(SCENARIO.as_ref(), self.fingerprint().as_bytes())?;
+        }
         self.save_as(folder, Folder::REQUEST, models.hooks(&self.scenario).caveats(&self.scenario))
     }
 
@@ -172,6 +187,14 @@ impl Request {
         }
         Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, warnings })?)
     }
+}
+
+/// Refuses the request of this name.
+pub fn another_scenario(folder: &Folder, name: &str) -> anyhow::Error {
+    Exit::BadInput.because(format!(
+        "in {}, {name} and {FILES} do not hold the scenario that its results are of; put back the folder's own",
+        folder.path().display()
+    ))
 }
 
 /// A results folder to read for some time, during which it may be moved.

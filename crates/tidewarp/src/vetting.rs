@@ -37,26 +37,25 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
     if !folder.has_unproved_files(tables)? {
         return Ok(Vetted::Proved);
     }
-    let has_digest = folder.has_summarys_digest(spec)?;
-    if has_digest == Some(true) {
+    if folder.has_summarys_digest(spec)? {
         return Ok(Vetted::Proved);
     }
     let (path, scenario) = (folder.path().display(), Request::load(folder)?.scenario);
     // `follow` can read a cluster's run of a model that only another program has.
     if let Ok(model) = models.build(&scenario) {
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
-        let may_differ = has_digest.is_none() && models.hooks(&scenario).had_other_rows(&scenario);
-        let mut vetted = compute_again(folder, &*model, tables, may_differ)?;
+        let mut best = compute_again(folder, &*model, tables)?;
         let mut earlier_models = models.earlier_models_for(folder, spec, &scenario)?;
-        while !matches!(vetted, Some(Vetted::Proved))
+        // The rules that give the most of its rows are those that made it.
+        while let Vetted::Stray { good_rows: most, .. } = best
             && let Some((_, earlier)) = earlier_models.next()
         {
-            let proof = compute_again(folder, &*earlier, tables, may_differ)?;
-            vetted = proof.filter(|it| matches!(it, Vetted::Proved)).or(vetted);
+            match compute_again(folder, &*earlier, tables)? {
+                Vetted::Stray { good_rows, .. } if good_rows <= most => {}
+                better => best = better,
+            }
         }
-        if let Some(vetted) = vetted {
-            return Ok(vetted);
-        }
+        return Ok(best);
     }
     for table in tables {
         if let Some((name, good_rows)) = folder.first_misfit(spec, table)? {
@@ -65,31 +64,23 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
         }
     }
     Ok(Vetted::Plausible(format!(
-        "{path} has no checksums, and this build does not compute the same rows. Either another build made them, or \
-         another run's file is among them."
+        "{path} has no checksums, and this program cannot build its model, so only the program that made it can tell whether \
+         another run's file is in it."
     )))
 }
 
-/// `None` if the rows differ as another build's might.
-fn compute_again(
-    folder: &Folder,
-    model: &dyn AnyModel,
-    tables: &[Table],
-    may_differ: bool,
-) -> anyhow::Result<Option<Vetted>> {
+fn compute_again(folder: &Folder, model: &dyn AnyModel, tables: &[Table]) -> anyhow::Result<Vetted> {
     let spec = model.spec();
     let mut verifier = Verifier::of_unbroken_files(folder, &spec, tables)?;
     let mut oracle = model.start_sequential()?;
     loop {
         match verifier.step(&mut *oracle) {
             Ok(true) => {}
-            Ok(false) => return Ok(Some(Vetted::Proved)),
+            Ok(false) => return Ok(Vetted::Proved),
             Err(Unverified::Unread(error)) => return Err(error.into()),
-            // Two builds would hardly part ways just where a file begins.
-            Err(Unverified::Difference(_)) if may_differ && !verifier.has_found_a_break() => return Ok(None),
             Err(Unverified::Difference(difference)) => {
                 let flaw = format!("a file is not the run's, and must be moved away: {difference}");
-                return Ok(Some(Vetted::Stray { good_rows: verifier.rows(), flaw }));
+                return Ok(Vetted::Stray { good_rows: verifier.rows(), flaw });
             }
         }
     }

@@ -33,7 +33,7 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let study = StudyRecord::of_finished(&folder).map_err(Exit::BadInput.mark())?;
     let scenario = Chain::scenario_in(&folder)?;
     // A record that names a place outside the study is refused before anything is written.
-    Chain::purpose_in::<Purpose>(&folder)?;
+    Chain::purpose_in::<Purpose>(&folder)?.check_scenario(&folder)?;
     let purpose = Purpose::Comparison(Box::new(Comparison {
         project: Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?,
         seeds: options.seeds,

@@ -2,8 +2,11 @@
 
 use std::fs;
 
+use tidewarp_results::part_name;
+
 use crate::fork::fork;
 use crate::rig::Rig;
+use crate::unproved_files::strip;
 
 /// A tenth of the trips, whose queue on `main` reaches the fork.
 fn sample() -> Rig {
@@ -17,10 +20,7 @@ fn sample() -> Rig {
 
 /// Those builds did not say which rules they had.
 fn forget_edition(rig: &Rig, request: &str) {
-    rig.edit(request, |request| {
-        let overrides = request["scenario"]["overrides"].as_array_mut().unwrap();
-        overrides.retain(|it| !it.as_str().unwrap().starts_with("queues.edition"));
-    });
+    rig.edit_overrides(request, |all| all.retain(|it| !it.as_str().unwrap().starts_with("queues.edition")));
 }
 
 /// The digests are those that `bd93a2d`, `79c8876` and `04323e0` give.
@@ -44,7 +44,8 @@ fn a_run_of_an_earlier_build_is_verified_reported_on_and_mended() {
         }
         fs::remove_dir_all(rig.path(&bare).join(".made")).unwrap();
         let followed = rig.start(&format!("follow {bare} --table link_stats")).exits_with(3);
-        assert!(!followed.says("computed again").stderr.contains("does not compute"), "{}", followed.stderr);
+        let rows = followed.says("computed again").stdout.lines().count() - 1;
+        assert_eq!(rows as u64, rig.summary(out).rows["link_stats"]);
 
         fs::remove_file(&rig.parts(out, "trips")[0]).unwrap();
         rig.ok(&format!("resume {out}"));
@@ -100,6 +101,45 @@ fn wrong_incident_waits_do_not_pass_for_an_earlier_builds() {
     rig.start("verify out").exits_with(4).says("incident_waits row 0");
     let followed = rig.start("follow out --table incident_waits").wait();
     assert!(followed.stderr.contains("another run's file") || followed.stderr.contains("not the run's"));
+}
+
+/// Leaves what a killed command of an earlier build would.
+fn as_killed(rig: &Rig, out: &str) {
+    strip(rig, out);
+    fs::remove_file(rig.path(out).join("summary.json")).unwrap();
+    forget_edition(rig, &format!("{out}/run.json"));
+}
+
+#[test]
+fn an_earlier_builds_killed_run_stays_readable_and_takes_no_stray() {
+    let early_trips = fork(3000, 1700);
+    early_trips.import("");
+    for (rig, options, trips) in [
+        (sample(), "--set queues.edition=2", 170),
+        (early_trips, "--set queues.edition=1 --set start=07:10", 1700),
+    ] {
+        let run = format!("run roads/scenario.toml {options} --sequential --no-report");
+        rig.ok(&format!("{run} --out out"));
+        rig.ok(&format!("{run} --set network.flow_factor=0.3 --out other"));
+        let follow = || rig.start("follow out --table trips").wait();
+        let rows = follow().stdout;
+        assert_eq!(rows.lines().count() - 1, trips);
+        as_killed(&rig, "out");
+        assert!(follow().stdout == rows);
+        rig.ok("report out");
+
+        // The editions have parted ways by here.
+        let (parts, others) = (rig.parts("out", "trips"), rig.parts("other", "trips"));
+        fs::copy(&parts[6], rig.path("later")).unwrap();
+        parts[5..].iter().for_each(|part| fs::remove_file(part).unwrap());
+        let start = follow().stdout;
+        assert!(rows.starts_with(&start) && start.lines().count() > 1);
+        for stray in [&rig.path("later"), &others[5], &parts[4]] {
+            fs::copy(stray, &parts[5]).unwrap();
+            assert!(follow().says(&part_name(5)).stdout == start);
+            rig.start("report out").exits_with(1).says(&part_name(5));
+        }
+    }
 }
 
 #[test]

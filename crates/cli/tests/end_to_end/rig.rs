@@ -46,6 +46,20 @@ impl Rig {
         self.write(name, &json.to_string());
     }
 
+    /// Changes the overrides in a `run.json` or a `chain.json`, to stand for a build that read them otherwise. Such a
+    /// build noted no fingerprint of the scenario.
+    pub fn edit_overrides(&self, request: &str, change: impl FnOnce(&mut Vec<Value>)) {
+        self.edit(request, |it| change(it["scenario"]["overrides"].as_array_mut().unwrap()));
+        let (folder, name) = request.rsplit_once('/').unwrap();
+        let checksums = format!("{folder}/.tidewarp-checksums");
+        if name == Folder::CHAIN {
+            self.edit(&format!("{folder}/chain-record.json"), |record| record["scenario"] = Value::Null);
+        } else if let Ok(list) = std::fs::read_to_string(self.path(&checksums)) {
+            let others = list.split_inclusive('\n').filter(|line| !line.contains("#scenario"));
+            self.write(&checksums, &String::from_iter(others));
+        }
+    }
+
     /// Runs a command that must be refused, for a reason that has this text, with nothing changed.
     #[track_caller]
     pub fn refuses(&self, line: &str, text: &str) {

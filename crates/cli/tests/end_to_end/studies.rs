@@ -254,9 +254,7 @@ fn a_study_that_comes_out_otherwise_is_computed_again_whole_and_keeps_its_earlie
         rig.ok(&format!("assign town/scenario.toml --iterations 2 {engine} --out out"));
         rig.ok("assign town/scenario.toml --iterations 2 --set seed=9 --sequential --out other");
         let earlier = rig.summary("out/final").digest;
-        rig.edit("out/chain.json", |it| {
-            it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into())
-        });
+        rig.edit_overrides("out/chain.json", |it| it.push("seed=9".into()));
         rig.start("resume out --recompute").exits_with(0).says("set-aside/final");
         assert_eq!(digest(&rig, "out"), digest(&rig, "other"));
         assert_eq!(rig.summary("out/set-aside/final").digest, earlier);

@@ -144,7 +144,7 @@ fn a_folder_without_checksums_or_a_digest_takes_no_stray() {
 
 /// Another seed stands for an earlier build.
 #[test]
-fn an_earlier_builds_sample_stays_readable_though_this_one_gives_other_rows() {
+fn a_samples_folder_takes_no_stray_and_no_rows_that_no_build_gives() {
     let rig = Rig::new();
     rig.ok("example town");
     rig.ok("run town/scenario.toml --set network.sample=0.5 --sequential --out out");
@@ -156,13 +156,9 @@ fn an_earlier_builds_sample_stays_readable_though_this_one_gives_other_rows() {
     assert!(follow().says(&part_name(3)).stdout == rows);
     fs::remove_file(&next).unwrap();
 
-    rig.edit("out/run.json", |it| it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into()));
-    assert!(follow().says("does not compute the same rows").stdout == rows);
-    rig.start("report out").exits_with(0).says("does not compute the same rows");
-
-    fs::copy(&rig.parts("out", "link_stats")[2], &next).unwrap();
-    assert!(follow().says(&part_name(3)).stdout == rows);
-    rig.start("report out").exits_with(1).says(&part_name(3));
+    rig.edit_overrides("out/run.json", |it| it.push("seed=9".into()));
+    assert!(follow().says(&part_name(0)).stdout.lines().count() <= 1);
+    rig.start("report out").exits_with(1).says(&part_name(0));
 }
 
 #[test]
@@ -254,6 +250,7 @@ fn a_followed_run_that_stops_behind_its_folder_gives_all_the_folders_rows() {
     let mut run = rig.start(&format!("run {PHOLD} {ENDLESS} {slowly} {} --out behind", machines.through(0)));
     rig.wait_for_parts(&mut run, "behind", 1);
     fs::copy(rig.path("behind").join(Folder::REQUEST), rig.path("out").join(Folder::REQUEST)).unwrap();
+    rig.edit_overrides("out/run.json", |_| ());
     let mut follow = rig.start("follow out");
     run.wait_until("a row is printed", || follow.printed().lines().nth(1).map(drop));
     run.interrupt();

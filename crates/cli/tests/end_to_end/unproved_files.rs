@@ -116,7 +116,7 @@ fn parts_that_are_as_they_were_written_are_believed_without_their_summary() {
     rig.ok(&format!("run {PHOLD} --sequential --out out"));
     fs::remove_file(rig.path("out/summary.json")).unwrap();
     let saved = files(&rig.path("out/events"));
-    rig.edit("out/run.json", |it| it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into()));
+    rig.edit_overrides("out/run.json", |it| it.push("seed=9".into()));
     rig.start("resume out").exits_with(3).says("differ from those that were saved");
     assert!(files(&rig.path("out/events")) == saved);
 }

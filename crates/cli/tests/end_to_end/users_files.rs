@@ -143,9 +143,7 @@ fn a_sequential_run_that_gives_other_rows_changes_nothing() {
             fs::remove_file(rig.path("out/.earlier-summary.json")).ok();
         }
         let (saved, request) = (files(&rig.path("out/events")), rig.json("out/run.json"));
-        rig.edit("out/run.json", |it| {
-            it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into())
-        });
+        rig.edit_overrides("out/run.json", |it| it.push("seed=9".into()));
         rig.start("resume out").exits_with(3).says("differ from those that were saved");
         assert!(files(&rig.path("out/events")) == saved);
 

@@ -411,3 +411,61 @@ fn a_study_or_a_comparison_is_not_reported_on_from_anothers_record() {
         }
     }
 }
+
+/// Puts another folder's files in the place of a folder's own, while the commands are tried.
+fn refuse_anothers(rig: &Rig, [out, other]: [&str; 2], names: &[&str], commands: &[&str]) {
+    let own = Vec::from_iter(names.iter().map(|name| fs::read(rig.path(out).join(name)).unwrap()));
+    for name in names {
+        fs::copy(rig.path(other).join(name), rig.path(out).join(name)).unwrap();
+    }
+    for command in commands {
+        rig.start(command).exits_with(2).says("put back the folder's own");
+    }
+    names.iter().zip(own).for_each(|(name, own)| fs::write(rig.path(out).join(name), own).unwrap());
+}
+
+#[test]
+fn a_study_or_a_comparison_takes_no_other_ones_scenario() {
+    let rig = town_with_study();
+    rig.ok(&format!("{STUDY} --set seed=2 --sequential --out other"));
+    let compare = |study, out| {
+        format!(
+            "compare {study} --project town/project.toml --seeds 2 --iterations 1 --sequential --out {out}"
+        )
+    };
+    rig.ok(&compare("study", "comparison"));
+    rig.ok(&compare("other", "another"));
+    refuse_anothers(
+        &rig,
+        ["study", "other"],
+        &["chain-record.json"],
+        &["resume study", &compare("study", "never")],
+    );
+    let request = ["final/run.json", "final/scenario-files.bin"];
+    refuse_anothers(&rig, ["study", "other"], &request, &["resume study", "report study"]);
+    for is_of_an_earlier_build in [false, true] {
+        // One scenario's overrides begin with all of the other's, so it is tried both ways.
+        for pair @ [out, _] in
+            [["study", "other"], ["other", "study"], ["comparison", "another"], ["another", "comparison"]]
+        {
+            if is_of_an_earlier_build {
+                rig.edit_overrides(&format!("{out}/chain.json"), |_| ());
+            }
+            let commands = [format!("resume {out}"), format!("report {out}"), compare(out, "never")];
+            let commands = commands.each_ref().map(String::as_str);
+            let count = if rig.path(out).join("study.json").exists() { 3 } else { 2 };
+            refuse_anothers(&rig, pair, &["chain.json"], &commands[..count]);
+            commands[..2].iter().for_each(|command| drop(rig.ok(command)));
+        }
+    }
+}
+
+#[test]
+fn a_run_takes_no_other_ones_scenario() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("run town/scenario.toml --sequential --out out");
+    rig.ok("run town/scenario.toml --set network.flow_factor=0.5 --sequential --out other");
+    refuse_anothers(&rig, ["out", "other"], &["run.json"], &["report out", "resume out"]);
+    rig.ok("report out");
+}

@@ -119,6 +119,11 @@ impl Folder {
         Ok(if self.has(Self::SUMMARY)? || self.is_in_use()? { Vec::new() } else { missing })
     }
 
+    /// Lists the checksum of something that is only a part of a file, under a name of its own.
+    pub fn vouch_for(&self, name: &Path, bytes: &[u8]) -> Result<(), Error> {
+        self.vouch(&[Checksum::of(bytes).line(name)])
+    }
+
     /// Adds those lines that the list lacks, and syncs it.
     pub(crate) fn vouch(&self, lines: &[String]) -> Result<(), Error> {
         if lines.is_empty() {

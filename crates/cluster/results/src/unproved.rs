@@ -40,11 +40,11 @@ impl Folder {
         Ok(false)
     }
 
-    /// Whether its rows make up its summary's digest. `None` if there is no summary, or the folder lacks some of them.
-    pub fn has_summarys_digest(&self, spec: &ModelSpec) -> Result<Option<bool>, Error> {
-        let Some(summary) = self.summary()? else { return Ok(None) };
+    /// Whether its rows make up its summary's digest, with none missing.
+    pub fn has_summarys_digest(&self, spec: &ModelSpec) -> Result<bool, Error> {
+        let Some(summary) = self.summary()? else { return Ok(false) };
         if !summary.missing.is_empty() || !self.lacks(spec, Some(&summary))?.is_empty() {
-            return Ok(None);
+            return Ok(false);
         }
         let digest_of = |table: &Table| {
             self.unbroken_files(&table.name)?.iter().try_fold(RowDigest::default(), |digest, name| {
@@ -54,7 +54,7 @@ impl Folder {
         };
         let counted = spec.tables.iter().filter(|table| summary.rows.contains_key(&table.name));
         let digests = counted.map(digest_of).collect::<Result<Vec<_>, Error>>()?;
-        Ok(Some(hex(run_digest(digests)) == summary.digest))
+        Ok(hex(run_digest(digests)) == summary.digest)
     }
 
     /// A table's first file whose columns, size or order of rows does not suit its place, and the rows before it.

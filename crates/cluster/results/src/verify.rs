@@ -92,11 +92,6 @@ impl<'a> Verifier<'a> {
         self.tables.iter().map(|table| table.checked.rows).sum()
     }
 
-    /// Whether the difference that it found is in the very first row of a file, after others that were right.
-    pub fn has_found_a_break(&self) -> bool {
-        self.tables.iter().any(|table| table.differs && table.position == 0 && table.checked.rows > 0)
-    }
-
     pub fn is_finished_run(&self) -> bool {
         self.complete_before == Time::MAX
     }
@@ -141,7 +136,6 @@ struct SavedTable<'a> {
     /// The next word to check.
     position: usize,
     checked: RowDigest,
-    differs: bool,
 }
 
 impl<'a> SavedTable<'a> {
@@ -154,18 +148,7 @@ impl<'a> SavedTable<'a> {
             if file.ends_with(Folder::TAIL) { tail.is_some() } else { Some(file) <= last.as_ref() }
         });
         let (part, words, checked) = Default::default();
-        Ok(Self {
-            folder,
-            table,
-            unread,
-            tail,
-            is_as_written: true,
-            part,
-            words,
-            position: 0,
-            checked,
-            differs: false,
-        })
+        Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
     }
 
     fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Unverified> {
@@ -174,10 +157,7 @@ impl<'a> SavedTable<'a> {
             match self.next_row()? {
                 Some(saved) if saved == row => self.position += width,
                 None if row[0] >= complete_before => break,
-                _ => {
-                    self.differs = true;
-                    return Err(self.difference(Some(row)));
-                }
+                _ => return Err(self.difference(Some(row))),
             }
             self.checked = self.checked.then(RowDigest::of_rows(width, row));
         }

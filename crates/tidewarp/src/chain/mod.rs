@@ -29,7 +29,7 @@ use crate::finish::{Stopwatch, tell_of_moves};
 use crate::interrupt::Interrupt;
 use crate::options::Access;
 use crate::progress::note;
-use crate::request::{self, Engine, Request};
+use crate::request::{self, Engine, Request, another_scenario};
 
 /// Runs that share a folder and a set of agents. [`crate::Launcher::start_chain`] makes one.
 ///
@@ -67,6 +67,36 @@ impl<'a> Chain<'a> {
         folder.place(Folder::CHAIN).exists()
     }
 
+    /// What the chain in this folder was asked to do. Another chain's is refused.
+    pub(crate) fn request_of(folder: &Folder) -> anyhow::Result<Request> {
+        let request = Request::load_from(folder, Folder::CHAIN)?;
+        match Record::load(folder)?.scenario {
+            Some(own) if own != request.fingerprint() => Err(another_scenario(folder, Folder::CHAIN)),
+            _ => Ok(request),
+        }
+    }
+
+    /// Refuses the chain in this folder if its run of this name has finished, into a results folder whose scenario is not
+    /// the chain's with more overrides. The first of those must set these keys.
+    pub fn check_scenario_of(folder: &Folder, name: &str, keys: &[&str]) -> anyhow::Result<()> {
+        let (record, results) = (Record::load(folder)?, folder.within(name));
+        let has_finished = record.runs.iter().any(|entry| entry.name == name);
+        // Whoever needs that folder says what is wrong with it.
+        let Some(run) = Request::load(&results).ok().filter(|_| has_finished) else { return Ok(()) };
+        let (own, run) = (Self::scenario_in(folder)?, run.scenario);
+        let added = run.overrides.strip_prefix(&own.overrides[..]).and_then(|it| it.get(..keys.len()));
+        let follows = run.text == own.text
+            && added.is_some_and(|added| {
+                added.iter().zip(keys).all(|(it, key)| it.split('=').next() == Some(key))
+            })
+            && own.files.iter().all(|(name, file)| run.files.get(name) == Some(file));
+        match record.scenario {
+            _ if follows => Ok(()),
+            Some(_) => Err(another_scenario(&results, Folder::REQUEST)),
+            None => Err(another_scenario(folder, Folder::CHAIN)),
+        }
+    }
+
     pub(crate) fn has_finished_in(folder: &Folder) -> anyhow::Result<bool> {
         Ok(Record::load(folder)?.has_finished)
     }
@@ -97,6 +127,7 @@ impl<'a> Chain<'a> {
         let folder = Writer::create_for(out, &[], &needs).map_err(Exit::BadInput.mark())?;
         let record = Record {
             purpose,
+            scenario: Some(request.fingerprint()),
             nonce: fresh_nonce(),
             wall_s: 0.0,
             runs: Vec::new(),
@@ -189,7 +220,7 @@ impl<'a> Chain<'a> {
 
     /// The scenario that the chain in this folder was started with.
     pub fn scenario_in(folder: &Folder) -> anyhow::Result<Scenario> {
-        Ok(Request::load_from(folder, Folder::CHAIN)?.scenario)
+        Ok(Self::request_of(folder)?.scenario)
     }
 
     /// The scenario that this chain was started with.

@@ -43,6 +43,9 @@ impl ChainedRun {
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     pub purpose: Value,
+    /// The fingerprint of the scenario that it is a record of. Earlier builds noted none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scenario: Option<String>,
     /// The runs' ids follow from this and their names, so a run is never started twice.
     pub nonce: u64,
     pub wall_s: f64,

@@ -82,7 +82,7 @@ fn check_if_stopped(Run { folder, spec, .. }: &Run) -> anyhow::Result<()> {
     if folder.summary()?.is_some_and(|summary| summary.state == State::Stopped) {
         folder.check_digest(spec)?;
         ensure!(
-            !folder.has_unproved_files(&spec.tables)? || folder.has_summarys_digest(spec)? == Some(true),
+            !folder.has_unproved_files(&spec.tables)? || folder.has_summarys_digest(spec)?,
             "some parts have no checksums; `tidewarp report` checks them, and makes one"
         );
     }

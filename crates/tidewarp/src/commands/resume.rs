@@ -43,7 +43,7 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
 fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
     let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
-        let mut request = Request::load_from(&folder, Folder::CHAIN)?;
+        let mut request = Chain::request_of(&folder)?;
         if Chain::has_finished_in(&folder)? && !options.recompute {
             options.check_finished(&request.engine)?;
         }

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use rstar::PointDistance;
 use rstar::primitives::Line;
 use tidewarp_model::{LpId, ScenarioError, Setting};
-use tidewarp_traffic::{Incident, Link};
+use tidewarp_traffic::{Edition, Incident, Link};
 
 use crate::compiled::Compiled;
 use crate::crs::is_in_degrees;
@@ -36,8 +36,8 @@ struct Circle {
 }
 
 impl Incidents {
-    pub fn read(root: &Setting, file: &Compiled) -> Result<Self, ScenarioError> {
-        Ok(Self { all: read(root, file)?, positions: OnceLock::new() })
+    pub fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Self, ScenarioError> {
+        Ok(Self { all: read(root, file, edition)?, positions: OnceLock::new() })
     }
 
     pub fn on(&self, link: &Link, file: &Compiled) -> Vec<Incident> {
@@ -75,7 +75,7 @@ impl Circle {
     }
 }
 
-fn read(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, Extent)>, ScenarioError> {
+fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Vec<(Incident, Extent)>, ScenarioError> {
     let tables = root.get("incident").list()?;
     let is_circle =
         |table: &Setting| table.get("radius").optional().is_some() && table.get("links").optional().is_none();
@@ -88,7 +88,7 @@ fn read(root: &Setting, file: &Compiled) -> Result<Vec<(Incident, Extent)>, Scen
     };
     let links = |table: &Setting| {
         if is_circle(table) {
-            return links_in_circle(table, labels.as_ref().map_err(|&problem| damaged(problem))?);
+            return links_in_circle(table, labels.as_ref().map_err(|&problem| damaged(problem))?, edition);
         }
         if let Some(radius) = table.get("radius").optional() {
             return Err(radius.error("expected either `links`, or x, y and radius, and not both"));
@@ -120,18 +120,21 @@ fn links_named(
 }
 
 /// The radius is in metres if the coordinates are degrees, and otherwise in their own unit.
-fn links_in_circle(table: &Setting, labels: &Labels) -> Result<Extent, ScenarioError> {
+fn links_in_circle(table: &Setting, labels: &Labels, edition: Edition) -> Result<Extent, ScenarioError> {
     let coordinate = |key| table.get(key).number(-1e15..=1e15);
     let (centre, radius) = ([coordinate("x")?, coordinate("y")?], table.get("radius").number(0.0..=1e15)?);
     let positions = || labels.intersections.iter().filter_map(|node| node.position);
-    let in_degrees = labels.crs.as_deref().is_some_and(|crs| is_in_degrees(crs, positions()));
+    let in_degrees = labels.crs.as_deref().is_some_and(|crs| match edition {
+        Edition::First => ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs),
+        _ => is_in_degrees(crs, positions()),
+    });
     let circle =
         Circle { centre, radius, scale: if in_degrees { metres_per_degree(centre[1]) } else { [1.0, 1.0] } };
     let touching =
         (0..).zip(&labels.links).filter(|(_, link)| link.shape.windows(2).any(|ends| circle.touches(ends)));
     let links: BTreeSet<u32> = touching.map(|(number, _)| number).collect();
     if !links.is_empty() {
-        return Ok(Extent { links, circle: Some(circle) });
+        return Ok(Extent { links, circle: (edition > Edition::First).then_some(circle) });
     }
     let [[west, south], [east, north]] = bounds(positions());
     Err(table.get("radius").error(if west > east {

@@ -1,7 +1,7 @@
 //! A compiled network, as the traffic model sees it.
 
 use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
-use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
+use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
@@ -57,11 +57,11 @@ impl Network for Imported {
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
         Ok(Self {
             seed: settings.seed,
-            start: settings.start,
+            start: if settings.edition == Edition::First { 0 } else { settings.start },
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
             sample: Sample::of(Provenance::read(root)?.sample),
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
-            incidents: Incidents::read(root, &file)?,
+            incidents: Incidents::read(root, &file, settings.edition)?,
             thinning: 1,
             tiles: file.tiles(),
             file,

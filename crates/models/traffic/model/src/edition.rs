@@ -6,7 +6,8 @@ use tidewarp_model::{Scenario, ScenarioError, Setting};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edition {
     First = 1,
-    /// With the table of that name, and a project's cut holds up the trips that park too.
+    /// With the table of that name, and a project's cut holds up the trips that park too. On an imported network, trips
+    /// before the start are left out, and an incident's circle covers added links and knows more systems of degrees.
     IncidentWaits,
     PlacesGivenBack,
     HeadwaysRepaid,
@@ -20,7 +21,8 @@ impl Edition {
     }
 
     /// The overrides with which a scenario may give other results, as it did under earlier builds. The latest is first.
-    pub fn earlier_ones(scenario: &Scenario) -> Vec<String> {
+    /// Whether its network was read otherwise at first is for the network to say.
+    pub fn earlier_ones(scenario: &Scenario, was_read_otherwise: bool) -> Vec<String> {
         let Ok(root) = scenario.root() else { return Vec::new() };
         let has = |setting: Setting| setting.optional().is_some();
         let is_sample = has(root.get("network").get("sample"));
@@ -28,7 +30,7 @@ impl Edition {
         let editions = [
             (Self::PlacesGivenBack, is_sample),
             (Self::IncidentWaits, is_sample),
-            (Self::First, has_incident_waits || has(root.get("project"))),
+            (Self::First, was_read_otherwise || has_incident_waits || has(root.get("project"))),
         ];
         let differing =
             editions.into_iter().filter(|&(_, differs)| differs && !has(root.get("queues").get("edition")));

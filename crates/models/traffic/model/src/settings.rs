@@ -25,7 +25,7 @@ pub struct Settings {
     pub(crate) stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
     pub(crate) batch_credits: bool,
-    pub(crate) edition: Edition,
+    pub edition: Edition,
 }
 
 impl Settings {

@@ -10,11 +10,11 @@ use arrow_array::RecordBatch;
 use arrow_array::types::UInt32Type;
 use parking_lot::Mutex;
 use tidewarp_assign::{BaseNetwork, Loading};
-use tidewarp_import::Imported;
+use tidewarp_import::{Imported, earlier_rules};
 use tidewarp_model::{LpId, Model, Scenario};
 use tidewarp_results::{State, Summary, hex};
 use tidewarp_sequential::{Oracle, Sequential};
-use tidewarp_traffic::{City, Edition, Traffic};
+use tidewarp_traffic::{City, Traffic};
 use tidewarp_web::report::INTERRUPTED;
 
 use crate::parts::column;
@@ -54,7 +54,7 @@ impl OriginWaits {
                 .or_else(|| Self::replayed_on::<Imported>(&scenario, summary))
         };
         let is_small = summary.events_committed <= MOST_REPLAYED_EVENTS && lps <= MOST_REPLAYED_LPS;
-        let mut editions = [None].into_iter().chain(Edition::earlier_ones(scenario).into_iter().map(Some));
+        let mut editions = [None].into_iter().chain(earlier_rules(scenario).into_iter().map(Some));
         (summary.state == State::Finished && is_small).then(|| editions.find_map(replay))?
     }
 

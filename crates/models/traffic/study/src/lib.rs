@@ -26,6 +26,10 @@ pub use project::Project;
 use serde::{Deserialize, Serialize};
 pub use study::{Study, StudyRecord};
 use tidewarp::{Chain, Exit, Folder, Models};
+use tidewarp_assign::seed_draws_only_departures;
+
+/// The results folders that a study or a comparison holds.
+const LOADINGS: [&str; 3] = [study::FINAL, BASE, PROJECT];
 
 /// What a chain of runs is for.
 #[derive(Serialize, Deserialize)]
@@ -50,8 +54,23 @@ impl Purpose {
         names.into_iter().map(String::from).collect()
     }
 
+    /// Refuses a folder whose scenario is not that of its finished loadings. An earlier build's has no other proof of it.
+    pub fn check_scenario(&self, folder: &Folder) -> Result<()> {
+        let keys: &[_] = match self {
+            Self::Study(_) => &["loading"],
+            Self::Comparison(_) if seed_draws_only_departures(&Chain::scenario_in(folder)?) => {
+                &["seed", "project"]
+            }
+            Self::Comparison(_) => &["project"],
+        };
+        LOADINGS.iter().try_for_each(|name| Chain::check_scenario_of(folder, name, keys))
+    }
+
     /// Starts the chain, or carries it on.
     pub fn carry_out(&self, chain: Chain) -> Result<()> {
+        if LOADINGS.iter().any(|name| chain.has_finished(name)) {
+            self.check_scenario(chain.folder())?;
+        }
         let outcome = match self {
             Self::Study(study) => study.carry_out(chain),
             Self::Comparison(comparison) => comparison.carry_out(chain),
@@ -61,6 +80,7 @@ impl Purpose {
 
     /// Writes `report.html` again, once the chain has finished.
     pub fn report(&self, folder: &Folder, models: &Models) -> Result<std::path::PathBuf> {
+        self.check_scenario(folder)?;
         match self {
             Self::Study(_) => page::write_study(folder, models),
             Self::Comparison(_) => page::write_comparison(folder, models),

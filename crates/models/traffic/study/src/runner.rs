@@ -5,9 +5,9 @@ use std::collections::HashSet;
 use anyhow::{Result, ensure};
 use tidewarp::{Chain, Folder, Scenario};
 use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner};
+use tidewarp_import::earlier_rules;
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
-use tidewarp_traffic::Edition;
 
 pub struct ChainRunner<'a> {
     pub chain: Chain<'a>,
@@ -44,7 +44,7 @@ impl<'a> ChainRunner<'a> {
     ) -> Result<Option<Scenario>> {
         let (mut full, Iteration { plans, loading, storage_percent, .. }) =
             (equilibrium.full_loading(iteration), iteration);
-        if self.found.contains(&loading.id) && !Edition::earlier_ones(&full).is_empty() {
+        if self.found.contains(&loading.id) && !earlier_rules(&full).is_empty() {
             let scenario = equilibrium.judged_loading(plans, *storage_percent);
             let Some(rules) = self.chain.rules_of(&loading.id, scenario, &[&plans.id])? else {
                 return Ok(None);
