@@ -11,7 +11,16 @@
 **Cause.** [A real queue repays its saved headways](sample-understates-a-benefit.md). With `queues.edition=3` the first seed of each has the very digest that `04323e0` gives, so the rules for full links have no part in it.
 Repaying makes a link's delay jump by over two headways once its queue has lasted, which probably leaves drivers no even split to settle on.
 
-**Why it stays.** Repaying later did not bring the gaps down, and nothing else was tried. The bug that it mends was worse: a benefit that was up to 23% too small at 10%, and 46% at 5%.
+**What was tried.** Each of these had two seeds. With none did Barcelona converge, and each brings some of the bias back.
+
+| repaying | Winnipeg converges | the worst junction's error at 10% | at 5% |
+|---|---|---|---|
+| As now | 0 | −6% | −21% |
+| A tenth of a headway at a time | 1 | −8% | −30% |
+| After twelve long waits | 1 | −7% | −28% |
+| 1.2 headways in all | 2 | −18% | −35% |
+
+**Why it stays.** The bug that it mends was worse: a benefit that was up to 23% too small at 10%, and 46% at 5%.
 These studies say that they did not converge, and their hours are within 2% of the whole's. They take all 60 iterations, unless `--gap` allows more.
 
 **Test.** `testing/known-bugs/traffic/sample-levels-off-over-the-goal` shows it on a generated town, and is expected to fail.
