@@ -10,4 +10,4 @@
 
 **The cost.** After a loss of the record, a run that no group can carry on may see one more change of office before it stops.
 
-**Tried against it.** 271 variants of six kept cases of cancels, builds and guests had up to three more faults or commands, at `462deb3`. No run was stopped falsely. One variant of `minority-build-has-a-run-at-work`, with one more resumption, is found to wait for a fault to end. It is so at `04323e0` too, and was not diagnosed.
+**Tried against it.** 271 variants of six kept cases of cancels, builds and guests had up to three more faults or commands, at `462deb3`. No run was stopped falsely. One variant of `minority-build-has-a-run-at-work`, with one more resumption, is found to wait for a fault to end. In one like it the run was at work all the while: that case saves only every 30 s, and the resumption came 10 s into the 40 that the checker allows between checkpoints.
