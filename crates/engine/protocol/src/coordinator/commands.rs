@@ -215,7 +215,7 @@ impl Coordinator {
             self.end_job(run);
             self.answer(run, Err(refusal));
             if !is_listed {
-                last_epoch.into_iter().for_each(|epoch| self.tell_all(epoch, &ToAgent::Discard, outbox));
+                self.abandoned.extend(last_epoch);
                 // The write shows that no successor has taken another try of the submission.
                 self.record.change();
                 return Ok(Accepted::Done);

@@ -77,6 +77,8 @@ pub(crate) struct Coordinator {
     /// Why the last few submissions were given up, so that one which is repeated does not report the same faults again.
     refused: Vec<(RunId, BTreeSet<String>)>,
     jobs: BTreeMap<RunId, Job>,
+    /// Epochs whose scenarios are to be discarded. A command may come just after a pause, before it knows that it still holds office.
+    abandoned: Vec<EpochId>,
     repairs: Repairs,
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
@@ -124,6 +126,7 @@ impl Coordinator {
             telemetry: BTreeMap::new(),
             refused: Vec::new(),
             jobs: BTreeMap::new(),
+            abandoned: Vec::new(),
             repairs: Repairs::default(),
             requests: Vec::new(),
             confirmations: Vec::new(),
@@ -274,6 +277,9 @@ impl Coordinator {
 
     /// Acts on whatever has been received since the last call.
     pub fn advance(&mut self, now: Duration, recorded: &Record, has_had_turn: bool, outbox: &mut Outbox) {
+        for epoch in std::mem::take(&mut self.abandoned) {
+            self.tell_all(epoch, &ToAgent::Discard, outbox);
+        }
         let is_review_due = std::mem::take(&mut self.is_review_due);
         if is_review_due {
             self.review(now);
