@@ -10,7 +10,7 @@ use super::confirmation::Confirmation;
 use super::job::{Intent, Job};
 use super::{Coordinator, attempts, submissions};
 use crate::outbox::Outbox;
-use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, ToAgent, timing};
+use crate::{AgentOutput, Census, Command, Entry, NoAnswer, Refusal, Standing, timing};
 
 enum Accepted {
     /// It leaves nothing to be saved.
