@@ -529,7 +529,7 @@ Someone who had changed none of them read these from `04323e0` to `886a668`, and
 
 ## The tests of heavy ticks, made strict again
 
-Another reader of `0fa4726` agrees with the verdicts above, and has put back what was lost. Only that reader has read these changes.
+Another reader of `0fa4726` agrees with the verdicts above, and has put back what was lost. A second reader's verdicts on these changes are further down.
 
 | test | what had been lost | now |
 |---|---|---|
@@ -539,7 +539,7 @@ Another reader of `0fa4726` agrees with the verdicts above, and has put back wha
 
 ## Tests in which another seed stood for another build
 
-Only their author has read these changes.
+These are their author's verdicts. A second reader's are in the next section.
 
 | test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
@@ -547,3 +547,19 @@ Only their author has read these changes.
 | `stray-passes-among-rows-of-a-mended-rule` | Its case is mended, and is in that test | `stray-passes-without-its-model` has the same stray, in the case that is left |
 | `a_run_of_an_earlier_build_is_verified_reported_on_and_mended` | No, but the warning that it looked for is gone | Stricter. It counts the rows |
 | Six tests that edit or replace the scenario in a folder, and the reproducer `resumed-comparison-mixes-editions` | No, but [such a folder is now refused](bugs/comparison-takes-anothers-scenario.md) before their case arises | The same checks. Each also removes the fingerprint, which an earlier build did not note |
+
+## Heavy ticks, fingerprints and a shared setup
+
+Someone who had changed none of them read `4bf37e0`, `e0baaac`, `8d52916` and the split in `4a7833f`. They ran the two reproducers that are still open, which show their bugs, and none of the tests. `603115b` changed no test.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `an_event_that_cannot_fit_stops_the_run_only_for...` | It was too weak | Stricter. The same demands, over four delays for two |
+| `limits/rig.rs` | It was too weak | Stricter. What is sent ahead with a cut joins that cut's rows, so no new run can begin among them. `gathering` does nothing unless it is set |
+| `limits/model.rs`, and the simulator's `script.rs`, `agents.rs` and `machine.rs` | No. They serve new tests | As strict. The hop and the draws are the same, `come_together` is off, `told` only watches, and the budget is still 512 MiB unless a script says otherwise |
+| `the_index_of_rows_keeps_to_an_eighth...`, for the reproducer `index-of-rows-escapes-the-budget` | No | **Still looser than the reproducer.** It bounds the spans in a machine's list from both sides, but takes a span's 256 bytes on trust. An index that grew in any other way would pass |
+| `an_earlier_builds_sample_stays_readable...` | Yes. It could not tell an earlier build's rows from another run's | Stricter. Its first half stays, and its second now demands a refusal. `an_earlier_builds_killed_run...` demands the same rows and a report, under two editions, and refuses three strays for one. It no longer covers an earlier build whose rules no edition has, since such a folder is now refused |
+| The reproducer `stray-passes-among-rows-of-a-mended-rule` | Its other seed was the same mistake | As strict, with that test, whose first stray is a later part too. `stray-passes-without-its-model` has the same steps and verdict in a narrower case, and reads through Python |
+| `a_run_of_an_earlier_build_is_verified_reported_on_and_mended` | It would have become empty, since it forbade words that are gone | Stricter. It demands every row by count. The warning's successor cannot come beside "computed again", which it still demands |
+| The six tests that remove the fingerprint, and `resumed-comparison-mixes-editions` | No | As strict. No demand changed, and only that one line or key goes, so the parts keep their checksums. They now all stand for an earlier build's folder. None has a fingerprint that fits beside rows that differ, as a later build could meet |
+| `with_strays_that_kept_their_addresses`, in `cluster/two_clusters.rs` | No. It was split so that two tests could share it | As strict. Both disks now move before any agent boots, and the agents boot in the same order. `nor_do_they_while_that_host_is_down` has the old test's demands, and only the last one's failure is expected |
