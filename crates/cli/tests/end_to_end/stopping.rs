@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::Machines;
-use crate::rig::{PHOLD, Rig, SLOWLY, poll};
+use crate::rig::{PHOLD, Rig, Running, SLOWLY, poll};
 use crate::users_files::STUDY;
 
 const ENDLESS: &str = "--set phold.end=1000000000000";
@@ -178,4 +178,48 @@ fn verify_is_not_misled_by_a_run_that_is_resumed_meanwhile() {
     fs::remove_file(rig.path("out/summary.json")).unwrap();
     fs::remove_file(rig.path("out/events/tail.parquet")).unwrap();
     verify.exits_with(0);
+}
+
+/// Has a run cancelled and resumed by others while its own command is paused.
+fn resumed_behind_its_commands_back(rig: &Rig, machines: &Machines) -> (Running, Running) {
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {ENDLESS} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.process().signal(Signal::STOP);
+    rig.ok("cancel out");
+    rig.copy("out", "copy");
+    let mut other = rig.start("resume copy");
+    other.wait_until("it goes again", || (rig.status("copy")["state"] == "running").then_some(()));
+    (run, other)
+}
+
+#[test]
+fn a_command_that_was_paused_and_is_interrupted_stops_a_run_that_was_resumed_meanwhile() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let (mut run, mut other) = resumed_behind_its_commands_back(&rig, &machines);
+    run.process().signal(Signal::INT);
+    run.process().signal(Signal::CONT);
+    run.exits_with(3).says("interrupted; `tidewarp resume` carries on");
+    other.exits_with(3).says("interrupted");
+}
+
+#[test]
+fn a_follower_of_a_run_that_is_deleted_says_so() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 {} --out out", machines.through(0)));
+    // It stands still once the pipe is full, long before it asks for the last part.
+    let mut follow = Command::new(env!("CARGO_BIN_EXE_tidewarp"));
+    follow.current_dir(rig.path(".")).arg("follow").args(machines.through(0).split(' '));
+    let mut follow =
+        follow.args(["--wait", "8s"]).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    follow.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    rig.ok("delete out");
+    let copies = |host| fs::read_dir(rig.path(host).join("saved")).unwrap().flatten().map(|it| it.path());
+    let has_parts =
+        || machines.hosts.iter().flat_map(copies).any(|it| it.extension() == Some("parquet".as_ref()));
+    poll(|| (!has_parts()).then_some(())).unwrap();
+    let ended = follow.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(3) && said.ends_with("has been deleted\n"), "{said}");
 }

@@ -118,6 +118,10 @@ impl Run {
         self.read_manifest(&self.agents.ask(&self.get("/manifest"), self.agents.patience()).await?)
     }
 
+    pub(crate) async fn manifest_if_at_hand(&self) -> Result<Manifest, Error> {
+        self.read_manifest(&self.agents.ask(&self.get("/manifest"), BRIEF_PATIENCE).await?)
+    }
+
     /// Waits until another manifest is published, or the run no longer runs.
     pub async fn manifest_after(&self, seen: CheckpointId) -> Result<Manifest, Error> {
         let path = format!("/manifest?after={seen}&wait_ms={}", LONG_POLL.as_millis());

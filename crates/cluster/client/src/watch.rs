@@ -108,6 +108,10 @@ impl Watch {
                     Err(_) if may_be_replaced && self.view.borrow().failure.is_none() => continue,
                     Err(failure) => failure,
                 };
+            let deletion = format!("run {} has been deleted", self.run.id);
+            if failure.to_string().contains(&deletion) {
+                return Err(Error::Stopped(deletion));
+            }
             let view = self.view.borrow().clone();
             match view.end() {
                 None => {}
@@ -152,11 +156,22 @@ impl Watch {
 async fn keep_up(run: Run, sender: watch::Sender<View>) {
     while sender.borrow().end().is_none() {
         let seen = sender.borrow().manifest.clone();
-        match run.manifest_after(seen.id).await.and_then(|next| check_succession(&seen, next)) {
+        match next_after(&run, &seen).await {
             Ok(next) => sender.send_modify(|view| view.manifest = next.into()),
             Err(failure) => sender.send_modify(|view| view.failure = Some(failure)),
         }
     }
+}
+
+async fn next_after(run: &Run, seen: &Manifest) -> Result<Manifest, Error> {
+    let next = check_succession(seen, run.manifest_after(seen.id).await?)?;
+    // The answer may have waited while this process was paused, and the run may have been resumed since.
+    if matches!(next.outcome, Outcome::Stopped { .. })
+        && let Ok(latest) = run.manifest_if_at_hand().await
+    {
+        return check_succession(&next, latest);
+    }
+    Ok(next)
 }
 
 /// The agents promise that manifests agree. It costs little to be sure before their rows are put together.

@@ -2,7 +2,7 @@
 
 mod fake;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use fake::{END, manifest};
@@ -42,4 +42,15 @@ async fn a_stopped_runs_part_is_sought_with_full_patience_and_then_named() {
     let failure = watch.fetch(0, 0).await.err().unwrap().to_string();
     assert!(failure.contains("enough") && failure.contains("events/part-000000.parquet"), "{failure}");
     assert!(began.elapsed() >= Duration::from_secs(3));
+}
+
+/// The answer to a long poll can be old, if the client was paused before it read it.
+#[tokio::test]
+async fn a_stop_that_has_been_lifted_is_not_taken_for_the_end() {
+    let mut stopped = manifest(2, 50, &[1]);
+    stopped.outcome = Outcome::Stopped { reason: StopReason::Cancelled("long ago".into()) };
+    let answers =
+        Mutex::new(vec![manifest(4, END + 1, &[1]), manifest(3, 60, &[1]), stopped, manifest(1, 40, &[])]);
+    let watch = fake::watch(move |_| Some(MANIFEST.encode(&answers.lock().unwrap().pop()?))).await;
+    assert_eq!(watch.end().await, Ok(()));
 }

@@ -5,7 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Outcome, Settings};
+use futures_util::FutureExt;
+use tidewarp_checkpoint::{Address, Outcome, Settings, StopReason};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
@@ -179,9 +180,13 @@ impl RunFollower<'_> {
     }
 
     async fn copy_results(&self, watch: &Watch) -> Result<(), Error> {
-        let give_up = async {
+        let cancel = async {
             self.order.interrupt.raised().await;
-            let interruption = self.cancel(true).await;
+            self.cancel(true).await
+        }
+        .shared();
+        let give_up = async {
+            let interruption = cancel.clone().await;
             self.order.interrupt.raised_for(STOPPING_LIMIT).await;
             if watch.manifest().outcome == Outcome::Running {
                 interruption
@@ -195,10 +200,21 @@ impl RunFollower<'_> {
                 Tables::LeftWithAgents => watch.end().await,
             }
         };
-        tokio::select! {
+        let copied = tokio::select! {
             copied = copy => copied,
-            interruption = give_up => Err(interruption),
+            interruption = give_up => return Err(interruption),
+        };
+        // The stop that was seen may be an old one, and the run may have been resumed since.
+        if self.order.interrupt.is_raised()
+            && let Outcome::Stopped { reason } = &watch.manifest().outcome
+            && reason.to_string() != interrupt::REASON
+        {
+            let interruption = cancel.await;
+            if matches!(reason, StopReason::Cancelled(_)) || interruption.to_string() == UNCONFIRMED {
+                return Err(interruption);
+            }
         }
+        copied
     }
 
     /// Returns why the command stops. While a request is on its way, a run that is unknown may yet begin.

@@ -1,0 +1,12 @@
+# A paused command took an old cancel for the run's end
+
+**How it showed.** `run` was paused while others cancelled its run and resumed it. It then got Ctrl-C and was continued. It said that the run had been cancelled, and exited with 3, while the run went on.
+
+**The cause.** The answer to its wait for a manifest had lain in its socket since the cancel. It took that for the end, and dropped the cancel that Ctrl-C had begun.
+
+**The fix.** A client that is told of a stop asks once more, and goes on if the run does. That holds for `follow` too. And a Ctrl-C's cancel is seen through, even if the run seems to have stopped for another reason.
+
+**The tests.** `a_command_that_was_paused_and_is_interrupted_stops_a_run_that_was_resumed_meanwhile`, in `crates/cli/tests/end_to_end/stopping.rs`, and `a_stop_that_has_been_lifted_is_not_taken_for_the_end`, in
+`crates/cluster/client/tests/manifests.rs`.
+
+**The cost.** One more request at a stop, which is given up after a second.
