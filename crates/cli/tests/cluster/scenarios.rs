@@ -157,18 +157,40 @@ fn a_saved_run_does_not_wait_for_a_builder_that_is_frozen() {
         "x".repeat(16 << 20)
     );
     assert_eq!(submit(&cluster, "/runs/1", &text).0, StatusCode::NO_CONTENT);
-    cluster.kill(cluster.coordinator());
-    let survivors = cluster.running();
-    let agents = Vec::from_iter(survivors.iter().map(|&machine| cluster.agent_pid(machine)));
-    let began = std::time::Instant::now();
-    while began.elapsed() < Duration::from_secs(60) {
-        if let Some(builder) = agents.iter().find_map(|&agent| builders_of(agent).pop()) {
-            rustix::process::kill_process(builder, Signal::STOP).ok();
-            break;
+    // The builder lives so briefly that it can be missed, and then there is another coordinator to lose.
+    for _ in 0..10 {
+        let lost = cluster.coordinator();
+        cluster.kill(lost);
+        if freeze_next_builder(&cluster) {
+            return wait_for_progress(&cluster);
         }
-        std::thread::sleep(Duration::from_millis(1));
+        cluster.boot(lost);
+        cluster.wait_until_healthy(lost);
     }
-    let gvt = || cluster.api.json(survivors[0], "/runs/1")?["published_gvt"].as_u64();
+    panic!("no builder was caught");
+}
+
+fn wait_for_progress(cluster: &Cluster) {
+    let gvt = || cluster.api.json(cluster.running()[0], "/runs/1")?["published_gvt"].as_u64();
     let before = eventually("its GVT", gvt);
     eventually("it to rise", || gvt().filter(|&now| now > before));
+}
+
+/// Whether one was frozen at its work before the run went on.
+fn freeze_next_builder(cluster: &Cluster) -> bool {
+    let agents = Vec::from_iter(cluster.running().into_iter().map(|machine| cluster.agent_pid(machine)));
+    std::thread::scope(|scope| {
+        let progress = scope.spawn(|| wait_for_progress(cluster));
+        while !progress.is_finished() {
+            if let Some(builder) = agents.iter().find_map(|&agent| builders_of(agent).pop()) {
+                signal(builder, Signal::STOP);
+                // One that had given its answer is killed at once.
+                std::thread::sleep(Duration::from_secs(1));
+                let status = fs::read_to_string(format!("/proc/{}/status", builder.as_raw_nonzero()));
+                return status.is_ok_and(|status| status.contains("State:\tT"));
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        false
+    })
 }
