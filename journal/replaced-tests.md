@@ -563,3 +563,12 @@ Someone who had changed none of them read `4bf37e0`, `e0baaac`, `8d52916` and th
 | `a_run_of_an_earlier_build_is_verified_reported_on_and_mended` | It would have become empty, since it forbade words that are gone | Stricter. It demands every row by count. The warning's successor cannot come beside "computed again", which it still demands |
 | The six tests that remove the fingerprint, and `resumed-comparison-mixes-editions` | No | As strict. No demand changed, and only that one line or key goes, so the parts keep their checksums. They now all stand for an earlier build's folder. None has a fingerprint that fits beside rows that differ, as a later build could meet |
 | `with_strays_that_kept_their_addresses`, in `cluster/two_clusters.rs` | No. It was split so that two tests could share it | As strict. Both disks now move before any agent boots, and the agents boot in the same order. `nor_do_they_while_that_host_is_down` has the old test's demands, and only the last one's failure is expected |
+
+## A frozen builder, and the summary's fingerprint
+
+These are their author's verdicts.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `a_saved_run_does_not_wait_for_a_builder_that_is_frozen` | Yes. It passed if it missed the builder | Stricter. It has the same run and limits, and fails unless a builder stays frozen for a second. After a miss it kills the next coordinator, up to ten in all, and the run must go on each time |
+| `edit_overrides`, in `end_to_end/rig.rs` | No. It stands for an earlier build, which noted no fingerprint | As strict. It removes the one in the summary too |

@@ -12,8 +12,8 @@ An earlier build noted none, so a chain's scenario is also held to those of its 
 
 **The cost.** One more key in the record and one more line in the list, which earlier builds pass over. A command hashes the scenario's files when it opens a folder. A scenario can no longer be edited in a results folder.
 
-**What is left.** An earlier build's run, or its chain before any last loading, noted nothing of its scenario but the request itself. Nor has a run that was copied without its hidden files. Only `verify` shows that a run's request is another's there.
-This is open, and [its reproducer](../../testing/known-bugs/saving/copied-run-takes-anothers-scenario/repro) has the copied run.
+**What was left.** An earlier build's run, or its chain before any last loading, noted nothing of its scenario but the request itself. Nor had a run that was copied without its hidden files.
+[That has been mended since](copied-run-takes-anothers-scenario.md).
 
-**Tried against it.** All three cases give a wrong answer, with exit code 0. With the `run.json` of a 50% sample, `report` doubled the town's delays, queues and vehicles, both in a run of `04323e0` and in one without its
-hidden files. A study of `04323e0` was killed after a few iterations, and given the `chain.json` of one with half the capacity. `resume` ended it with 2,102 vehicle-hours for 474. No fix for these has been tried.
+**Tried against it.** All three cases gave a wrong answer, with exit code 0. With the `run.json` of a 50% sample, `report` doubled the town's delays, queues and vehicles, both in a run of `04323e0` and in one without its
+hidden files. A study of `04323e0` was killed after a few iterations, and given the `chain.json` of one with half the capacity. `resume` ended it with 2,102 vehicle-hours for 474.

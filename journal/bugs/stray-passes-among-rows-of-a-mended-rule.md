@@ -17,5 +17,6 @@ The two rules for circles have no test.
 **The cost.** A folder with a stray is computed again under as many as four editions. One with no checksums, whose rows no edition gives, is refused.
 
 **What is left.** A program cannot compute the rows of a model that only another program has, and a part's bytes name neither its run nor its place. So there a stray of the right size and order is
-read, with a warning, and no fix is possible while such folders are to stay readable. `test_the_rows_of_another_programs_model_are_held_to_their_order` shows what is refused.
+read, with a warning, and no fix is possible while such folders are to stay readable. Such a folder can equal, byte for byte, the sound folder of a model that gives those very rows,
+so a reader that refused the one would refuse the other. `test_the_rows_of_another_programs_model_are_held_to_their_order` shows what is refused.
 `testing/known-bugs/saving/stray-passes-without-its-model` is expected to fail.

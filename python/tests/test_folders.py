@@ -213,3 +213,14 @@ def test_a_run_is_not_read_without_its_labels(town, label):
     with pytest.warns(tidewarp.ResultWarning):
         tidewarp.resume("out")
     assert run.expansion == 2 and "link_id" in run.links()
+
+
+def test_a_killed_run_takes_no_other_ones_warnings(town):
+    run = tidewarp.run(town, out="out", sequential=True)
+    with pytest.warns(tidewarp.ResultWarning):
+        tidewarp.run(town, out="other", sequential=True, set={"network.sample": 0.5})
+    Path("out/summary.json").unlink()
+    assert run.warnings == []
+    shutil.copy("other/run.json", "out")
+    with pytest.raises(tidewarp.BadInput, match="run.json"):
+        run.warnings

@@ -194,6 +194,8 @@ class Run(Results):
         request = self.path / "run.json"
         if (self.path / self.RECORD).exists() or not request.exists():
             return super().warnings
+        # It refuses another run's request.
+        program.call("vet", [self.path], {}, progress=False)
         return list(json.loads(request.read_bytes()).get("warnings", []))
 
     @property

@@ -8,14 +8,14 @@ use std::process::ExitCode;
 use tidewarp_assign::{FirstPlans, Loading, Replanning};
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
-use traffic::TrafficHooks;
+use traffic::{EarlierRules, TrafficHooks};
 
 fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
         .with::<FirstPlans<City>>()
-        .with::<FirstPlans<Imported>>()
+        .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
         .with_hooks::<Loading<City>>(&TrafficHooks)

@@ -36,3 +36,12 @@ impl Hooks for TrafficHooks {
         tidewarp_traffic::warnings(trips, total)
     }
 }
+
+/// For a study's first plans, which have no report or labels.
+pub struct EarlierRules;
+
+impl Hooks for EarlierRules {
+    fn earlier_rules(&self, scenario: &Scenario) -> Vec<String> {
+        tidewarp_import::earlier_rules(scenario)
+    }
+}

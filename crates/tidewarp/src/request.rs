@@ -106,9 +106,9 @@ impl Request {
         }
     }
 
-    /// Of the scenario with its files, which must stay as they are. How it is run may change.
+    /// Of the scenario alone. How it is run may change.
     pub fn fingerprint(&self) -> String {
-        hex(HistoryId::of(RunId(0), &self.scenario).scenario)
+        fingerprint(&self.scenario)
     }
 
     /// The same, under the rules that give the tables of the folder's summary, if this build's would give others.
@@ -187,6 +187,18 @@ impl Request {
         }
         Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, warnings })?)
     }
+}
+
+/// Of a scenario with its files, which must stay as they are.
+pub fn fingerprint(scenario: &Scenario) -> String {
+    hex(HistoryId::of(RunId(0), scenario).scenario)
+}
+
+/// Whether a run's summary or its list of checksums shows that its rows are of this scenario.
+pub fn is_noted_in(folder: &Folder, scenario: &Scenario) -> anyhow::Result<bool> {
+    let own = fingerprint(scenario);
+    Ok(folder.check_as_written(SCENARIO.as_ref(), own.as_bytes())?
+        || folder.summary_of_all_rows()?.is_some_and(|summary| summary.scenario_fingerprint == Some(own)))
 }
 
 /// Refuses the request of this name.

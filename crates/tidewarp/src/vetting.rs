@@ -1,14 +1,16 @@
 //! Stands in for the checksums that an unfinished folder lacks, if an earlier build made it or it was copied without its
-//! hidden files. Another run's part can have the right name, size and times, so the rows are computed again.
+//! hidden files. Another run's part can have the right name, size and times, so the rows are computed again. So they
+//! are for any run that has no fingerprint of its scenario.
 
 use anyhow::anyhow;
-use tidewarp_model::{ModelSpec, Table};
+use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, Unverified, Verifier};
 
 use crate::Models;
 use crate::models::AnyModel;
 use crate::progress::note;
-use crate::request::Request;
+use crate::request::{Request, another_scenario, is_noted_in};
+use crate::sequential::gives_rows_of;
 
 /// What is known of the files that readers take.
 pub enum Vetted {
@@ -34,28 +36,14 @@ impl Vetted {
 }
 
 pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models) -> anyhow::Result<Vetted> {
-    if !folder.has_unproved_files(tables)? {
-        return Ok(Vetted::Proved);
-    }
-    if folder.has_summarys_digest(spec)? {
+    if has_proof(folder, spec, tables)? {
         return Ok(Vetted::Proved);
     }
     let (path, scenario) = (folder.path().display(), Request::load(folder)?.scenario);
     // `follow` can read a cluster's run of a model that only another program has.
     if let Ok(model) = models.build(&scenario) {
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
-        let mut best = compute_again(folder, &*model, tables)?;
-        let mut earlier_models = models.earlier_models_for(folder, spec, &scenario)?;
-        // The rules that give the most of its rows are those that made it.
-        while let Vetted::Stray { good_rows: most, .. } = best
-            && let Some((_, earlier)) = earlier_models.next()
-        {
-            match compute_again(folder, &*earlier, tables)? {
-                Vetted::Stray { good_rows, .. } if good_rows <= most => {}
-                better => best = better,
-            }
-        }
-        return Ok(best);
+        return by_the_best_rules(folder, spec, tables, (&scenario, &*model), models);
     }
     for table in tables {
         if let Some((name, good_rows)) = folder.first_misfit(spec, table)? {
@@ -69,6 +57,63 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
     )))
 }
 
+/// The same for all of a run, whose scenario is to be used too.
+pub fn vet_with_scenario(folder: &Folder, spec: &ModelSpec, models: &Models) -> anyhow::Result<Vetted> {
+    if !has_proof(folder, spec, &spec.tables)? {
+        return vet(folder, spec, &spec.tables, models);
+    }
+    check_scenario(folder, models).map(|()| Vetted::Proved)
+}
+
+/// Refuses a run whose request has another scenario than the one that gives its rows.
+pub fn check_scenario(folder: &Folder, models: &Models) -> anyhow::Result<()> {
+    let scenario = Request::load(folder)?.scenario;
+    if is_noted_in(folder, &scenario)? {
+        return Ok(());
+    }
+    // Only the program that has the model can tell, and no other can make anything of the scenario.
+    let Ok(model) = models.build(&scenario) else { return Ok(()) };
+    let (path, spec) = (folder.path().display(), model.spec());
+    note(format_args!("{path} has no fingerprint of its scenario, so its rows are being computed again."));
+    let is_own = match folder.summary_of_all_rows()?.filter(|summary| !summary.rows.is_empty()) {
+        Some(summary) => {
+            gives_rows_of(&summary, &*model)
+                || models.earlier_models(&scenario).any(|(_, earlier)| gives_rows_of(&summary, &*earlier))
+        }
+        None => {
+            let vetted = by_the_best_rules(folder, &spec, &spec.tables, (&scenario, &*model), models)?;
+            matches!(vetted, Vetted::Proved)
+        }
+    };
+    if is_own { Ok(()) } else { Err(another_scenario(folder, Folder::REQUEST)) }
+}
+
+/// Whether checksums or the summary's digest show that the files are the run's.
+pub fn has_proof(folder: &Folder, spec: &ModelSpec, tables: &[Table]) -> anyhow::Result<bool> {
+    Ok(!folder.has_unproved_files(tables)? || folder.has_summarys_digest(spec)?)
+}
+
+/// The rules that give the most of its rows are those that made it.
+fn by_the_best_rules(
+    folder: &Folder,
+    spec: &ModelSpec,
+    tables: &[Table],
+    (scenario, model): (&Scenario, &dyn AnyModel),
+    models: &Models,
+) -> anyhow::Result<Vetted> {
+    let mut best = compute_again(folder, model, tables)?;
+    let mut earlier_models = models.earlier_models_for(folder, spec, scenario)?;
+    while let Vetted::Stray { good_rows: most, .. } = best
+        && let Some((_, earlier)) = earlier_models.next()
+    {
+        match compute_again(folder, &*earlier, tables)? {
+            Vetted::Stray { good_rows, .. } if good_rows <= most => {}
+            better => best = better,
+        }
+    }
+    Ok(best)
+}
+
 fn compute_again(folder: &Folder, model: &dyn AnyModel, tables: &[Table]) -> anyhow::Result<Vetted> {
     let spec = model.spec();
     let mut verifier = Verifier::of_unbroken_files(folder, &spec, tables)?;
@@ -79,7 +124,10 @@ fn compute_again(folder: &Folder, model: &dyn AnyModel, tables: &[Table]) -> any
             Ok(false) => return Ok(Vetted::Proved),
             Err(Unverified::Unread(error)) => return Err(error.into()),
             Err(Unverified::Difference(difference)) => {
-                let flaw = format!("a file is not the run's, and must be moved away: {difference}");
+                let flaw = format!(
+                    "a file is not the run's, and must be moved away, unless it is {} that is another's: {difference}",
+                    Folder::REQUEST
+                );
                 return Ok(Vetted::Stray { good_rows: verifier.rows(), flaw });
             }
         }

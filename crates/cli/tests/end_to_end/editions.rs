@@ -165,3 +165,19 @@ fn a_study_that_an_earlier_build_left_ends_with_the_traffic_that_it_had_judged()
         fs::remove_dir_all(rig.path("odd")).unwrap();
     }
 }
+
+/// The digest is that which `bd93a2d` gives.
+#[test]
+fn the_first_editions_study_with_early_trips_is_known_by_its_first_plans() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    let options = "--set start=07:30 --set queues.edition=1 --iterations 1 --sequential";
+    rig.ok(&format!("assign town/scenario.toml {options} --out out"));
+    forget_edition(&rig, "out/chain.json");
+    fs::remove_dir_all(rig.path("out/final")).unwrap();
+    rig.edit("out/chain-record.json", |record| {
+        assert_eq!(record["runs"][0]["digest"], "226b480defd5a125");
+        record["runs"].as_array_mut().unwrap().pop();
+    });
+    rig.start("resume out").exits_with(0).says("no fingerprint");
+}

@@ -53,8 +53,12 @@ impl Rig {
         let (folder, name) = request.rsplit_once('/').unwrap();
         let checksums = format!("{folder}/.tidewarp-checksums");
         if name == Folder::CHAIN {
-            self.edit(&format!("{folder}/chain-record.json"), |record| record["scenario"] = Value::Null);
-        } else if let Ok(list) = std::fs::read_to_string(self.path(&checksums)) {
+            return self.edit(&format!("{folder}/chain-record.json"), |it| it["scenario"] = Value::Null);
+        }
+        if self.path(folder).join(Folder::SUMMARY).exists() {
+            self.edit(&format!("{folder}/summary.json"), |it| it["scenario_fingerprint"] = Value::Null);
+        }
+        if let Ok(list) = std::fs::read_to_string(self.path(&checksums)) {
             let others = list.split_inclusive('\n').filter(|line| !line.contains("#scenario"));
             self.write(&checksums, &String::from_iter(others));
         }

@@ -469,3 +469,67 @@ fn a_run_takes_no_other_ones_scenario() {
     refuse_anothers(&rig, ["out", "other"], &["run.json"], &["report out", "resume out"]);
     rig.ok("report out");
 }
+
+#[test]
+fn a_run_with_no_list_of_checksums_takes_no_other_ones_scenario() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    let others = ["network.sample=0.5", "incident=[{links=['D2-E2'],from='08:00',to='08:30',capacity=0}]"];
+    for (other, setting) in ["sample", "late"].iter().zip(others) {
+        rig.ok(&format!("run town/scenario.toml --set {setting} --sequential --no-report --out {other}"));
+    }
+    let refuse = |out, commands: &[&str]| {
+        ["sample", "late"]
+            .iter()
+            .for_each(|other| refuse_anothers(&rig, [out, other], &["run.json"], commands))
+    };
+    for (out, engine) in [("one", "--sequential"), ("two", "--workers 2")] {
+        rig.ok(&format!("run town/scenario.toml {engine} --out {out}"));
+        strip(&rig, out);
+        let commands =
+            [format!("report {out}"), format!("resume {out}"), format!("report late --against {out}")];
+        let commands = commands.each_ref().map(String::as_str);
+        for is_of_an_earlier_build in [false, true] {
+            if is_of_an_earlier_build {
+                rig.edit_overrides(&format!("{out}/run.json"), |_| ());
+            }
+            refuse(out, &commands);
+            let said = rig.start(commands[0]).exits_with(0).stderr;
+            assert_eq!(said.contains("computed again"), is_of_an_earlier_build, "{said}");
+        }
+    }
+
+    // A killed run, whose checksums are from before there were fingerprints.
+    rig.ok("run town/scenario.toml --sequential --no-report --out killed");
+    fs::remove_file(rig.path("killed/summary.json")).unwrap();
+    rig.edit_overrides("killed/run.json", |_| ());
+    refuse("killed", &["report killed"]);
+    refuse_anothers(&rig, ["killed", "sample"], &["run.json"], &["resume killed"]);
+    rig.copy("late/run.json", "killed/run.json");
+    rig.start("resume killed").exits_with(3).says("differ");
+    assert!(!rig.path("killed/report.html").exists());
+    rig.start("report killed").exits_with(2).says("put back the folder's own");
+}
+
+#[test]
+fn an_earlier_builds_unfinished_study_or_comparison_takes_no_other_ones_scenario() {
+    let rig = town_with_study();
+    rig.ok("compare study --project town/project.toml --seeds 2 --iterations 1 --keep-iterations --sequential --out pairs");
+    for (out, folders) in [("pairs", &["base", "project"][..]), ("study", &["final"])] {
+        let record = format!("{out}/chain-record.json");
+        let digests = || Vec::from_iter(folders.iter().map(|it| rig.summary(&format!("{out}/{it}")).digest));
+        let own = digests();
+        folders.iter().for_each(|folder| fs::remove_dir_all(rig.path(out).join(folder)).unwrap());
+        rig.edit(&record, |record| {
+            let runs = record["runs"].as_array_mut().unwrap();
+            runs.truncate(runs.iter().position(|run| folders.iter().any(|it| run["name"] == *it)).unwrap());
+        });
+        for setting in ["network.flow_factor=0.5", "seed=2"] {
+            rig.edit_overrides(&format!("{out}/chain.json"), |it| it.push(setting.into()));
+            rig.start(&format!("resume {out}")).exits_with(3).says("put back the folder's own");
+            rig.edit_overrides(&format!("{out}/chain.json"), |it| drop(it.pop()));
+        }
+        rig.ok(&format!("resume {out}"));
+        assert_eq!(digests(), own);
+    }
+}

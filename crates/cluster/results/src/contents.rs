@@ -5,7 +5,7 @@ use std::path::Path;
 use tidewarp_model::{ModelSpec, Table};
 use tidewarp_rows::{PartSizes, RowDigest, RowsError, count_rows_in, encode_part, read_words, run_digest};
 
-use crate::{Error, Folder, State, Summary, hex, part_name};
+use crate::{Error, Folder, State, Summary, hex, is_plain_name, part_name};
 
 /// Their names have six digits.
 const MOST_PARTS: usize = 1_000_000;
@@ -59,6 +59,17 @@ impl Folder {
             Some(flaw) => Err(Error::Flawed { folder: self.path().into(), flaw }),
             None => Ok(()),
         }
+    }
+
+    /// The summary, unless the folder has rows past it. A resumed run that stops early may not have come to those.
+    pub fn summary_of_all_rows(&self) -> Result<Option<Summary>, Error> {
+        let Some(summary) = self.summary()? else { return Ok(None) };
+        for (table, &counted) in summary.rows.iter().filter(|_| summary.state == State::Stopped) {
+            if is_plain_name(table) && self.rows_of(table)? > counted {
+                return Ok(None);
+            }
+        }
+        Ok(Some(summary))
     }
 
     /// Of all its tables.

@@ -33,6 +33,9 @@ pub struct Summary {
     /// That of the checkpoint which `salvage` read. Disks cannot show whether it was ever published.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub salvaged_gvt: Option<Time>,
+    /// That of the scenario which the rows were computed from. Earlier builds noted none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scenario_fingerprint: Option<String>,
     /// Of every saved row, in order.
     pub digest: String,
     /// Of every committed event.

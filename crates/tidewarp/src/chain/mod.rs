@@ -228,6 +228,11 @@ impl<'a> Chain<'a> {
         &self.request.scenario
     }
 
+    /// Whether its record vouches for that scenario. An earlier build's does not.
+    pub fn has_fingerprint(&self) -> bool {
+        self.record.scenario.is_some()
+    }
+
     /// The chain's folder, for the command's own files.
     pub fn folder(&self) -> &Writer {
         &self.folder
@@ -252,6 +257,11 @@ impl<'a> Chain<'a> {
     /// Whether it remembers a run with this id.
     pub fn has_run(&self, id: &str) -> bool {
         self.record.position(id).is_ok()
+    }
+
+    /// The first that it has carried out.
+    pub fn first_run(&self) -> Option<&ChainedRun> {
+        self.record.runs.iter().find(|entry| !entry.name.starts_with(ADOPTED)).map(|entry| &entry.run)
     }
 
     /// Copies a run's tables into the folder, if they are not there, for the command to read.

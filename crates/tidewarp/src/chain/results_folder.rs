@@ -72,7 +72,10 @@ impl Chain<'_> {
         let summary = if finished.is_none() && request.engine.job().is_some() {
             let scenario =
                 self.with_attachments(scenario, inputs, |place| matches!(place, Place::Folder(_)))?;
-            self.attend(id, &scenario, &spec, &folder, Tables::Copied)?
+            let mut summary = self.attend(id, &scenario, &spec, &folder, Tables::Copied)?;
+            // The agents' scenario lacks the inputs that they hold themselves.
+            summary.scenario_fingerprint = Some(request.fingerprint());
+            summary
         } else {
             // The agents may have let go of a run that had finished.
             finished.iter().for_each(|_| note(format_args!("Mending {}.", folder.path().display())));

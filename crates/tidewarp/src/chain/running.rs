@@ -62,9 +62,23 @@ impl Chain<'_> {
         scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<Option<Vec<String>>> {
+        let saved = self.record.runs[self.record.position(id)?].run.clone();
+        self.find_rules(scenario, inputs, |again| again.digest == saved.digest && again.model == saved.totals)
+    }
+
+    /// Whether a scenario gives rows with this digest, by this build's rules or an earlier one's.
+    pub fn gives(&mut self, digest: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<bool> {
+        Ok(self.find_rules(scenario, inputs, |again| again.digest == digest)?.is_some())
+    }
+
+    fn find_rules(
+        &mut self,
+        scenario: Scenario,
+        inputs: &[&str],
+        is_right: impl Fn(Summary) -> bool,
+    ) -> anyhow::Result<Option<Vec<String>>> {
         inputs.iter().try_for_each(|input| self.keep(input))?;
         let scenario = self.with_attachments(scenario, inputs, |_| true)?;
-        let saved = &self.record.runs[self.record.position(id)?].run;
         let earlier = self.models.earlier_models(&scenario).map(|(rules, model)| (vec![rules], model));
         for (overrides, model) in std::iter::once((Vec::new(), self.models.build(&scenario)?)).chain(earlier)
         {
@@ -79,9 +93,8 @@ impl Chain<'_> {
                     *digest = digest.then(RowDigest::of_rows(table.width(), &std::mem::take(words)));
                 }
             }
-            if hex(run_digest(digests)) == saved.digest
-                && named_totals(&spec, &run.outcome().totals) == saved.totals
-            {
+            let (digest, model) = (hex(run_digest(digests)), named_totals(&spec, &run.outcome().totals));
+            if is_right(Summary { digest, model, ..Summary::default() }) {
                 return Ok(Some(overrides));
             }
         }

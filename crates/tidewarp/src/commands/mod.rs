@@ -67,7 +67,7 @@ enum Command<C: Commands> {
     /// What a coordinator starts
     #[command(hide = true)]
     Builder,
-    /// What the Python package asks of a table that has no checksums
+    /// What the Python package asks of a scenario, or of a table that has no checksums
     #[command(hide = true)]
     Vet(vet::Options),
 }

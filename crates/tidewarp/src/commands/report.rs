@@ -9,8 +9,8 @@ use tidewarp_web::report::{self, Follower, Incomparable, ModelReport, Run};
 use crate::exit::Exit;
 use crate::finish::tell_of_set_aside;
 use crate::progress::{note, say};
-use crate::request::open_folder;
-use crate::vetting::vet;
+use crate::request::{is_noted_in, open_folder};
+use crate::vetting::{has_proof, vet_with_scenario};
 use crate::{Chain, Commands, Models};
 
 /// Planning a report takes memory in proportion to the model, so for one that the cluster may refuse it waits for the end.
@@ -43,7 +43,7 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         let mut missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
         missing.extend(folder.lacks_by_its_list(&run.spec)?);
         missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
-        let doubt = vet(folder, &run.spec, &run.spec.tables, models)?.doubt()?;
+        let doubt = vet_with_scenario(folder, &run.spec, models)?.doubt()?;
         doubt.iter().for_each(|doubt| note(format_args!("warning: {doubt}")));
         anyhow::Ok((run, doubt))
     };
@@ -77,13 +77,18 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
     }
 }
 
-/// A resumed run that stops again may not have come to a stray file. Nobody would wait here for rows to be computed again.
-fn check_if_stopped(Run { folder, spec, .. }: &Run) -> anyhow::Result<()> {
+/// A resumed run that stops again may not have come to a stray file, or may have stopped for having another's scenario.
+/// Nobody would wait here for rows to be computed again.
+fn check_if_stopped(Run { folder, spec, scenario }: &Run) -> anyhow::Result<()> {
     if folder.summary()?.is_some_and(|summary| summary.state == State::Stopped) {
         folder.check_digest(spec)?;
         ensure!(
-            !folder.has_unproved_files(&spec.tables)? || folder.has_summarys_digest(spec)?,
+            has_proof(folder, spec, &spec.tables)?,
             "some parts have no checksums; `tidewarp report` checks them, and makes one"
+        );
+        ensure!(
+            is_noted_in(folder, scenario)?,
+            "the scenario has no fingerprint; `tidewarp report` checks it, and makes one"
         );
     }
     Ok(())

@@ -14,6 +14,7 @@ use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Request};
+use crate::vetting::check_scenario;
 use crate::{Chain, Commands, Models, sequential};
 
 const SALVAGED: &str = "salvaged results cannot be resumed; resume the run's own folder";
@@ -94,6 +95,12 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         options.amend(&mut request.engine, &folder)?;
     }
     let needs = request.needs(models, &options.report)?;
+    // Whatever is computed is held to the saved rows anyway, but a report and labels would be taken on trust.
+    let is_replaced =
+        |(name, new): &(String, Vec<u8>)| matches!(folder.read(name), Ok(Some(old)) if old != *new);
+    if whole.is_some() && !options.report.no_report || needs.files.iter().any(is_replaced) {
+        check_scenario(&folder, models)?;
+    }
     let needs = if whole.is_some() { needs } else { request.engine.add_needs(needs) };
     folder.reserve(&spec.tables, &needs).map_err(Exit::BadInput.mark())?;
     drop(needs);

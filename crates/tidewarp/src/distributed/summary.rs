@@ -25,6 +25,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         reason,
         published_gvt: manifest.published_gvt(),
         salvaged_gvt: None,
+        scenario_fingerprint: Some(hex(manifest.scenario.id.history.scenario)),
         digest: hex(run_digest(digests.iter().copied())),
         event_digest: hex(manifest.event_digest),
         rows: tables.iter().zip(&digests).map(|(table, digest)| (table.name.clone(), digest.rows)).collect(),

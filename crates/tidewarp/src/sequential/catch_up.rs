@@ -4,6 +4,25 @@ use tidewarp_model::ModelSpec;
 use tidewarp_results::{Summary, hex};
 use tidewarp_rows::{RowDigest, run_digest};
 
+use super::EVENTS_IN_A_STEP;
+use crate::models::AnyModel;
+
+/// Whether a model gives the rows that a summary describes. Nothing is written.
+pub fn gives_rows_of(summary: &Summary, model: &dyn AnyModel) -> bool {
+    let spec = model.spec();
+    let Some(mut catch_up) = CatchUp::with(summary, &spec) else { return true };
+    let mut oracle = model.start_sequential().ok();
+    loop {
+        let has_ended = oracle.as_mut().is_none_or(|it| !it.advance(EVENTS_IN_A_STEP).unwrap_or(false));
+        for (table, words) in oracle.iter_mut().flat_map(|it| it.rows()).enumerate() {
+            catch_up.see(table, &std::mem::take(words));
+        }
+        if let Some(verdict) = catch_up.verdict(has_ended) {
+            return verdict;
+        }
+    }
+}
+
 pub struct CatchUp<'a> {
     spec: &'a ModelSpec,
     earlier: &'a Summary,

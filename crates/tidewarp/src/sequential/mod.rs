@@ -14,11 +14,13 @@ use tidewarp_rows::{Part, PartSizes, RowDigest, encode_part, read_words, run_dig
 use tidewarp_sequential::{Outcome, Sequential};
 
 use self::catch_up::CatchUp;
+pub use self::catch_up::gives_rows_of;
 use crate::finish::{Stopwatch, finish, own_cpu_s};
 use crate::hooks::Reviewer;
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
 use crate::progress::{Progress, Sample, note};
+use crate::request::fingerprint;
 
 pub const EVENTS_IN_A_STEP: u64 = 10_000;
 pub const DIFFERS: &str = "the results that were computed again differ from those that were saved; resume with the build that began the run";
@@ -46,12 +48,13 @@ pub fn simulate(
 ) -> anyhow::Result<Summary> {
     let differs =
         |summary: &Summary| summary.reason.as_ref().is_some_and(|reason| reason.starts_with(DIFFERS));
-    let summary = simulate_by(model, folder, earlier, stopwatch, interrupt)?;
+    let fingerprint = &fingerprint(scenario);
+    let summary = simulate_by(model, fingerprint, folder, earlier, stopwatch, interrupt)?;
     if differs(&summary) {
         for (_, other) in
             models.earlier_models(scenario).filter(|(_, other)| other.spec().tables == model.spec().tables)
         {
-            let summary = simulate_by(&*other, folder, earlier, stopwatch, interrupt)?;
+            let summary = simulate_by(&*other, fingerprint, folder, earlier, stopwatch, interrupt)?;
             if !differs(&summary) {
                 return Ok(summary);
             }
@@ -62,6 +65,7 @@ pub fn simulate(
 
 fn simulate_by(
     model: &dyn AnyModel,
+    fingerprint: &str,
     folder: &Writer,
     earlier: Option<&Summary>,
     stopwatch: &Stopwatch,
@@ -77,6 +81,7 @@ fn simulate_by(
     }
     let mut run = Run {
         spec: &spec,
+        fingerprint,
         folder,
         stopwatch,
         catch_up: earlier.and_then(|earlier| CatchUp::with(earlier, &spec)),
@@ -115,6 +120,7 @@ struct Output {
 
 struct Run<'a> {
     spec: &'a ModelSpec,
+    fingerprint: &'a str,
     folder: &'a Writer,
     stopwatch: &'a Stopwatch,
     /// Until the rows of earlier commands have been computed again.
@@ -275,6 +281,7 @@ impl Run<'_> {
             state: if reason.is_none() { State::Finished } else { State::Stopped },
             reason,
             published_gvt: Some(self.saved.gvt),
+            scenario_fingerprint: Some(self.fingerprint.into()),
             digest: hex(run_digest(digests())),
             event_digest: hex(self.saved.event_digest),
             rows: names.zip(digests().map(|digest| digest.rows)).collect(),

@@ -150,7 +150,7 @@ pub struct Equilibrium {
 impl Equilibrium {
     /// Starts from the routes that the scenario's network gives.
     pub fn start(runner: &mut dyn Runner, scenario: &Scenario, rule: Rule) -> Result<Self> {
-        let plans = runner.run("first-plans", with(scenario, ["first_plans={}".into()]), &[])?;
+        let plans = runner.run("first-plans", first_plans(scenario), &[])?;
         let (scenario, trips) = (scenario.clone(), plans.total("trips")?);
         Ok(Self {
             scenario,
@@ -264,18 +264,12 @@ impl Equilibrium {
 
     /// The scenario that drives an iteration's loading again, with the tables that the user asked for.
     pub fn full_loading(&self, iteration: &Iteration) -> Scenario {
-        self.loading(&iteration.plans, iteration.storage_percent)
+        loading(&self.scenario, &iteration.plans, iteration.storage_percent)
     }
 
     /// The scenario of an iteration's own loading, with just the tables that its replanning reads.
     pub fn judged_loading(&self, plans: &FinishedRun, storage_percent: u32) -> Scenario {
-        let only_delays =
-            ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
-        self.in_overtime(with(&self.loading(plans, storage_percent), only_delays))
-    }
-
-    fn loading(&self, plans: &FinishedRun, storage_percent: u32) -> Scenario {
-        with(&self.scenario, [format!("loading={{plans='{}',storage_percent={storage_percent}}}", plans.id)])
+        self.in_overtime(judged_loading(&self.scenario, plans, storage_percent))
     }
 
     fn replan(
@@ -301,6 +295,22 @@ impl Equilibrium {
             &[&self.plans, loading],
         )
     }
+}
+
+/// The scenario of a study's first run.
+pub fn first_plans(scenario: &Scenario) -> Scenario {
+    with(scenario, ["first_plans={}".into()])
+}
+
+/// That of a loading in one of its iterations.
+pub fn judged_loading(scenario: &Scenario, plans: &FinishedRun, storage_percent: u32) -> Scenario {
+    let only_delays =
+        ["output.tables=[]".into(), "output.delays=true".into(), format!("output.bin={BIN_MS}ms")];
+    with(&loading(scenario, plans, storage_percent), only_delays)
+}
+
+fn loading(scenario: &Scenario, plans: &FinishedRun, storage_percent: u32) -> Scenario {
+    with(scenario, [format!("loading={{plans='{}',storage_percent={storage_percent}}}", plans.id)])
 }
 
 fn with(scenario: &Scenario, overrides: impl IntoIterator<Item = String>) -> Scenario {

@@ -83,7 +83,8 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
         for Departure { time, trip, mut route } in
             departures.take_while(|next| next.time < self.roads.span.end)
         {
-            let destination = network.destination(route);
+            // Only the first edition has trips from before the start.
+            let (time, destination) = (time.max(self.roads.span.start), network.destination(route));
             if let Some((plans, &route)) = earlier.as_ref().zip(routes.get(&trip)) {
                 plans.emit(lp, &Plan { time, trip, route });
             } else {

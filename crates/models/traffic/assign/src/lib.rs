@@ -21,7 +21,7 @@ mod schedule;
 mod spillback;
 mod switching;
 
-pub use equilibrium::{CutOff, Equilibrium, FinishedRun, Iteration, Runner};
+pub use equilibrium::{CutOff, Equilibrium, FinishedRun, Iteration, Runner, first_plans, judged_loading};
 pub use first_plans::FirstPlans;
 pub use loading::{Loading, Routed};
 pub use plans::{Plan, Plans};

@@ -11,6 +11,7 @@ mod interval;
 mod margins;
 mod names;
 mod outputs;
+mod own_scenario;
 mod page;
 mod pair;
 mod project;
@@ -67,9 +68,15 @@ impl Purpose {
     }
 
     /// Starts the chain, or carries it on.
-    pub fn carry_out(&self, chain: Chain) -> Result<()> {
+    pub fn carry_out(&self, mut chain: Chain) -> Result<()> {
         if LOADINGS.iter().any(|name| chain.has_finished(name)) {
             self.check_scenario(chain.folder())?;
+        } else {
+            let study = match self {
+                Self::Study(_) => &StudyRecord::history_in(&chain),
+                Self::Comparison(comparison) => &comparison.study.history,
+            };
+            own_scenario::check_against_runs(&mut chain, study)?;
         }
         let outcome = match self {
             Self::Study(study) => study.carry_out(chain),

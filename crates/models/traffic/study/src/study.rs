@@ -67,12 +67,17 @@ impl StudyRecord {
 
     /// The step that each of the chain's recorded iterations took, by the id of its plans. Another build may have chosen it.
     fn steps_in(chain: &Chain) -> HashMap<String, u32> {
+        Self::history_in(chain).into_iter().map(|it| (it.plans.id, it.step)).collect()
+    }
+
+    /// Those of the recorded iterations that are the chain's.
+    pub(crate) fn history_in(chain: &Chain) -> Vec<Iteration> {
         let folder = chain.folder();
         let is_sound = |bytes: &Vec<u8>| folder.check_as_written(Self::NAME.as_ref(), bytes).is_ok();
         let bytes = folder.read(Self::NAME).ok().flatten().filter(is_sound);
         let record = bytes.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
         let history = record.into_iter().flat_map(|record| record.history);
-        history.filter(|it| chain.has_run(&it.replanning.id)).map(|it| (it.plans.id, it.step)).collect()
+        history.filter(|it| chain.has_run(&it.replanning.id)).collect()
     }
 
     pub fn of_finished(folder: &Folder) -> Result<Self> {
