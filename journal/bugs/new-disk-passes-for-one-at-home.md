@@ -1,11 +1,12 @@
-# In a slow upgrade, a new disk can pass for one at home, and a deleted run returns
+# In a slow upgrade, a new disk passed for one at home, and a deleted run returned
 
-This bug is open. It is what is left of a case that [broke the fix for unlabelled strays](unlabelled-strays-pass-for-an-upgrade.md), and `04323e0` needed no power cut for it.
+**How it showed.** Five hosts were upgraded from `bd93a2d`. One had missed a deletion with its whole record, one had a new disk, and one was late. The others took a run, and lost their record in a power cut.
+When the late host came, three of five knew of the deletion, and yet the run was listed and copied to all five. It was what was left of a case that [broke the fix for unlabelled strays](unlabelled-strays-pass-for-an-upgrade.md).
 
-**How it shows.** Five hosts are upgraded from `bd93a2d`. One had missed a deletion with its whole record, one has a new disk, and one is late. The others take a run, and lose their record in a power cut.
-When the late host comes, three of five know of the deletion, and yet the run is listed and copied to all five. It can be deleted again.
+**The cause.** A labelled disk with a run from before the present record counted as at home, so the unlabelled ones were taken for strays, which spare every listed run.
 
-**The cause.** A labelled disk with a run from before the present record counts as at home, so the unlabelled ones are taken for strays, which spare every listed run. The new disk could
-note that it took its first run while they were waiting for a majority. That has not been tried.
+**The fix.** While an unlabelled disk waits for its fellows, it notes each record that the cluster has, and tells them. A run that was submitted under one of those makes no disk one at home, and none of their deletions touches it.
 
-**The test.** `testing/known-bugs/saving/new-disk-passes-for-one-at-home` is expected to fail.
+**The test.** `an_upgrade_keeps_a_deletion_though_the_record_under_which_a_new_disk_took_a_run_is_lost` and `an_upgrade_spares_a_run_that_took_a_deleted_id_before_most_disks_were_there`, in `crates/cli/tests/cluster/two_clusters.rs`. Both fail at `442a910`, and the reproducer now passes.
+
+**The cost.** An empty file `waited-under-LINEAGE` for each such record, a field in the answer to `GET /origin`, and a query on `GET /native`. Earlier builds pass over all three.

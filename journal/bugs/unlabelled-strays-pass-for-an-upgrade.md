@@ -44,4 +44,4 @@ was up and labelled. And a new disk counted as at home once a run had been submi
 At `1e2576f` the same three stories all end rightly.
 
 **Tried against it again.** Real upgrades from `bd93a2d` with a host down found the two harms of what was undone. At `886a668` both stories end rightly, and so do those three, and eight upgrades of three or five hosts,
-at once and by machines, with a host down, a new disk, a missed deletion or a missed record. With a power cut before the late host comes, [a new disk still passes for one at home](new-disk-passes-for-one-at-home.md).
+at once and by machines, with a host down, a new disk, a missed deletion or a missed record. With a power cut before the late host comes, [a new disk still passed for one at home](new-disk-passes-for-one-at-home.md).

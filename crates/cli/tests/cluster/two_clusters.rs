@@ -462,6 +462,40 @@ fn an_upgrade_keeps_a_deletion_though_a_new_disk_takes_a_run_before_the_last_hos
     eventually("the deletion to hold", || is_deleted(&cluster, RUN).filter(|&is_deleted| is_deleted));
 }
 
+/// The run that is taken meanwhile has this id. The power is cut, and then the last host comes.
+fn upgrade_slowly_with_a_power_cut(cluster: &mut Cluster, late: usize, run: &str) {
+    let early = Vec::from_iter((0..5).filter(|&machine| machine != late));
+    early.iter().for_each(|&machine| cluster.boot(machine));
+    finish_with(cluster, run, submission(&[], &Settings { copies: 4, ..settings() }));
+    cluster.kill_together(early.clone());
+    early.iter().for_each(|&machine| cluster.boot(machine));
+    assert_eq!(status_of(cluster, run), StatusCode::OK);
+    cluster.boot(late);
+}
+
+#[test]
+fn an_upgrade_keeps_a_deletion_though_the_record_under_which_a_new_disk_took_a_run_is_lost() {
+    let (mut cluster, others) = before_an_upgrade_with_a_host_that_missed_a_whole_record();
+    upgrade_slowly_with_a_power_cut(&mut cluster, others[3], KEPT);
+    eventually("the deletion to hold", || is_deleted(&cluster, RUN).filter(|&is_deleted| is_deleted));
+    assert_eq!(status_of(&cluster, KEPT), StatusCode::OK);
+}
+
+#[test]
+fn an_upgrade_spares_a_run_that_took_a_deleted_id_before_most_disks_were_there() {
+    const USED_AGAIN: &str = "/runs/00000000000000dd";
+    let (mut cluster, others) = before_an_upgrade_with_a_host_that_missed_a_whole_record();
+    let deleted = [0xaa, 0xdd].map(|run| Tombstone { run: RunId(run), copies: 2 });
+    for machine in [others[0], others[2], others[3]] {
+        let disk = RealDisk::inside(cluster.data(machine));
+        PieceStore(&disk).keep_tombstones(&deleted.into_iter().collect()).unwrap();
+    }
+    upgrade_slowly_with_a_power_cut(&mut cluster, others[3], USED_AGAIN);
+    (0..5).for_each(|machine| await_verdict(&mut cluster, machine));
+    eventually("the deletion to hold", || is_deleted(&cluster, RUN).filter(|&is_deleted| is_deleted));
+    assert_eq!(status_of(&cluster, USED_AGAIN), StatusCode::OK);
+}
+
 #[test]
 fn an_upgrade_with_a_new_disk_keeps_a_deletion_that_a_host_missed_with_its_whole_record() {
     let mut cluster = before_an_upgrade_with_a_host_that_missed_a_whole_record().0.booted();

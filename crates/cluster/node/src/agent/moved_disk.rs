@@ -24,15 +24,19 @@ const LABEL: &str = "cluster-";
 const CAME_FROM: &str = "came-from-";
 const HEIR_OF: &str = "heir-of-";
 const ONCE_IN: &str = "once-in-";
+const WAITED_UNDER: &str = "waited-under-";
 
 /// The cluster that a disk served last, unless it is known to have left that one as a stray.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Origin {
     pub cluster: ClusterId,
     /// Whether the present cluster is that one under other hosts, and this disk has taken up its deletions.
     pub is_inherited: bool,
     /// Whether the disk has served the present cluster before, which shows that there were two.
     pub is_back: bool,
+    /// The records that the present cluster has had while this disk waited for others from there.
+    #[serde(default)]
+    pub waited_under: BTreeSet<Lineage>,
 }
 
 fn set_aside_for(cluster: ClusterId) -> String {
@@ -71,28 +75,33 @@ fn has_served_before(names: &[String], cluster: ClusterId) -> bool {
 
 pub(crate) fn origin(disk: &dyn Storage, present: ClusterId) -> io::Result<Option<Origin>> {
     let names = disk.list()?;
-    let is_back = has_served_before(&names, present);
-    if let Some(cluster) = owner(disk, &names)?.filter(|&owner| owner != present) {
-        return Ok(Some(Origin { cluster, is_inherited: false, is_back }));
-    }
-    let find = |mark, is_inherited| {
-        let cluster = marked(&names, mark).find(|&cluster| cluster != present)?;
-        Some(Origin { cluster, is_inherited, is_back })
-    };
-    Ok(find(HEIR_OF, true).or(find(CAME_FROM, false)))
+    let (is_back, waited_under) = (has_served_before(&names, present), waited_under(disk)?);
+    let find = |mark| marked(&names, mark).find(|&cluster| cluster != present);
+    let unclaimed = owner(disk, &names)?.filter(|&owner| owner != present);
+    let is_inherited = unclaimed.is_none() && find(HEIR_OF).is_some();
+    let cluster = unclaimed.or(find(HEIR_OF)).or(find(CAME_FROM));
+    Ok(cluster.map(|cluster| Origin { cluster, is_inherited, is_back, waited_under }))
 }
 
-/// Whether the disk has never served that other cluster, and has runs of this one's own from before the present `record`.
-/// Later ones show nothing, since a new disk gets those in an upgrade too.
+pub(crate) fn note_waiting_under(disk: &dyn Storage, record: Lineage) -> io::Result<()> {
+    disk.put(&format!("{WAITED_UNDER}{record}"), &[])
+}
+
+pub(crate) fn waited_under(disk: &dyn Storage) -> io::Result<BTreeSet<Lineage>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix(WAITED_UNDER)?.parse().ok()).collect())
+}
+
+/// Whether the disk has never served that other cluster, and has runs of this one's own from before the `later` records, which
+/// the other's disks have seen. Runs from those show nothing, since a new disk gets them in an upgrade too.
 pub(crate) fn is_native(
     disk: &dyn Storage,
     present: ClusterId,
     other: ClusterId,
-    record: Option<Lineage>,
+    later: &BTreeSet<Lineage>,
 ) -> io::Result<bool> {
     let names = disk.list()?;
     let is_later = |&(run, id): &_| {
-        PieceStore(disk).manifest(run, id).is_ok_and(|it| Some(it.submitted_in.lineage) == record)
+        PieceStore(disk).manifest(run, id).is_ok_and(|it| later.contains(&it.submitted_in.lineage))
     };
     Ok(marked(&names, LABEL).eq([present])
         && !has_served_before(&names, other)

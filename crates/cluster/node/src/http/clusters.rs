@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -14,8 +14,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
+use serde::Deserialize;
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{Address, EpochId, HistoryId, RunId, Storage, Tombstone, Tombstones};
+use tidewarp_checkpoint::{Address, EpochId, HistoryId, Lineage, RunId, Storage, Tombstone, Tombstones};
 use tidewarp_format::TOMBSTONES;
 use tidewarp_protocol::{AgentInput, Brought, Census, Entry, Findings, Inquiry, Record};
 use tokio::time::{sleep, timeout};
@@ -67,11 +68,23 @@ pub(super) async fn origin(State(api): Shared) -> Result<Json<Option<Origin>>, F
     api.on_disk(move |disk| moved_disk::origin(disk, cluster)).await.map(Json).map_err(Failure::unsure)
 }
 
-pub(super) async fn is_native(State(api): Shared, Path(other): Path<String>) -> Result<Json<bool>, Failure> {
+#[derive(Deserialize)]
+pub(super) struct Waited {
+    /// Lineages, with commas between.
+    #[serde(default)]
+    under: String,
+}
+
+pub(super) async fn is_native(
+    State(api): Shared,
+    Path(other): Path<String>,
+    Query(waited): Query<Waited>,
+) -> Result<Json<bool>, Failure> {
     let (cluster, other) = (api.context.identity.cluster, parse_cluster(&other)?);
     let record =
         timeout(ASKING_INTERVAL, api.record()).await.ok().and_then(Result::ok).map(|it| it.lineage());
-    api.on_disk(move |disk| moved_disk::is_native(disk, cluster, other, record))
+    let later = waited.under.split(',').filter_map(|it| it.parse().ok()).chain(record).collect();
+    api.on_disk(move |disk| moved_disk::is_native(disk, cluster, other, &later))
         .await
         .map(Json)
         .map_err(Failure::unsure)
@@ -83,6 +96,7 @@ struct Fellows {
     deleted: Tombstones,
     /// Whether some have served this cluster before. They are then all of the first hosts'.
     are_back: bool,
+    waited_under: BTreeSet<Lineage>,
 }
 
 impl Api {
@@ -90,13 +104,13 @@ impl Api {
     pub(super) async fn inherit_deletions(&self, origin: Origin, past: Past) {
         let former = origin.cluster;
         let fellows = if origin.is_inherited {
-            Some(Fellows { deleted: Tombstones::default(), are_back: origin.is_back })
-        } else if let Some(fellows) = self.fellows(origin).await {
+            Some(Fellows { are_back: origin.is_back, ..Fellows::default() })
+        } else if let Some(fellows) = self.await_fellows(&origin, &past).await {
             Some(fellows)
         } else {
             self.has_the_record_of(former).await.then(Fellows::default)
         };
-        let Some(Fellows { deleted: theirs, are_back }) = fellows else {
+        let Some(Fellows { deleted: theirs, are_back, mut waited_under }) = fellows else {
             self.has_stray_disk.store(true, Relaxed);
             while self.on_disk(move |disk| moved_disk::forget_origin(disk, former)).await.is_err() {
                 sleep(NOTING_INTERVAL).await;
@@ -110,10 +124,11 @@ impl Api {
             }
         };
         self.held_back.send_replace(deleted.clone());
+        waited_under.extend(self.on_disk(moved_disk::waited_under).await.unwrap_or(origin.waited_under));
         let is_upgrade = former.lineage().is_some()
             && !past.had_other_address
             && (origin.is_inherited
-                || timeout(ANSWER_LIMIT, self.await_a_native_host(former)).await != Ok(true));
+                || timeout(ANSWER_LIMIT, self.await_a_native_host(former, &waited_under)).await != Ok(true));
         let deleted = match () {
             () if are_back => deleted,
             () if is_upgrade
@@ -123,7 +138,7 @@ impl Api {
             {
                 self.sparing_runs_of_strangers(former, deleted, &past).await
             }
-            () if is_upgrade => self.sparing_later_runs(deleted, &past).await,
+            () if is_upgrade => self.sparing_later_runs(deleted, &past, &waited_under).await,
             () => self.sparing_listed_runs(deleted, &past).await,
         };
         self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
@@ -204,10 +219,16 @@ impl Api {
 
     /// A record that lists a run which was submitted under it has never deleted that. A cluster that the earlier build ran
     /// from a copy of the disk has. Nor has the disk's own record deleted a run that a later one took.
-    async fn sparing_later_runs(&self, deleted: Tombstones, past: &Past) -> Tombstones {
+    async fn sparing_later_runs(
+        &self,
+        deleted: Tombstones,
+        past: &Past,
+        waited_under: &BTreeSet<Lineage>,
+    ) -> Tombstones {
         let (record, mut inherited) = (self.await_record(|_| true).await, Tombstones::default());
         let is_later = |it: EpochId| {
             it.lineage == record.lineage()
+                || waited_under.contains(&it.lineage)
                 || (it.lineage != past.epoch.lineage && it.number > past.epoch.number)
         };
         for tombstone in deleted.iter() {
@@ -232,12 +253,14 @@ impl Api {
     }
 
     /// Whether one of the first hosts was at home here without these disks, and so may have runs that they never knew.
-    async fn await_a_native_host(&self, former: ClusterId) -> bool {
+    async fn await_a_native_host(&self, former: ClusterId, waited_under: &BTreeSet<Lineage>) -> bool {
+        let waited_under = Vec::from_iter(waited_under.iter().map(Lineage::to_string)).join(",");
+        let path = format!("/native/{former}?under={waited_under}");
         let identity = &self.context.identity;
         let others = identity.hosts.iter().take(FIRST_HOSTS).filter(|&host| *host != identity.address);
         let is_native = async |host: &Address| loop {
             let decode = |body: Bytes| serde_json::from_slice::<bool>(&body).ok();
-            match self.fetch_from_any(vec![host.clone()], &format!("/native/{former}"), decode).await {
+            match self.fetch_from_any(vec![host.clone()], &path, decode).await {
                 Some(is_native) => return is_native,
                 None => sleep(ASKING_INTERVAL).await,
             }
@@ -251,18 +274,38 @@ impl Api {
         self.await_record(|_| true).await.lineage() == lineage
     }
 
+    /// An unlabelled disk notes meanwhile each record that the cluster has here, since its own can have deleted no run of those.
+    async fn await_fellows(&self, own: &Origin, past: &Past) -> Option<Fellows> {
+        let Some(former) = own.cluster.lineage() else { return self.fellows(own).await };
+        let meanwhile = async {
+            let (mut noted, mut latest) = (former, past.epoch.lineage);
+            loop {
+                let note = move |disk: &dyn Storage| moved_disk::note_waiting_under(disk, latest);
+                if ![former, noted].contains(&latest) && self.on_disk(note).await.is_ok() {
+                    noted = latest;
+                }
+                sleep(ASKING_INTERVAL).await;
+                latest = self.await_record(|_| true).await.lineage();
+            }
+        };
+        tokio::select! {
+            fellows = self.fellows(own) => fellows,
+            never = meanwhile => never,
+        }
+    }
+
     /// What the disks know that came with this one, if most of the first hosts' did. If one of those is only coming back,
     /// all must have, since the others may hold runs of their own that were deleted as strays over there.
     ///
     /// Deletions are inherited once. The former cluster may have lived on, and a later disk may know what it deleted since.
     /// But in an upgrade by machines it is this cluster that lives on, under the earlier build, so a late host is believed.
-    async fn fellows(&self, own: Origin) -> Option<Fellows> {
+    async fn fellows(&self, own: &Origin) -> Option<Fellows> {
         let identity = &self.context.identity;
         let first = &identity.hosts[..identity.hosts.len().min(FIRST_HOSTS)];
         let mut unheard = Vec::from_iter(first.iter().filter(|&host| *host != identity.address));
         let (mut fellows, mut is_any_back) = (first.len() - unheard.len(), own.is_back);
         let may_be_late = own.cluster.lineage().is_some() && identity.hosts.contains(&identity.address);
-        let mut deleted = Vec::new();
+        let (mut deleted, mut waited_under) = (Vec::new(), BTreeSet::new());
         loop {
             let asked = std::mem::take(&mut unheard);
             let answers = join_all(asked.iter().map(|host| self.ask_if_from(host, own.cluster))).await;
@@ -273,6 +316,7 @@ impl Api {
                         fellows += 1;
                         is_any_back |= theirs.is_back;
                         deleted.extend(tombstones);
+                        waited_under.extend(theirs.waited_under);
                     }
                     Some(None) => {}
                     None => unheard.push(host),
@@ -280,8 +324,11 @@ impl Api {
             }
             let needed = if is_any_back { first.len() } else { first.len() / 2 + 1 };
             if fellows >= needed || fellows + unheard.len() < needed {
-                return (fellows >= needed)
-                    .then(|| Fellows { deleted: deleted.into_iter().collect(), are_back: is_any_back });
+                return (fellows >= needed).then(|| Fellows {
+                    deleted: deleted.into_iter().collect(),
+                    are_back: is_any_back,
+                    waited_under,
+                });
             }
             sleep(ASKING_INTERVAL).await;
         }
