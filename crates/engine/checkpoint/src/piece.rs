@@ -87,6 +87,7 @@ impl PieceId {
         };
         let history = HistoryId { run: run.parse().ok()?, scenario: u64::from_str_radix(scenario, 16).ok()? };
         Some(Self { history, kind, hash: u128::from_str_radix(hash, 16).ok()? })
+            .filter(|it| it.to_string() == name)
     }
 }
 

@@ -24,6 +24,7 @@ impl Referral {
             holder.extend(plain.bytes());
         }
         Some(Self { run: run.parse().ok()?, holder: String::from_utf8(holder).ok()?.into() })
+            .filter(|it| it.to_string() == name)
     }
 }
 

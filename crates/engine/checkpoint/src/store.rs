@@ -464,7 +464,7 @@ fn run_of(name: &str) -> Option<RunId> {
 
 fn manifest_of(name: &str) -> Option<(RunId, CheckpointId)> {
     let (run, id) = name.strip_suffix(MANIFEST_SUFFIX)?.split_once('-')?;
-    Some((run.parse().ok()?, CheckpointId::parse(id)?))
+    Some((run.parse().ok()?, CheckpointId::parse(id)?)).filter(|&(run, id)| manifest_name(run, id) == name)
 }
 
 fn epoch_of(name: &str) -> Option<EpochId> {
@@ -481,5 +481,13 @@ mod tests {
     fn only_an_epochs_own_spelling_names_it() {
         assert_eq!(epoch_of("1-00000002.epoch"), Some(EpochId { number: 1, lineage: crate::Lineage(2) }));
         assert_eq!(["1-2.epoch", "01-00000002.epoch"].map(epoch_of), [None; 2]);
+    }
+
+    #[test]
+    fn nor_does_a_users_file_pass_for_a_runs() {
+        assert_eq!(Tombstone::parse("2024-1.deleted"), None);
+        assert_eq!(Referral::parse("2024-notes.holder"), None);
+        assert_eq!(PieceId::parse("2024-01-31.parquet"), None);
+        assert_eq!(manifest_of("2024-1-31-2.manifest"), None);
     }
 }

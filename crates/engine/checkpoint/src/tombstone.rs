@@ -23,7 +23,7 @@ impl Tombstone {
 
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let (run, copies) = name.strip_suffix(".deleted")?.split_once('-')?;
-        Some(Self { run: run.parse().ok()?, copies: copies.parse().ok()? })
+        Some(Self { run: run.parse().ok()?, copies: copies.parse().ok()? }).filter(|it| it.name() == name)
     }
 }
 
