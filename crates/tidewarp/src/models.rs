@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clap::Parser;
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError};
-use tidewarp_results::Folder;
+use tidewarp_results::{Folder, Summary};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
 
@@ -69,6 +69,36 @@ impl Models {
     /// Checks a scenario, and builds its model.
     pub(crate) fn build(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
         self.build_with(scenario, None)
+    }
+
+    /// The same, under the rules that give the tables of this summary. Earlier ones are added to the scenario.
+    pub(crate) fn build_for(
+        &self,
+        scenario: &mut Scenario,
+        summary: Option<&Summary>,
+    ) -> anyhow::Result<Box<dyn AnyModel>> {
+        let model = self.build(scenario)?;
+        Ok(summary.and_then(|summary| self.change_rules(scenario, &model.spec(), summary)).unwrap_or(model))
+    }
+
+    /// If the summary lacks a table of `spec`, gives the scenario the earlier rules that explain that, and builds it.
+    pub(crate) fn change_rules(
+        &self,
+        scenario: &mut Scenario,
+        spec: &ModelSpec,
+        summary: &Summary,
+    ) -> Option<Box<dyn AnyModel>> {
+        let fits = |spec: &ModelSpec| spec.tables.iter().all(|table| summary.rows.contains_key(&table.name));
+        if summary.rows.is_empty() || fits(spec) {
+            return None;
+        }
+        let (rules, model) = self.earlier_models(scenario).find(|(_, model)| fits(&model.spec()))?;
+        scenario.overrides.push(rules);
+        Some(model)
+    }
+
+    pub(crate) fn has_earlier_rules(&self, scenario: &Scenario) -> bool {
+        !self.hooks(scenario).earlier_rules(scenario).is_empty()
     }
 
     /// The models that earlier builds made of a scenario, each with the override that gives it.

@@ -12,7 +12,6 @@ use tidewarp_results::{Error, Folder, Needs, Writer, hex};
 use crate::commands::report::AfterRun;
 use crate::distributed::local_files;
 use crate::exit::Exit;
-use crate::models::AnyModel;
 use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
@@ -112,18 +111,13 @@ impl Request {
     }
 
     /// The same, under the rules that give the tables of the folder's summary, if this build's would give others.
+    /// It is not to be saved, since the build that began the run would not know those rules.
     pub fn load_for(folder: &Folder, models: &Models) -> anyhow::Result<Self> {
         let mut request = Self::load(folder)?;
         if let Ok(Some(summary)) = folder.summary()
-            && !models.hooks(&request.scenario).earlier_rules(&request.scenario).is_empty()
+            && models.has_earlier_rules(&request.scenario)
         {
-            let fits = |model: &dyn AnyModel| {
-                model.spec().tables.iter().all(|table| summary.rows.contains_key(&table.name))
-            };
-            if !fits(&*models.build(&request.scenario)?) {
-                let rules = models.earlier_models(&request.scenario).find(|(_, model)| fits(&**model));
-                request.scenario.overrides.extend(rules.map(|(rules, _)| rules));
-            }
+            models.build_for(&mut request.scenario, Some(&summary))?;
         }
         Ok(request)
     }

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use reqwest::Method;
+use serde_json::Value;
 use tidewarp_checkpoint::Outcome;
 use tidewarp_format::RECORD;
 use tidewarp_register::{EtcdTls, History, Register, Swap};
 
-use crate::job::{Job, settings};
+use crate::job::{Job, command, settings};
 use crate::rig::{Cluster, PROGRAM, eventually};
-use crate::samples::sample;
+use crate::samples::{copy, sample, sample_named};
 
 /// The same program with one more byte. A shell writes it, since a file that this process has open for writing would be
 /// inherited by other tests' children, and could not be run.
@@ -118,4 +119,19 @@ fn a_cluster_goes_on_from_the_record_of_every_version_since_1() {
         let cluster = cluster.booted();
         Job::submit(&cluster, &[], &settings()).finish(&cluster);
     }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "computed again differ")]
+fn agents_recompute_a_run_that_had_earlier_rules_of_the_road() {
+    const RUN: &str = "/runs/788b9b234d1a2ed1";
+    let cluster = Cluster::new(2);
+    (0..2).for_each(|it| copy(&sample_named(&format!("first-edition/machines/{it}")), &cluster.data(it)));
+    let cluster = cluster.booted();
+    eventually("the run", || cluster.api.json(0, RUN).filter(|it| it["state"] == "stopped"));
+    command(&cluster, Method::POST, &format!("{RUN}/resume"), br#"{"recompute": true}"#.into());
+    let has_ended = |it: &Value| it["state"] == "finished" || it["reason"].to_string().contains("again");
+    let status = eventually("its end", || cluster.api.json(0, RUN).filter(has_ended));
+    assert_eq!(status["state"], "finished", "{}", status["reason"]);
 }

@@ -6,6 +6,7 @@ use tidewarp_results::part_name;
 
 use crate::fork::fork;
 use crate::rig::Rig;
+use crate::samples::{copy, sample_named};
 use crate::unproved_files::strip;
 
 /// A tenth of the trips, whose queue on `main` reaches the fork.
@@ -180,4 +181,49 @@ fn the_first_editions_study_with_early_trips_is_known_by_its_first_plans() {
         record["runs"].as_array_mut().unwrap().pop();
     });
     rig.start("resume out").exits_with(0).says("no fingerprint");
+}
+
+/// `bd93a2d` was interrupted in this run on two workers. It has an incident and `output.delays`, so it lacks a table.
+fn first_edition_on_workers() -> Rig {
+    let rig = Rig::new();
+    copy(&sample_named("first-edition"), &rig.path("out"));
+    rig
+}
+
+#[test]
+fn an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its_scenario() {
+    let rig = first_edition_on_workers();
+    let scenario = rig.json("out/run.json")["scenario"].take();
+    rig.start("resume out").exits_with(3).says("a different build");
+    assert_eq!(rig.json("out/run.json")["scenario"], scenario);
+    rig.ok("resume out --recompute");
+    assert_eq!(rig.summary("out").digest, "56889e84c77903ca");
+
+    fs::remove_file(&rig.parts("out", "link_delays")[0]).unwrap();
+    rig.ok("resume out --recompute");
+    rig.ok("verify out");
+    assert_eq!(rig.json("out/run.json")["scenario"], scenario);
+}
+
+#[test]
+fn an_earlier_builds_killed_command_is_given_no_table_that_its_run_lacks() {
+    let rig = first_edition_on_workers();
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    rig.ok("resume out --recompute");
+    assert_eq!(rig.summary("out").digest, "56889e84c77903ca");
+    assert!(rig.parts("out", "incident_waits").is_empty());
+    rig.ok("verify out");
+}
+
+#[test]
+fn an_earlier_builds_killed_sequential_run_is_resumed_though_it_lacks_a_table() {
+    let rig = fork(3000, 1700);
+    rig.import("");
+    let incident = "--set incident=[{links=['main'],from='07:20',to='07:30',capacity=0.2}]";
+    let options = format!("{incident} --set output.delays=true --set start=07:10 --set queues.edition=1");
+    rig.ok(&format!("run roads/scenario.toml {options} --sequential --out out"));
+    let digest = rig.summary("out").digest;
+    as_killed(&rig, "out");
+    rig.ok("resume out");
+    assert_eq!(rig.summary("out").digest, digest);
 }

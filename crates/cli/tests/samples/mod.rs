@@ -1,4 +1,5 @@
-//! A data folder and a results folder from each version, all of one run. `regenerate.sh` makes them.
+//! A data folder and a results folder from each version, all of one run. `regenerate.sh` makes them. `first-edition` is a
+//! run on two workers in which `bd93a2d` was interrupted.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,7 +9,11 @@ use tidewarp_format::MANIFEST;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub fn sample(version: u32) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/format-{version}"))
+    sample_named(&format!("format-{version}"))
+}
+
+pub fn sample_named(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name)
 }
 
 /// Everything under a folder, by its path from there.

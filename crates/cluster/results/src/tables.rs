@@ -107,6 +107,11 @@ impl Writer {
         self.append_part(table, found.map_or_else(|| self.draft_part(&part.parquet), Ok)?, part.digest)
     }
 
+    /// Each table's next part is its first again. The files stay.
+    pub fn rewind_tables(&self) {
+        self.tables().ledgers.clear();
+    }
+
     pub fn parts_appended(&self, table: &str) -> usize {
         self.tables().ledgers.get(table).map_or(0, Ledger::parts)
     }

@@ -45,12 +45,13 @@ impl Chain<'_> {
                 Request { engine: self.request.engine.for_run(id), scenario }
             }
         };
-        let model = self.models.build(&request.scenario)?;
-        let (spec, mut folder) = (model.spec(), self.folder.reopen_within(name)?);
+        let (mut folder, mut ruled) = (self.folder.reopen_within(name)?, request.scenario.clone());
+        let earlier = folder.last_summary().map_err(Exit::BadInput.mark())?;
+        let model = self.models.build_for(&mut ruled, earlier.as_ref().filter(|_| finished.is_some()))?;
+        let spec = model.spec();
         folder
             .reserve(&spec.tables, &request.needs(self.models, &self.report)?)
             .map_err(Exit::BadInput.mark())?;
-        let earlier = folder.last_summary().map_err(Exit::BadInput.mark())?;
         let folder = Arc::new(folder);
         if let Some((run, summary)) = finished.as_ref().zip(earlier.as_ref())
             && summary.state == State::Finished
@@ -61,14 +62,14 @@ impl Chain<'_> {
                 set_aside_stale_report(&folder, self.models.hooks(&request.scenario).report_files())?;
             unless_stopped(complete(&folder, &spec, summary.clone())?)?;
             if is_stale {
-                self.report_on(&folder, request.scenario, spec);
+                self.report_on(&folder, ruled, spec);
             }
             return Ok(run.clone());
         }
         self.begin_work()?;
         request.save(&folder, self.models)?;
         folder.withdraw_summary()?;
-        let reviewer = Reviewer { models: self.models, scenario: &request.scenario };
+        let reviewer = Reviewer { models: self.models, scenario: &ruled };
         let summary = if finished.is_none() && request.engine.job().is_some() {
             let scenario =
                 self.with_attachments(scenario, inputs, |place| matches!(place, Place::Folder(_)))?;
@@ -82,8 +83,9 @@ impl Chain<'_> {
             sequential::simulate(&*model, reviewer, &folder, earlier.as_ref(), &stopwatch, &self.interrupt)?
         };
         let summary = reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary });
+        let spec = self.models.change_rules(&mut ruled, &spec, &summary).map_or(spec, |model| model.spec());
         let summary = unless_stopped(complete(&folder, &spec, summary)?)?;
-        self.report_on(&folder, request.scenario, spec);
+        self.report_on(&folder, ruled, spec);
         let run = ChainedRun::of(id.to_string(), summary);
         match finished {
             Some(finished) if finished.digest == run.digest => Ok(finished),
@@ -122,7 +124,7 @@ impl Chain<'_> {
                 folder.has_marks()? || !self.folder.has_marks()? || self.folder.is_vacant(name.as_ref())?;
             return if is_own { Ok(None) } else { Err(taken()) };
         }
-        let saved = Request::load_for(&folder, self.models)?;
+        let saved = Request::load(&folder)?;
         // Its inputs' ids are this chain's alone, though they change with `--recompute`.
         let is_ours = |id: &str| inputs.contains(&id) || self.record.forgotten.iter().any(|it| it == id);
         let is_own = match inputs {

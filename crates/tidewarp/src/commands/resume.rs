@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewarp_checkpoint::StopReason;
 use tidewarp_results::{Folder, State, Writer};
 use tidewarp_web::report::Run;
 
@@ -13,6 +14,7 @@ use crate::finish::{Stopwatch, finish, tell_of_set_aside};
 use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
 use crate::options::{Access, EngineOptions};
+use crate::progress::note;
 use crate::request::{Engine, Request};
 use crate::vetting::check_scenario;
 use crate::{Chain, Commands, Models, sequential};
@@ -58,9 +60,11 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         let folder = Folder::clone(chain.folder());
         return C::resume_chain(chain).inspect_err(|_| tell_of_set_aside(&folder));
     }
-    let mut request = Request::load_for(&folder, models)?;
-    let model = models.build(&request.scenario)?;
-    let (spec, earlier) = (model.spec(), folder.last_summary().map_err(Exit::BadInput.mark())?);
+    let (mut request, earlier) =
+        (Request::load(&folder)?, folder.last_summary().map_err(Exit::BadInput.mark())?);
+    let mut scenario = request.scenario.clone();
+    let model = models.build_for(&mut scenario, earlier.as_ref())?;
+    let spec = model.spec();
     let whole = match earlier.clone().filter(|earlier| earlier.is_complete(&spec)) {
         Some(earlier) if folder.append_finished_parts(&spec.tables, &earlier)? => Some(earlier.finished()),
         _ => None,
@@ -105,9 +109,9 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     folder.reserve(&spec.tables, &needs).map_err(Exit::BadInput.mark())?;
     drop(needs);
     let folder = Arc::new(folder);
-    let run = Run {
+    let mut run = Run {
         folder: Folder::clone(&folder),
-        scenario: with_attached_runs(request.scenario.clone()),
+        scenario: with_attached_runs(scenario.clone()),
         spec: spec.clone(),
     };
     let reviewer = Reviewer { models, scenario: &run.scenario };
@@ -144,9 +148,13 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     request.save(&folder, models)?;
     folder.withdraw_summary()?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
-    options.report.wait_for(&run, models, || {
+    let go_on = || {
+        let interrupt = &Interrupt::watch()?;
+        let simulate = |model: &_, earlier: Option<&_>| {
+            sequential::simulate(model, reviewer, &folder, earlier, &stopwatch, interrupt)
+        };
         if matches!(request.engine, Engine::Sequential) {
-            return sequential::run(&*model, reviewer, &folder, earlier.as_ref(), &stopwatch);
+            return simulate(&*model, earlier.as_ref());
         }
         drop(model);
         let start = Start::Resume {
@@ -155,8 +163,26 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
             earlier: earlier.map(Box::new),
             is_replacement: false,
         };
-        distributed::run(&request, &spec, reviewer, &folder, start, &options.access, &stopwatch)
-    })
+        let ruled = Request { engine: request.engine, scenario };
+        let summary =
+            distributed::attend(&ruled, &spec, &folder, start, &options.access, &stopwatch, interrupt)?;
+        let differs = summary.reason == Some(StopReason::RecomputationDiffers.to_string());
+        if !(differs && options.recompute && models.has_earlier_rules(&request.scenario)) {
+            return Ok(summary);
+        }
+        note(format_args!(
+            "The workers know only this build's rules. Trying those of earlier builds, sequentially."
+        ));
+        simulate(&*models.build_for(&mut request.scenario, Some(&summary))?, Some(&summary))
+    };
+    let summary = go_on().map(|summary| reviewer.add_warnings(summary));
+    // If an earlier build's command was killed, its tables are known only now.
+    if let Some(model) =
+        summary.as_ref().ok().and_then(|it| models.change_rules(&mut run.scenario, &spec, it))
+    {
+        run.spec = model.spec();
+    }
+    options.report.wait_for(&run, models, || finish(&folder, &run.spec, summary?))
 }
 
 impl Options {

@@ -36,7 +36,19 @@ pub fn run(
     access: &Access,
     stopwatch: &Stopwatch,
 ) -> anyhow::Result<()> {
-    let interrupt = &Interrupt::watch()?;
+    let summary = attend(request, spec, folder, start, access, stopwatch, &Interrupt::watch()?)?;
+    finish(folder, spec, reviewer.add_warnings(summary))
+}
+
+pub fn attend(
+    request: &Request,
+    spec: &ModelSpec,
+    folder: &Arc<Writer>,
+    start: Start,
+    access: &Access,
+    stopwatch: &Stopwatch,
+    interrupt: &Interrupt,
+) -> anyhow::Result<Summary> {
     let cluster = Cluster::reach(&request.engine, folder, access)?;
     let order = Order {
         scenario: &request.scenario,
@@ -50,7 +62,7 @@ pub fn run(
     cluster.announce(cluster.job.run);
     let summary = cluster.attend(cluster.job.run, order)?;
     drop(cluster);
-    finish(folder, spec, reviewer.add_warnings(Summary { wall_s: stopwatch.seconds(), ..summary }))
+    Ok(Summary { wall_s: stopwatch.seconds(), ..summary })
 }
 
 /// Runs a future, and leaves behind whatever it had started.

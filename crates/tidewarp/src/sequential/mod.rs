@@ -51,9 +51,7 @@ pub fn simulate(
     let fingerprint = &fingerprint(scenario);
     let summary = simulate_by(model, fingerprint, folder, earlier, stopwatch, interrupt)?;
     if differs(&summary) {
-        for (_, other) in
-            models.earlier_models(scenario).filter(|(_, other)| other.spec().tables == model.spec().tables)
-        {
+        for (_, other) in models.earlier_models_for(folder, &model.spec(), scenario)? {
             let summary = simulate_by(&*other, fingerprint, folder, earlier, stopwatch, interrupt)?;
             if !differs(&summary) {
                 return Ok(summary);
@@ -71,6 +69,8 @@ fn simulate_by(
     stopwatch: &Stopwatch,
     interrupt: &Interrupt,
 ) -> anyhow::Result<Summary> {
+    // Workers or other rules may have been tried first.
+    folder.rewind_tables();
     let spec = model.spec();
     let mut tables = Vec::from_iter(spec.tables.iter().map(|_| Output::default()));
     if earlier.is_none_or(|earlier| earlier.rows.is_empty()) && !folder.has_marks()? {
