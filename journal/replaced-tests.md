@@ -572,3 +572,16 @@ These are their author's verdicts.
 |---|---|---|
 | `a_saved_run_does_not_wait_for_a_builder_that_is_frozen` | Yes. It passed if it missed the builder | Stricter. It has the same run and limits, and fails unless a builder stays frozen for a second. After a miss it kills the next coordinator, up to ten in all, and the run must go on each time |
 | `edit_overrides`, in `end_to_end/rig.rs` | No. It stands for an earlier build, which noted no fingerprint | As strict. It removes the one in the summary too |
+
+## Tests that had only been seen to pass, and two that were looser
+
+Someone who had written none of them undid each of these fixes alone, at `442a910`: both forms of the overtaken checkpoint's, the salvaged tail's in `follow`, the guest's hail, the refusal of an id whose deletion waits,
+and sixteen parts of the fixes to studies, samples, editions and fingerprints. Each made its test fail, and all the tests passed with nothing undone.
+`they_stay_if_one_of_the_two_is_faster_than_the_detour_even_then` passed throughout, as it should: it guards against a fix that goes too far.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `a_slice_takes_few_blocks...`, in `rows/tests/round_trip.rs` | No. It follows a new argument | As strict. The same bound on the rows that are sent, and the same rows |
+| `cluster/salvaging.rs` | No | It has one more test and a helper, and `assert_salvages` is only made public. Nothing was changed |
+| `every_agent_answers_every_question_and_only_with_the_token` | With `machines_left_out`, any silence of 400 ms made its upper limit say nothing | Stricter than that, by the verdict of this reader, who made the change. Its agents have `--machine-timeout 6000`, and silence excuses no third copy. It still cannot notice a short stall, since nothing tells that from a crowded machine |
+| `promptly`, in `cluster/passage.rs`, which is unchanged | Yes. Nothing promises that speed on a machine that withholds its processors | It is the first 3 s on an idle machine, and cannot be so on a crowded one. A limit by the wall's clock [has failed there](bugs/tests-that-failed-under-load.md), and a test cannot tell an agent that dawdles from one that the host has starved |

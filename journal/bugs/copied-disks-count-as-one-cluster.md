@@ -17,3 +17,6 @@ it. So if it still lists such a run, the deletion was another cluster's, and is 
 the same epoch, and a tombstone, which names no cluster. The other disks are the same in both histories, since they were away in the second. One demands that
 the run stay, and the other that it go. We believe the disk, as the earlier build would, since a deletion that only some disks saw is usual.
 That is [a known issue](unlabelled-strays-pass-for-an-upgrade.md).
+
+**Tried against it.** Real agents of `bd93a2d` finished a run, and a cluster of one deleted it from a copy of a disk. The first cluster was upgraded to `442a910`, with the copy as a guest, and in the place of a host's disk,
+both at once and by machines. The run kept every file, through a power cut too. Each copy had begun epochs of its own by the time that it took the deletion, so the case of the test was not reached.

@@ -13,3 +13,6 @@ until the model is built. If the spool lost a portion, the run stopped for repea
 **The cost.** A saved scenario that this build cannot decode stops its run only after the usual number of failures.
 
 **Tried against it,** only by reading. A real agent's builder fails on such a scenario until the agent opens it itself, which gives the very verdict that the fix looks for. No spool was harmed at that moment in a real cluster.
+
+**Tried against it again.** Three real agents with 1 MiB each were restarted three times, with two runs whose scenarios had 12 MiB. Every 2 ms all their spools were emptied, or in a second trial overwritten.
+Each new coordinator lost both scenarios and fetched them again, and the runs finished with the sequential digest.

@@ -12,3 +12,7 @@ The folder had rows of two editions, and failed `verify`.
 **Cost.** A `resume` that is interrupted before then keeps none of the parts that it had made again.
 
 **Tried against it.** Only by its author, with that test and the case that showed it.
+
+**Tried against it again.** Someone else took the first parts, a random half or the later ones from 18 runs of three earlier builds, without checksums or summaries. 51 of the 54 were resumed and then verified, with no part changed.
+Where the parts that are left fit a later edition too, the run ends by that one. The other three were a run of `bd93a2d` with both early trips and an incident, whose edition lacks a table.
+`resume` stops with 3 there, adds no part, and names the earlier build, which then finishes it.

@@ -16,3 +16,7 @@ The first form did so only if it was whole, and so failed if a host was late aft
 
 **Tried against it.** The first story, with its two further losses, kept every saved row with real agents, at `462deb3`. At `886a668` so did ten single losses, old disks and power cuts on five hosts, some with a host late,
 among 25 resumptions, submissions and deletions, by 43 reads and 43 salvages. Nor did a stopped run lose rows that had lost its state, was computed again for a moment and cancelled, and then went through two power cuts.
+
+**Tried against it again.** At `442a910` the opposite harm was sought, with five real agents. A run was cancelled under a new record on two stale disks, and the hosts with its saved checkpoint came one by one,
+with and without a new record after each. All its rows came back, also if it had finished. If both copies of a piece of its last state were gone, it kept to the earlier checkpoint, as it does with `04323e0`.
+With the fix undone both unit tests fail, and so does the test of the tail. The second unit test also fails with either half of the later mending undone.

@@ -9,3 +9,5 @@
 **The test.** The kept case `paused-coordinator-obeys-a-cancel`.
 
 **The cost.** None.
+
+**Tried against it.** At `442a910`, 162 variants of the kept case had up to three more pauses, cuts, cancels, deletions or new records. None broke a promise.

@@ -10,3 +10,6 @@ catching up took it for an earlier record's, and gained rows.
 **The test.** `a_stopped_run_takes_up_a_restated_checkpoint_only_if_an_earlier_record_made_it` in `crates/engine/protocol/src/coordinator/recovery/base/tests.rs`.
 
 **The cost.** One more field in a manifest, which earlier builds pass over.
+
+**Tried against it.** At `442a910`, 571 variants of `cancel-overtakes-a-restated-checkpoint` and `unpublished-restatement` had up to three more cancels, resumptions, new records, absences, old disks or other builds.
+None broke a promise.

@@ -9,3 +9,5 @@
 **Test.** `wrong_incident_waits_do_not_pass_for_an_earlier_builds`, in `crates/cli/tests/end_to_end/editions.rs`.
 
 **Tried against it.** Only by its author, with that test and the others of editions.
+
+**Tried against it again.** Someone else put strays in the tables of three earlier builds' runs with incidents, as for [the other editions](stray-passes-among-rows-of-a-mended-rule.md). None gave a wrong row.

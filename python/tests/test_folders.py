@@ -224,3 +224,23 @@ def test_a_killed_run_takes_no_other_ones_warnings(town):
     shutil.copy("other/run.json", "out")
     with pytest.raises(tidewarp.BadInput, match="run.json"):
         run.warnings
+
+
+@pytest.mark.filterwarnings("ignore::tidewarp.ResultWarning")
+@pytest.mark.parametrize("label", ["links.csv", "demand.json"])
+def test_nor_with_changed_labels_or_an_earlier_builds_missing_ones(town, label):
+    run = tidewarp.run(town, out="out", sequential=True, set={"network.sample": 0.5})
+    links, file = run.links(), Path("out", label)
+
+    def assert_refused_until_mended():
+        with pytest.raises(tidewarp.TidewarpError, match=label):
+            run.links()
+        tidewarp.resume("out")
+        assert run.links().equals(links)
+
+    file.write_text("".join(file.read_text().replace("2.0", "10.0").splitlines(keepends=True)[:20]))
+    assert_refused_until_mended()
+    shutil.rmtree("out/.made")
+    Path("out/.tidewarp-checksums").unlink()
+    file.unlink()
+    assert_refused_until_mended()

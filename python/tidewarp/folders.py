@@ -21,6 +21,7 @@ from .options import StrPath
 
 # Ids are text, however much they look like numbers.
 TEXT_COLUMNS = dict.fromkeys(["link_id", "node_id", "from_node_id", "to_node_id", "street"], str)
+LABELS = {"demand.json", "intersections.csv", "links.csv"}
 
 
 @dataclass(frozen=True, repr=False)
@@ -241,9 +242,13 @@ class Run(Results):
     def _is_label(self, file: Path) -> bool:
         """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
         if file not in parts.checksums(self.path):
-            return file.exists() and (self.path / "scenario-files.bin").exists()
-        if not file.exists():
-            raise TidewarpError(f"{file} is missing; tidewarp.resume({str(self.path)!r}) mends it")
+            # Earlier builds listed no checksums, but wrote all the labels or none.
+            has_others = all((self.path / name).exists() for name in LABELS - {file.name})
+            if not ((file.exists() or has_others) and (self.path / "scenario-files.bin").exists()):
+                return False
+        if not file.exists() or parts.first_changed(self.path, [file]):
+            flaw = "is not as it was written" if file.exists() else "is missing"
+            raise TidewarpError(f"{file} {flaw}; tidewarp.resume({str(self.path)!r}) mends it")
         return True
 
     def _check_unproved(self, name: str, files: list[Path]) -> str | None:

@@ -75,7 +75,10 @@ fn a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command() {
 
 #[test]
 fn every_agent_answers_every_question_and_only_with_the_token() {
-    let cluster = Cluster::start(3);
+    let mut cluster = Cluster::new(3);
+    // Nothing fails here, and an agent that a crowded machine kept silent would have its parts copied again.
+    cluster.flags = &["--machine-timeout", "6000"];
+    let cluster = cluster.booted();
     let (mut job, hold) = Job::held(&cluster, &settings());
     let (api, run) = (&cluster.api, job.path.clone());
     let piece = format!("/pieces/{}", hold.manifest.parts[0][0].piece.id);
@@ -122,7 +125,7 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
         assert_eq!(part["first_row"], json!(rows));
         // What a machine held while it was left out has been copied once more.
         assert!(
-            (2..=2 + cluster.machines_left_out()).contains(&part["urls"].as_array().unwrap().len()),
+            (2..=2 + cluster.starved_machines()).contains(&part["urls"].as_array().unwrap().len()),
             "{part}"
         );
         rows + part["rows"].as_u64().unwrap()

@@ -206,16 +206,6 @@ impl Cluster {
             .count()
     }
 
-    /// Those, and the machines whose agents they have kept silent for longer than the timeout.
-    pub fn machines_left_out(&self) -> usize {
-        let logs = Vec::from_iter((0..self.agents.len()).map(|machine| self.log(machine)));
-        let was_left_out = |(address, own): &(&String, &String)| {
-            own.contains("sick: its workers get almost no time")
-                || logs.iter().any(|log| log.contains(&format!("ended: {address} fell silent")))
-        };
-        self.api.addresses.iter().zip(&logs).filter(was_left_out).count()
-    }
-
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

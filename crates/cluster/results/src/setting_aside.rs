@@ -62,6 +62,9 @@ impl Folder {
     fn set_aside_by(&self, name: &Path, keep: impl Fn(&Path, &Path) -> io::Result<()>) -> Result<(), Error> {
         let mut to = Path::new(Self::SET_ASIDE).join(name);
         self.make_folders(parent_of(&to))?;
+        // `report` does not lock the results, so another command may be about to take the same name.
+        let lock = File::open(self.place(Self::SET_ASIDE)).and_then(|folder| folder.lock().map(|()| folder));
+        let _lock = lock.map_err(self.failed(Self::SET_ASIDE))?;
         while self.has(&to)? {
             to.as_mut_os_string().push("~");
         }
@@ -96,6 +99,22 @@ mod tests {
                     });
                 }
             });
+        }
+    }
+
+    #[test]
+    fn a_file_that_several_commands_replace_at_once_is_kept() {
+        for _ in 0..200 {
+            let (place, start) = (tempfile::tempdir().unwrap(), Barrier::new(4));
+            let [users, draft] = ["report.html", "draft"].map(|name| place.path().join(name));
+            fs::write(&users, "mine").unwrap();
+            fs::write(&draft, "new").unwrap();
+            let replace = || {
+                start.wait();
+                Folder::at(place.path()).prepare_for(&draft, "report.html".as_ref()).unwrap();
+            };
+            std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(replace))));
+            assert_eq!(fs::read(place.path().join("set-aside/report.html")).unwrap(), b"mine");
         }
     }
 }

@@ -44,7 +44,7 @@ pub(crate) fn settle(disk: &dyn Storage, shadowed: &BTreeSet<HistoryId>) -> io::
     for HistoryId { run, scenario } in shadowed {
         disk.put(&format!("{run}-{scenario:016x}{SHADOWED}"), &[])?;
     }
-    disk.list()?.iter().filter(|name| name.starts_with(BROUGHT)).try_for_each(|name| disk.delete(name))
+    disk.list()?.iter().filter(|name| parse_brought(name).is_some()).try_for_each(|name| disk.delete(name))
 }
 
 fn lineages(disk: &dyn Storage) -> io::Result<BTreeSet<Lineage>> {
@@ -53,7 +53,8 @@ fn lineages(disk: &dyn Storage) -> io::Result<BTreeSet<Lineage>> {
 
 fn parse_brought(name: &str) -> Option<(Lineage, u64)> {
     let (lineage, former) = name.strip_prefix(BROUGHT)?.split_once(FROM)?;
-    Some((lineage.parse().ok()?, ClusterId::parse(former)?.into()))
+    let lineage = lineage.parse().ok().filter(|it: &Lineage| it.to_string() == lineage)?;
+    Some((lineage, ClusterId::parse(former)?.into()))
 }
 
 fn parse_shadowed(name: &str) -> Option<HistoryId> {

@@ -30,8 +30,9 @@ impl ClusterId {
         Self(xxh3_64(format!("{first} {}", name_in_operators_etcd.unwrap_or_default()).as_bytes()))
     }
 
+    /// Only its own spelling, since a file with another in its name is a user's.
     pub(crate) fn parse(text: &str) -> Option<Self> {
-        u64::from_str_radix(text, 16).ok().map(Self)
+        u64::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_string() == text)
     }
 }
 

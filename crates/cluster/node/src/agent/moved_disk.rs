@@ -425,6 +425,19 @@ mod tests {
     }
 
     #[test]
+    fn a_users_file_is_no_mark() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, here) = (RealDisk::inside(folder.path()), ClusterId::of(&["a".into()], None));
+        start_on(&disk, here).unwrap();
+        for name in ["cluster-1", "came-from-A", "brought-notes", "brought-7-from-0000000000000001"] {
+            disk.put(name, b"mine").unwrap();
+            assert!(start_on(&disk, here).unwrap().is_none(), "{name}");
+            brought_runs::settle(&disk, &BTreeSet::new()).unwrap();
+            assert_eq!(disk.get(name).ok().as_deref(), Some(&b"mine"[..]), "{name}");
+        }
+    }
+
+    #[test]
     fn a_full_disk_can_move_and_remembers_where_from_after_a_crash() {
         let folder = tempfile::tempdir().unwrap();
         let disk = Frail::full(RealDisk::inside(folder.path()));
