@@ -4,7 +4,7 @@ Without `links.csv`, `links()` gave no ids, and without `demand.json` a sample's
 
 A label that the folder's checksums list must now be there, and `resume` writes it again. The test is `test_a_run_is_not_read_without_its_labels`. The fix cost nothing. An earlier build's folder has no such list.
 
-**Tried against it.** A label that was there but wrong still passed. With the `demand.json` of a smaller sample, `links()` gave five times the volumes, and a `links.csv` that was cut short gave 19 ids of 154.
+**Tried against it.** A label that was there but wrong still passed. With the `demand.json` of a smaller sample, `expansion` was five times too high, as were the volumes of `links()` without geopandas, and a `links.csv` that was cut short gave 19 ids of 154.
 
 A listed label must now have its checksum. In a folder with no list, a label must be there if the other two are. The test is `test_nor_with_changed_labels_or_an_earlier_builds_missing_ones`.
 It costs a reading of the label, and `links.csv` can no longer be edited in a results folder. A changed label still passes in a folder with no list.

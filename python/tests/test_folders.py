@@ -234,9 +234,9 @@ def test_nor_with_changed_labels_or_an_earlier_builds_missing_ones(town, label):
 
     def assert_refused_until_mended():
         with pytest.raises(tidewarp.TidewarpError, match=label):
-            run.links()
+            run.links(), run.expansion
         tidewarp.resume("out")
-        assert run.links().equals(links)
+        assert run.links().equals(links) and run.expansion == 2
 
     file.write_text("".join(file.read_text().replace("2.0", "10.0").splitlines(keepends=True)[:20]))
     assert_refused_until_mended()
