@@ -166,6 +166,10 @@ impl World<'_> {
                 Broadcast::Begin { members, work: Some(work), .. } => {
                     let workers: u32 = work.workers_per_machine.iter().sum();
                     self.checker.work.insert(self.checker.run_of_epoch[epoch], work.clone());
+                    let idle =
+                        members.iter().zip(&work.workers_per_machine).filter(|&(_, &count)| count == 0);
+                    let idle = idle.map(|(member, _)| machine_at(member)).collect();
+                    self.checker.idle_members.insert(self.checker.run_of_epoch[epoch], idle);
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
                     self.mark_times(Mark::SixHundredWorkers, (workers >= 600).into());
                     if !work.sources.is_empty() {

@@ -90,17 +90,19 @@ impl World<'_> {
             && coordinator.and_then(|id| self.machines[id].life()).is_some_and(|it| it.build == build)
     }
 
-    /// Whether most hosts run the coordinator's build, which is not the usual one, and too few machines do for the run's copies.
-    /// The others must stand aside then, however many they are.
-    pub(super) fn is_ruling_build_short(&self, coordinator: MachineId, run: RunId) -> bool {
+    /// The machines of the coordinator's build, if that is not the usual one and most hosts run it. The others must stand
+    /// aside then, however many they are and whatever they hold.
+    pub(super) fn ruling_build(&self, coordinator: MachineId) -> Option<Vec<&Machine>> {
         let build = |machine: &Machine| machine.life().map(|life| life.build);
-        let count = |machines: &[Machine]| {
-            machines.iter().filter(|it| build(it) == build(&self.machines[coordinator])).count()
-        };
+        let is_alike = |it: &&Machine| build(it) == build(&self.machines[coordinator]);
         let hosts = &self.machines[..self.plan.cluster.machines];
-        self.machines[coordinator].runs_other_build()
-            && 2 * count(hosts) > hosts.len()
-            && count(&self.machines) < *self.copies_of(run).end()
+        (self.machines[coordinator].runs_other_build()
+            && 2 * hosts.iter().filter(is_alike).count() > hosts.len())
+        .then(|| self.machines.iter().filter(is_alike).collect())
+    }
+
+    pub(super) fn is_ruling_build_short(&self, coordinator: MachineId, run: RunId) -> bool {
+        self.ruling_build(coordinator).is_some_and(|machines| machines.len() < *self.copies_of(run).end())
     }
 
     /// A lead that comes of a machine's leaving the other build has as long to take effect as one that a fault brings.

@@ -71,6 +71,8 @@ pub struct Checker {
     pub run_of_epoch: BTreeMap<EpochId, RunId>,
     /// That of each run's latest epoch that had any.
     pub work: BTreeMap<RunId, Arc<Work>>,
+    /// The members that had no part in that.
+    pub idle_members: BTreeMap<RunId, Vec<MachineId>>,
     pub allotments: Allotments,
 }
 

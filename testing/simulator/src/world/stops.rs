@@ -39,6 +39,10 @@ impl World<'_> {
             ),
             StopReason::NoRoom(_) => {
                 let members = self.checker.work.get(&run).map_or(0, |work| work.workers_per_machine.len());
+                // A member that only keeps copies has room to offer, unless its workers die at once.
+                let idle = self.checker.idle_members.get(&run).into_iter().flatten();
+                let members =
+                    members - idle.filter(|&&id| self.now < self.machines[id].workers_crash_until).count();
                 let lacks_room = self.would_overfill(run, self.sound_machines().count());
                 (Stop::NoRoom, self.would_overfill(run, members) && (lacks_room || may_be_wrong))
             }
@@ -60,7 +64,11 @@ impl World<'_> {
                 (Stop::TooFewMachines, self.machines.iter().any(was_full) && (lacks_machines || may_be_wrong))
             }
             StopReason::MissingPieces { .. } | StopReason::MissingManifest { .. } => {
-                (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
+                let is_out_of_reach = self.ruling_build(coordinator).is_some_and(|machines| {
+                    let is_held = |name: String| machines.iter().any(|it| it.disk.holds(&name));
+                    !self.late_enough(run).any(|it| is_whole(it, is_held))
+                });
+                (Stop::MissingPieces, lacks_a_piece || may_be_wrong || is_out_of_reach)
             }
             StopReason::RepeatedFailures { .. } => {
                 // Workers die with their agent, and cannot work without their files or their relay.

@@ -19,8 +19,7 @@ const SHARE_TO_RETURN: f32 = 0.2;
 #[derive(Default)]
 pub struct Health {
     sickness: Option<Sickness>,
-    /// How often it has lately fallen sick or failed a test, and when it last did.
-    relapses: (u32, Duration),
+    relapses: Relapses,
     strikes: (u32, Duration),
     /// The share of a core that the trial under way must get.
     trial: Option<f32>,
@@ -80,7 +79,7 @@ impl Health {
     /// Starts the test that is due, or says that it is the disk's, which is for the caller to start.
     pub fn test_if_due(&mut self, now: Duration, outbox: &mut Outbox) -> bool {
         let Some(sickness) = self.sickness.as_mut().filter(|it| now >= it.test_at) else { return false };
-        sickness.test_at = now + relapse(&mut self.relapses, now);
+        sickness.test_at = now + self.relapses.count(sickness.ailment, now);
         match sickness.ailment {
             Ailment::DiskHangs => return true,
             Ailment::Starved => self.start_trial(SHARE_TO_RETURN, outbox),
@@ -110,7 +109,7 @@ impl Health {
             Some(sickness) => sickness.ailment = sickness.ailment.max(ailment),
             None => {
                 tracing::warn!("this machine is sick: {ailment}");
-                self.sickness = Some(Sickness { ailment, test_at: now + relapse(&mut self.relapses, now) });
+                self.sickness = Some(Sickness { ailment, test_at: now + self.relapses.count(ailment, now) });
             }
         }
     }
@@ -134,11 +133,21 @@ fn least_share(crowding: f32) -> f32 {
     LEAST_SHARE.min(1.0 / (3.0 * crowding + 1.0))
 }
 
-/// Counts one more, and gives the wait for the next test.
-fn relapse((count, at): &mut (u32, Duration), now: Duration) -> Duration {
-    let recent = if now < *at + 2 * timing::LONGEST_RETEST { *count } else { 0 };
-    (*count, *at) = (recent + 1, now);
-    (timing::FIRST_RETEST * (1 << recent.min(8))).min(timing::LONGEST_RETEST)
+/// How often it has lately fallen sick or failed a test, and when it last did. The disk has its own count, since copies wait for it.
+#[derive(Default)]
+struct Relapses {
+    of_disk: (u32, Duration),
+    others: (u32, Duration),
+}
+
+impl Relapses {
+    /// Counts one more, and gives the wait for the next test.
+    fn count(&mut self, ailment: Ailment, now: Duration) -> Duration {
+        let (count, at) = if ailment == Ailment::DiskHangs { &mut self.of_disk } else { &mut self.others };
+        let recent = if now < *at + 2 * timing::LONGEST_RETEST { *count } else { 0 };
+        (*count, *at) = (recent + 1, now);
+        (timing::FIRST_RETEST * (1 << recent.min(8))).min(timing::LONGEST_RETEST)
+    }
 }
 
 #[cfg(test)]
@@ -153,5 +162,15 @@ mod tests {
             health.take_trial(Duration::ZERO, Ok(0.9));
         }
         assert_eq!(health.ailment(), None);
+    }
+
+    #[test]
+    fn a_disks_first_hang_is_no_relapse() {
+        let (mut health, mut outbox) = (Health::default(), Outbox::new("a".into()));
+        for ailment in [Ailment::WorkersDie; 4].into_iter().chain([Ailment::DiskHangs]) {
+            health.recover_from(|_| true);
+            health.fall_sick(Duration::ZERO, ailment);
+        }
+        assert!(health.test_if_due(timing::FIRST_RETEST, &mut outbox));
     }
 }

@@ -22,6 +22,8 @@ pub struct Scrubber {
     /// The same for the latest.
     scrub_began: Option<Duration>,
     pass_began: Option<Duration>,
+    /// How many manifests could not be read when the pass began. It leaves out their pieces.
+    manifests_missed: usize,
     /// What is left of the pass, or `None` while a scrub has it.
     unread: Option<Vec<FileId>>,
 }
@@ -36,8 +38,11 @@ impl Scrubber {
         let mut unread = self.unread.take_if(|_| self.scrub_began.is_none_or(|then| now >= then + SCRUB))?;
         let files = holdings.expected_files();
         self.scrub_began = Some(now);
-        if unread.is_empty() && self.pass_began.is_none_or(|then| now >= then + SCRUB_PASS) {
-            (self.pass_began, unread) = (Some(now), files.clone());
+        let in_doubt = holdings.files_in_doubt().filter(|file| matches!(file, FileId::Manifest(..))).count();
+        let is_due =
+            self.pass_began.is_none_or(|then| now >= then + SCRUB_PASS) || in_doubt < self.manifests_missed;
+        if unread.is_empty() && is_due {
+            (self.pass_began, self.manifests_missed, unread) = (Some(now), in_doubt, files.clone());
             unread.rotate_left(incarnation as usize % files.len().max(1));
         }
         Some(Task::Scrub {

@@ -1,0 +1,11 @@
+# A disk that had hung once was not tested again for a minute
+
+**How it showed.** In seed 160063248 a machine's workers died for a while, and later its disk hung. Long after the disk was well, its zone had no copy of a run.
+
+**The cause.** The wait for the next test doubles with each relapse, and all ailments shared one count.
+
+**The fix.** The disk has its own.
+
+**The test.** `a_disks_first_hang_is_no_relapse` in `crates/engine/protocol/src/agent/health.rs`, and the kept case `cured-disk-waits-for-other-ailments`.
+
+**The cost.** None.
