@@ -79,8 +79,8 @@ pub enum JobEvent {
     Short,
     /// The run goes back to the queue, where nobody waits behind it while its job looks for what it lacks.
     StandAside,
-    /// `None` once an epoch has gone on for long enough to show that there is room.
-    LacksRoomSince(Option<Duration>),
+    /// With the most machines that were too few. `None` once an epoch has shown that there is room.
+    LacksRoomSince(Option<(Duration, usize)>),
     /// Another coordinator should try before the run is stopped.
     Resign,
     /// The submission is refused outright. Those that were in this epoch are to remove what it left.

@@ -107,11 +107,15 @@ impl Suspects {
 
     /// A machine that has owned up tests itself, so the run holds nothing against it once it is well.
     pub fn note_health(&mut self, roster: &Roster) {
+        let suspects = self.by_machine.len();
         self.by_machine.retain(|machine, it| {
             let ailment = roster.heartbeat(machine).map(|heartbeat| heartbeat.ailment);
             it.has_owned_up |= ailment == Some(Some(Ailment::WorkersDie));
             !it.has_owned_up || ailment != Some(None)
         });
+        if self.by_machine.len() < suspects {
+            self.failures_in_a_row = 0;
+        }
     }
 
     pub fn note_checkpoint(&mut self, now: Duration, has_taken_part: impl Fn(&Address) -> bool) {

@@ -65,8 +65,8 @@ pub struct Queue {
     /// How often that has befallen each run since its last checkpoint.
     crowdings: BTreeMap<RunId, u32>,
     /// Since when each run has kept finding that its state has no room. It may save a checkpoint before it finds that, and may
-    /// go back to the queue afterwards, and neither gives it a new patience.
-    pub without_room_since: BTreeMap<RunId, Duration>,
+    /// go back to the queue afterwards, and neither gives it a new patience. Each has the most machines that were too few.
+    pub without_room_since: BTreeMap<RunId, (Duration, usize)>,
 }
 
 struct Started {
