@@ -10,4 +10,4 @@
 
 **The cost.** A machine that falls sick again has three strikes, as at first.
 
-**Tried against it.** At `442a910`, 3 of 413 variants of three kept cases left a cured machine out. The failures from before its cure still counted as many in a row, so one damaged file was enough to shun it again.
+**Tried against it.** At `442a910`, 3 of 413 variants of three kept cases left a cured machine out. The failures from before its cure still counted as many in a row, so one damaged file was enough to shun it again. That is [mended](cured-machines-failures-still-count.md).

@@ -11,4 +11,4 @@
 **The cost.** Such a run now stops and asks for more workers or memory, where it might have crept to its end.
 
 **Tried against it.** The fix could stop a run that was getting on. A machine that the run needed was away for 5 s, and again later, and no epoch between lasted 10 s. The second absence got no patience at all,
-where `04323e0` finishes the run.
+where `04323e0` finishes the run. That is [mended](old-lack-of-room-stops-a-run.md).
