@@ -1,10 +1,18 @@
-# A sample's comparison that another build resumes can mix two editions of the rules
+# A comparison that another build resumed could mix two editions of the rules
 
-This bug is open. No fix has been tried. It was found by trying to break [the editions](earlier-sample-ends-with-other-traffic.md), and `04323e0` has it too, at half the size.
+It was found by trying to break [the editions](earlier-sample-ends-with-other-traffic.md), and `04323e0` had it too, at half the size.
 
-**How it shows.** `bd93a2d` is killed between an iteration's loading of the project and that of the base. After `resume`, a link that nobody uses saves 2.8 vehicle-hours, give or take 33,
-where either build alone finds 0, give or take 7. Nothing warns of it. Two kills of seven did that, and the interval covered the truth both times.
+**How it showed.** `bd93a2d` was killed between an iteration's loading of the project and that of the base, in a sample. After `resume`, a link that nobody uses saved 2.8 vehicle-hours, give or take 33,
+where either build alone finds 0, give or take 7. Nothing warned of it. Two kills of seven did that.
 
-**The cause.** The rest of a comparison is run under this build's rules, so the two halves of that iteration differ in more than the project. It could keep to the edition of its finished loadings, as a study's `final` does.
+**Cause.** The rest of a comparison was run by this build, so the two halves of that iteration differed in more than the project. So could the two runs that begin
+a seed, and the last loadings, from which `base`, `project` and the links' volumes come.
 
-**The test.** `testing/known-bugs/traffic/resumed-comparison-mixes-editions` is expected to fail.
+**Fix.** Keeping to the earlier edition would not do, since builds differ in how drivers choose routes too. A chain now notes which build made each run. If another
+has left an iteration or a seed's beginning half done, its runs are forgotten and made again, under new ids. The last loadings follow the edition of their iteration, as a study's `final` does.
+
+**Test.** `a_comparison_that_an_earlier_build_left_treats_both_cases_alike`, in `crates/cli/tests/end_to_end/editions.rs`.
+
+**Cost.** Another build repeats up to three runs, or drives each last loading that is left up to four times in the command. The same build repeats nothing, and no longer
+looks for a study's edition. `chain-record.json` has one more key, which earlier builds pass over; but they cannot resume a chain whose runs were made again. The build that is noted is the command's, so
+an upgrade of a cluster alone, between two runs, goes unseen.

@@ -227,3 +227,37 @@ fn an_earlier_builds_killed_sequential_run_is_resumed_though_it_lacks_a_table() 
     rig.ok("resume out");
     assert_eq!(rig.summary("out").digest, digest);
 }
+
+/// Its project slows a link that nobody takes, so any difference between the cases is a mistake.
+#[test]
+fn a_comparison_that_an_earlier_build_left_treats_both_cases_alike() {
+    let rig = sample();
+    rig.assign("--set queues.edition=2", "study");
+    rig.write("project.toml", "[[change]]\nlinks = ['d2']\nspeed_factor = 0.5");
+    let options = "--seeds 2 --iterations 2 --keep-iterations --sequential --no-report";
+    rig.ok(&format!("compare study --project project.toml {options} --out whole"));
+    let runs = rig.json("whole/chain-record.json")["runs"].as_array().unwrap().clone();
+    let base = runs.iter().position(|run| run["name"] == "base").unwrap();
+    let last_iteration = base - 6;
+    for left in [last_iteration + 1, last_iteration + 2, last_iteration + 3, base] {
+        let out = format!("left-{left}");
+        rig.copy("whole", &out);
+        rig.edit(&format!("{out}/chain-record.json"), |record| record["runs"] = runs[..left].into());
+        for name in if left == base { &["base"][..] } else { &["base", "project"] } {
+            fs::remove_dir_all(rig.path(&out).join(name)).unwrap();
+        }
+        rig.copy(&out, "same");
+        assert!(!rig.start("resume same --no-report").exits_with(0).stderr.contains("made again"));
+        assert_eq!(rig.json("same/comparison.json")["digest"], rig.json("whole/comparison.json")["digest"]);
+        fs::remove_dir_all(rig.path("same")).unwrap();
+
+        forget_edition(&rig, &format!("{out}/chain.json"));
+        rig.ok(&format!("resume {out} --no-report"));
+        let comparison = rig.json(&format!("{out}/comparison.json"));
+        assert_eq!(comparison["vehicle_hours_saved"]["mean"], 0.0, "{out}");
+        let [base, project] = ["base", "project"].map(|case| rig.summary(&format!("{out}/{case}")).model);
+        assert_eq!(base, project, "{out}");
+        rig.ok(&format!("resume {out} --no-report"));
+        assert_eq!(rig.json(&format!("{out}/comparison.json"))["digest"], comparison["digest"]);
+    }
+}

@@ -24,5 +24,6 @@ pub use agent::moved_disk::{brought_from, cluster_of, tombstones_set_aside};
 pub use agent_main::run_agent;
 pub use builder::run_builder;
 pub use os::bucket::Bucket;
+pub use os::build::identify as identify_build;
 pub use os::disk::RealDisk;
 pub use worker::{end_for_want_of_input, run_worker};

@@ -18,7 +18,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario, Table};
-use tidewarp_results::{Folder, Needs, State, Writer, part_name};
+use tidewarp_results::{Folder, Needs, State, Writer, hex, part_name};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Models;
 use crate::commands::report::AfterRun;
@@ -42,6 +43,8 @@ pub struct Chain<'a> {
     folder: Arc<Writer>,
     request: Request,
     record: Record,
+    /// What [`Entry::maker`] is for this command's runs.
+    maker: String,
     /// Whether this command began it.
     is_new: bool,
     /// `None` once a run has been carried out since the last stop.
@@ -191,7 +194,9 @@ impl<'a> Chain<'a> {
         models: &'a Models,
     ) -> anyhow::Result<Self> {
         let (interrupt, stopwatch) = (Interrupt::watch()?, Stopwatch::after_seconds(record.wall_s));
+        let overrides = request.scenario.overrides.join("\n");
         Ok(Self {
+            maker: hex(xxh3_64_with_seed(overrides.as_bytes(), tidewarp_node::identify_build()?)),
             cluster: OnceCell::new(),
             folder: folder.into(),
             request,

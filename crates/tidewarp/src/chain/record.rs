@@ -51,7 +51,7 @@ pub struct Record {
     pub wall_s: f64,
     /// In the order in which they finished.
     pub runs: Vec<Entry>,
-    /// The ids that runs had before `--recompute`, by which the chain still knows the results folders that it began.
+    /// The ids that runs had before they were made again, by which the chain still knows the results folders that it began.
     #[serde(default)]
     pub forgotten: Vec<String>,
     /// By name, the digests that the runs had then, until the chain has finished again.
@@ -69,6 +69,9 @@ pub struct Entry {
     pub run: ChainedRun,
     pub tables: Vec<Table>,
     pub place: Place,
+    /// A hash of the command's build and of the chain's overrides, which between them fix the rules. Earlier builds noted none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maker: Option<String>,
 }
 
 /// Where a run's tables are.

@@ -6,7 +6,7 @@ use tidewarp_model::{ModelSpec, Scenario};
 use tidewarp_results::{Error, Folder, State, Summary};
 use tidewarp_web::report::Run;
 
-use super::record::{Entry, Place};
+use super::record::Place;
 use super::{Chain, ChainedRun};
 use crate::commands::report::set_aside_stale_report;
 use crate::distributed::Tables;
@@ -91,8 +91,7 @@ impl Chain<'_> {
             Some(finished) if finished.digest == run.digest => Ok(finished),
             Some(_) => Err(Exit::Stopped.because(sequential::DIFFERS)),
             None => {
-                let place = Place::Discarded;
-                self.enter(Entry { name: name.into(), run: run.clone(), tables: Vec::new(), place }, None)?;
+                self.enter(self.entry(name, &run, Vec::new(), Place::Discarded), None)?;
                 Ok(run)
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewarp_checkpoint::RunId;
-use tidewarp_model::{ModelSpec, Scenario};
+use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Summary, Writer, hex, named_totals};
 use tidewarp_rows::{RowDigest, run_digest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -14,6 +14,7 @@ use crate::distributed::{Cluster, Order, Start, Tables};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, unless_stopped};
 use crate::interrupt;
+use crate::progress::note;
 use crate::request::Engine;
 use crate::sequential::EVENTS_IN_A_STEP;
 
@@ -42,11 +43,41 @@ impl Chain<'_> {
             )
         };
         let run = ChainedRun::of(id.to_string(), summary);
-        self.enter(
-            Entry { name: name.into(), run: run.clone(), tables: spec.tables, place: Place::Agents },
-            place,
-        )?;
+        self.enter(self.entry(name, &run, spec.tables, Place::Agents), place)?;
         Ok(run)
+    }
+
+    /// For runs that come next in this order, and are of use only if one build makes them all. If another build has left
+    /// them half done, they are forgotten, and so are made again. Their inputs must not have been discarded.
+    pub fn hold_together(&mut self, names: &[String]) -> anyhow::Result<()> {
+        let ids = Vec::from_iter(names.iter().map(|name| self.id(name)));
+        if names.last().is_none_or(|last| self.has_finished(last))
+            || !ids.iter().any(|id| self.is_another_builds(&id.to_string()))
+        {
+            return Ok(());
+        }
+        note(format_args!(
+            "Another build left the runs from {} on half done, so they are made again.",
+            names[0]
+        ));
+        for (name, id) in names.iter().zip(ids) {
+            if self.request.engine.job().is_some()
+                && let Err(error) = self.cluster()?.call_off(id, &self.interrupt)
+            {
+                note(format_args!(
+                    "warning: run {id} is no longer needed, but could not be deleted: {error}"
+                ));
+            }
+            self.folder.remove_tables(copy_path(name))?;
+            self.record.runs.retain(|entry| entry.name != *name);
+            self.record.forgotten.push(id.to_string());
+        }
+        self.save()
+    }
+
+    /// Whether the run with this id has finished, and may have followed other rules than it would now.
+    pub fn is_another_builds(&self, id: &str) -> bool {
+        self.record.position(id).is_ok_and(|at| self.record.runs[at].maker.as_ref() != Some(&self.maker))
     }
 
     /// Whether a run of this name has finished.
@@ -113,8 +144,17 @@ impl Chain<'_> {
         self.enter(entry, Some(Place::AgentsAndFolder))
     }
 
+    /// A run that is made again gets a new one.
     pub(super) fn id(&self, name: &str) -> RunId {
-        RunId(xxh3_64_with_seed(name.as_bytes(), self.record.nonce))
+        let mut id = RunId(xxh3_64_with_seed(name.as_bytes(), self.record.nonce));
+        while self.record.forgotten.contains(&id.to_string()) {
+            id = RunId(xxh3_64_with_seed(name.as_bytes(), id.0));
+        }
+        id
+    }
+
+    pub(super) fn entry(&self, name: &str, run: &ChainedRun, tables: Vec<Table>, place: Place) -> Entry {
+        Entry { name: name.into(), run: run.clone(), tables, place, maker: Some(self.maker.clone()) }
     }
 
     pub(super) fn finished(&self, id: RunId) -> anyhow::Result<Option<ChainedRun>> {

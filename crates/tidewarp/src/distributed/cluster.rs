@@ -115,6 +115,18 @@ impl Cluster {
         self.run_errand(Run { agents: self.agents.clone(), id }.delete(), interrupt)
     }
 
+    /// Deletes a run that may be going on, or may never have been submitted.
+    pub fn call_off(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
+        let run = Run { agents: self.agents.clone(), id };
+        let errand = async {
+            match run.cancel("it is no longer needed").await {
+                Err(Error::NotFound(_)) => Ok(()),
+                _ => run.delete().await,
+            }
+        };
+        self.run_errand(errand, interrupt)
+    }
+
     fn run_errand(
         &self,
         errand: impl Future<Output = Result<(), Error>>,

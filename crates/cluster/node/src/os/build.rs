@@ -9,7 +9,7 @@ use tidewarp_process::EXECUTABLE;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The linker has usually hashed the program already, which spares every agent the reading of it.
-pub(crate) fn identify() -> io::Result<u64> {
+pub fn identify() -> io::Result<u64> {
     let program = File::open(EXECUTABLE)?;
     Ok(match linkers_hash(&program) {
         Some(hash) => xxh3_64_with_seed(&hash, program.metadata()?.len()),

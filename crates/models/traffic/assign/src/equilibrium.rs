@@ -210,11 +210,16 @@ impl Equilibrium {
         let (scenario, prefix) = (with(&self.scenario, [project]), format!("{}{name}-", self.prefix));
         let mut branch = Self { scenario, prefix, ..self.clone() };
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        branch.plans = branch.replan(runner, &format!("{}diversions", branch.prefix), &last.loading, 0)?;
+        branch.plans = branch.replan(runner, &self.diversions_name(name), &last.loading, 0)?;
         match branch.plans.total("cut_off")? {
             0 => Ok(branch),
             trips => Err(CutOff(trips).into()),
         }
+    }
+
+    /// The name of the run with which a branch begins.
+    pub fn diversions_name(&self, branch: &str) -> String {
+        format!("{}{branch}-diversions", self.prefix)
     }
 
     /// The run that holds what the next loading will drive.
@@ -237,12 +242,17 @@ impl Equilibrium {
         }
     }
 
+    /// The names of the next iteration's runs.
+    pub fn next_names(&self) -> [String; 2] {
+        ["loading", "replanning"].map(|run| format!("{}{:03}-{run}", self.prefix, self.iterations.len() + 1))
+    }
+
     pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
         let Damping { step, storage_percent } = damping;
-        let name = format!("{}{:03}", self.prefix, self.iterations.len() + 1);
+        let [loading, replanning] = self.next_names();
         let scenario = self.judged_loading(&self.plans, storage_percent);
-        let loading = runner.run(&format!("{name}-loading"), scenario, &[&self.plans])?;
-        let replanning = self.replan(runner, &format!("{name}-replanning"), &loading, step)?;
+        let loading = runner.run(&loading, scenario, &[&self.plans])?;
+        let replanning = self.replan(runner, &replanning, &loading, step)?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
         self.iterations.push(Iteration {
             trips: self.trips,

@@ -27,6 +27,7 @@ impl<'a> Pair<'a> {
         let (scenario, study) = (runner.chain.scenario().clone(), &comparison.study);
         let start = Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed)?;
         let start = start.with_overtime(OVERTIME_MS)?;
+        runner.chain.hold_together(&[PROJECT, BASE].map(|name| start.diversions_name(name)))?;
         let cases = [
             (PROJECT, start.branch(runner, PROJECT, &comparison.project.changes)?),
             (BASE, start.branch(runner, BASE, &Changes::new())?),
@@ -41,6 +42,7 @@ impl<'a> Pair<'a> {
         for number in comparison.own_iterations(&self.cases[0].1).len() + 1..=iterations {
             let [(_, project), (_, base)] = &self.cases;
             let damping = project.damping_beside(base, comparison.most_iterations() - number);
+            runner.chain.hold_together(&[project.next_names(), base.next_names()].concat())?;
             for (name, branch) in &mut self.cases {
                 let iteration = describe(branch.iterate(runner, damping)?, self.expansion);
                 note(format_args!(
@@ -74,11 +76,12 @@ impl<'a> Pair<'a> {
     fn conclude_case(&self, runner: &mut ChainRunner, (name, branch): &(&str, Equilibrium)) -> Result<Case> {
         let iterations = self.comparison.own_iterations(branch).to_vec();
         let last = &iterations[iterations.len() - 1];
+        let last_run = format!("seed-{}-{name}-volumes", self.seed + 1);
+        let loading = runner.as_driven(branch, last, &last_run)?;
         if self.seed == 0 {
-            runner.run_into(name, branch.full_loading(last), &last.plans)?;
+            runner.run_into(name, loading.clone(), &last.plans)?;
         }
-        let name = format!("seed-{}-{name}-volumes", self.seed + 1);
-        let volumes = volumes(runner, &name, branch.in_overtime(branch.full_loading(last)), &last.plans)?;
+        let volumes = volumes(runner, &last_run, branch.in_overtime(loading), &last.plans)?;
         runner.discard([&last.plans, &last.loading, &last.replanning])?;
         let hours =
             Vec::from_iter(iterations.iter().map(|iteration| self.expansion * iteration.vehicle_hours()));

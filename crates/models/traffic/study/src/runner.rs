@@ -1,13 +1,13 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
-use std::collections::HashSet;
-
 use anyhow::{Result, ensure};
-use tidewarp::{Chain, Folder, Scenario};
+use tidewarp::{Chain, Exit, Folder, Scenario};
 use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_import::earlier_rules;
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
+
+use crate::study::OTHER_TRAFFIC;
 
 pub struct ChainRunner<'a> {
     pub chain: Chain<'a>,
@@ -15,13 +15,11 @@ pub struct ChainRunner<'a> {
     keeps_iterations: bool,
     /// Of the rows of every run so far, in order.
     digest: u64,
-    /// The ids of the runs that earlier commands had finished.
-    found: HashSet<String>,
 }
 
 impl<'a> ChainRunner<'a> {
     pub fn new(chain: Chain<'a>, keeps_iterations: bool) -> Self {
-        Self { chain, keeps_iterations, digest: 0, found: HashSet::new() }
+        Self { chain, keeps_iterations, digest: 0 }
     }
 
     pub fn digest(&self) -> String {
@@ -35,23 +33,25 @@ impl<'a> ChainRunner<'a> {
         Ok(run.totals.get("travel_ms").and_then(|total| total.as_u64()))
     }
 
-    /// An iteration's full loading, under the rules that it was driven by, which may be an earlier build's. `None` if no
-    /// rules give its traffic again.
+    /// An iteration's full loading, under the rules that it was driven by, which may be an earlier build's. They are not
+    /// looked for once `last_run`, the last to drive it, has finished.
     pub fn as_driven(
         &mut self,
         equilibrium: &Equilibrium,
         iteration: &Iteration,
-    ) -> Result<Option<Scenario>> {
+        last_run: &str,
+    ) -> Result<Scenario> {
         let (mut full, Iteration { plans, loading, storage_percent, .. }) =
             (equilibrium.full_loading(iteration), iteration);
-        if self.found.contains(&loading.id) && !earlier_rules(&full).is_empty() {
+        if !self.chain.has_finished(last_run)
+            && self.chain.is_another_builds(&loading.id)
+            && !earlier_rules(&full).is_empty()
+        {
             let scenario = equilibrium.judged_loading(plans, *storage_percent);
-            let Some(rules) = self.chain.rules_of(&loading.id, scenario, &[&plans.id])? else {
-                return Ok(None);
-            };
-            full.overrides.extend(rules);
+            let rules = self.chain.rules_of(&loading.id, scenario, &[&plans.id])?;
+            full.overrides.extend(rules.ok_or_else(|| Exit::Stopped.because(OTHER_TRAFFIC))?);
         }
-        Ok(Some(full))
+        Ok(full)
     }
 
     /// Lets go of runs that no later one reads.
@@ -90,9 +90,7 @@ pub fn check_own(folder: &Folder, name: &str, digest: &str) -> Result<()> {
 impl Runner for ChainRunner<'_> {
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
         let inputs: Vec<&str> = inputs.iter().map(|input| input.id.as_str()).collect();
-        let is_found = self.chain.has_finished(name);
         let run = self.chain.run(name, scenario, &inputs)?;
-        self.found.extend(is_found.then(|| run.id.clone()));
         if self.keeps_iterations {
             self.chain.keep(&run.id)?;
         }

@@ -14,8 +14,8 @@ use crate::{outputs, page};
 /// The results folder of the last loading.
 pub const FINAL: &str = "final";
 
-const OTHER_TRAFFIC: &str = "the last loading does not come out as it did under the build that ran it; \
-                             `tidewarp resume --recompute` makes the study again";
+pub(crate) const OTHER_TRAFFIC: &str = "the last loading does not come out as it did under the build that ran it; \
+                                        `tidewarp resume --recompute` makes every run again";
 
 /// What the user asked for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -150,12 +150,7 @@ impl Study {
             }
         }
         let last = history.last().context("a study needs one iteration at least")?;
-        let loading = match runner.chain.has_finished(FINAL) {
-            true => equilibrium.full_loading(last),
-            false => {
-                runner.as_driven(&equilibrium, last)?.ok_or_else(|| Exit::Stopped.because(OTHER_TRAFFIC))?
-            }
-        };
+        let loading = runner.as_driven(&equilibrium, last, FINAL)?;
         let travel_ms = runner.run_into(FINAL, loading.clone(), &last.plans)?;
         if travel_ms.is_some_and(|travel_ms| travel_ms != last.travel_ms) {
             return Err(Exit::Stopped.because(OTHER_TRAFFIC));
