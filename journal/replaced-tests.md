@@ -585,3 +585,13 @@ and sixteen parts of the fixes to studies, samples, editions and fingerprints. E
 | `cluster/salvaging.rs` | No | It has one more test and a helper, and `assert_salvages` is only made public. Nothing was changed |
 | `every_agent_answers_every_question_and_only_with_the_token` | With `machines_left_out`, any silence of 400 ms made its upper limit say nothing | Stricter than that, by the verdict of this reader, who made the change. Its agents have `--machine-timeout 6000`, and silence excuses no third copy. It still cannot notice a short stall, since nothing tells that from a crowded machine |
 | `promptly`, in `cluster/passage.rs`, which is unchanged | Yes. Nothing promises that speed on a machine that withholds its processors | It is the first 3 s on an idle machine, and cannot be so on a crowded one. A limit by the wall's clock [has failed there](bugs/tests-that-failed-under-load.md), and a test cannot tell an agent that dawdles from one that the host has starved |
+
+## Waits at origins, and a comparison that another build resumes
+
+These are their author's verdicts.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `a_report_does_not_load_a_vast_city_to_find_them` | Yes. It demanded that a vast city's report [leave the waits out](bugs/large-city-report-leaves-out-origin-waits.md) | Stricter. `a_vast_city_records_them_and_is_loaded_again_only_on_request` makes the same demand of a run that does not record them, and demands the waits of one that does |
+| The reproducer `large-city-report-leaves-out-origin-waits`, removed | No, and it now passes | `origin_waits.rs` compares all twelve bottlenecks to the millisecond, in a small city that is told to record its waits, and sees that a large one does so unasked |
+| The reproducer `resumed-comparison-mixes-editions`, removed | No, and it now passes | Stricter. `editions.rs` makes the same demand at four places where a comparison can be left, and compares the last loadings too |

@@ -1,4 +1,4 @@
-# The synthetic city's report left out the waits at origins (partly open)
+# The synthetic city's report left out the waits at origins
 
 **How it showed.** A run's worst bottlenecks changed with `output.delays`, which changes no trip. So did a comparison's.
 
@@ -12,13 +12,7 @@ the events is the run's own. No table or digest changes, and it serves the folde
 
 **Cost.** The report of such a run takes one sequential run longer, in time and in memory. So it is done only up to 50 million events, which is up to half a minute on a busy machine.
 
-**What is left.** Larger runs, the main job among them, and unfinished ones still leave the waits out, and say so. With 1.6 million trips, that put the fourth worst link seventh. What is recorded gives the sum of all those waits, as the trips' delay less the links', but no
-link's share: no table has the moment at which a trip got on its first link. Driving every run again would give the right figures, at the price of a sequential run on the command's machine after each run on a cluster.
-`testing/known-bugs/traffic/large-city-report-leaves-out-origin-waits` compares the figures with those of a run that has `output.delays`, and is expected to fail.
-
-**A fix is possible, and is not finished.** A trial wrote the waits into one more table, which `run_digest` passed over by its name. The reproducer then passed. The small scenario kept both digests, sequentially and on workers,
-`verify` checked the new rows too, and they were 671 among 458,165. But every earlier folder then lacks a table: `verify` called one different, and `resume` stopped on one that had finished. So it needs a new edition and a new version of
-the results, and a digest of the table's own, by which a folder with no checksums can be proved. The tests were not run on it, nor was the main job.
+Larger runs and unfinished ones were [mended later](large-city-report-leaves-out-origin-waits.md).
 
 **Tried against it.** Runs of this build, of `79c8876` and of `bd93a2d`, on workers and sequentially, were reported on with an early end, another seed and bin, and `link_stats` alone.
 All twelve had just the bottlenecks of a run with `output.delays`, and so had both sides of `--against`. A sample's `final` from `bd93a2d`, which this build drives otherwise,

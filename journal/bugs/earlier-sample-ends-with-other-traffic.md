@@ -24,7 +24,7 @@ The editions were tried by their author only. `bd93a2d`, `79c8876` and `04323e0`
 All were verified, reported on and resumed. Four of each were mended after a part was removed. Each study, with its `final` removed, ended with both digests that it had had.
 
 **Tried against it again.** Finished samples of all three builds lost their last part, a whole table, the later parts of both tables, or every part. `resume` mended all twelve to their old digests, and the build that had made each verified it.
-But [an unfinished comparison can mix two editions](resumed-comparison-mixes-editions.md).
+But [an unfinished comparison could mix two editions](resumed-comparison-mixes-editions.md).
 
 **Tried against it a third time.** `bd93a2d` and `04323e0` each ran a quarter of Chicago Sketch, and were interrupted or killed. Sequential runs were resumed to folders that passed `verify`, and those on workers were refused as another build's.
 Where the saved rows fit two editions the later is taken, so a run that `bd93a2d` had barely begun ends as `04323e0` would end it. But [wrong rows could pass as the first edition](wrong-rows-pass-as-the-first-edition.md),

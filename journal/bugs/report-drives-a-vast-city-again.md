@@ -7,9 +7,9 @@ machine of the command, even if a cluster did the run. And after a run of 18 mil
 
 **Fix.** A run of over a million intersections is not driven again. Ctrl-C ends a replay within 100,000 events. Either way the report says that it leaves those waits out.
 
-**Test.** `a_report_does_not_load_a_vast_city_to_find_them` in `crates/cli/tests/end_to_end/study_figures.rs`, and
+**Test.** `a_vast_city_records_them_and_is_loaded_again_only_on_request` in `crates/cli/tests/end_to_end/origin_waits.rs`, and
 `after_ctrl_c_a_run_is_not_driven_again_for_its_report` in `stopping.rs` beside it.
 
-**Cost.** A vast city with few trips is without those waits again.
+**Cost.** A vast city with few trips was without those waits again, until [it came to record them](large-city-report-leaves-out-origin-waits.md).
 
 **Tried against it.** A run of 15 s got SIGINT or SIGTERM just after its summary was written. It ended within 0.1 s, and a later `report` succeeded. `report` itself ended at once at either, and left the earlier page whole. No vast city was tried.

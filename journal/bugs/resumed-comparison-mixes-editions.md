@@ -16,3 +16,6 @@ has left an iteration or a seed's beginning half done, its runs are forgotten an
 **Cost.** Another build repeats up to three runs, or drives each last loading that is left up to four times in the command. The same build repeats nothing, and no longer
 looks for a study's edition. `chain-record.json` has one more key, which earlier builds pass over; but they cannot resume a chain whose runs were made again. The build that is noted is the command's, so
 an upgrade of a cluster alone, between two runs, goes unseen.
+
+**Tried against it,** by its author only. `bd93a2d`, `04323e0` and `442a910` were each killed at six places in a sample's comparison, and the last at three more on workers. After `resume`, and after a second one,
+a link that nobody uses saved just 0, `base` and `project` had one digest, and `base` passed `verify`.

@@ -12,6 +12,10 @@ impl Hooks for TrafficHooks {
         Ok(Labels::of(scenario)?.into_iter().flat_map(files).collect())
     }
 
+    fn asides(&self, scenario: &Scenario) -> Vec<String> {
+        tidewarp_report::asides(scenario)
+    }
+
     fn report(&self, run: &Run, options: &Options) -> anyhow::Result<Option<Box<dyn ModelReport>>> {
         tidewarp_report::plan(run, options)
     }

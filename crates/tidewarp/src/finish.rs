@@ -61,7 +61,7 @@ pub fn unless_stopped(summary: Summary) -> anyhow::Result<Summary> {
 /// Writes the summary, which calls the folder finished only if it is proved to hold exactly the run's rows.
 pub fn complete(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyhow::Result<Summary> {
     if summary.state == State::Finished
-        && let Err(flaw) = folder.finish_tables(&spec.tables, &summary.digest)
+        && let Err(flaw) = folder.finish_tables(&spec.tables, summary.digest_of_all())
     {
         summary = summary.stopped(flaw);
     }

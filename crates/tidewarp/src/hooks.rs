@@ -1,4 +1,4 @@
-//! What a model may add to the command line and to a results folder. None of it can change a new run's tables.
+//! What a model may add to the command line and to a results folder. None of it can change a new run's `digest`.
 
 use std::path::PathBuf;
 
@@ -16,6 +16,12 @@ pub trait Hooks: Sync {
     /// They are written into the results folder before the run starts.
     fn label_files(&self, _scenario: &Scenario) -> anyhow::Result<Vec<(&'static str, Vec<u8>)>> {
         Ok(Vec::new())
+    }
+
+    /// Overrides that a new results folder's scenario is given, for tables that its report needs. Those must be
+    /// [aside](crate::Table::is_aside). The folder notes the overrides, so one that was made without them stays as it is.
+    fn asides(&self, _scenario: &Scenario) -> Vec<String> {
+        Vec::new()
     }
 
     /// Prepares the model's own section of `report.html`, without reading any rows yet.

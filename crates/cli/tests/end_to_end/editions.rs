@@ -252,6 +252,9 @@ fn a_comparison_that_an_earlier_build_left_treats_both_cases_alike() {
         fs::remove_dir_all(rig.path("same")).unwrap();
 
         forget_edition(&rig, &format!("{out}/chain.json"));
+        if left == base {
+            forget_edition(&rig, &format!("{out}/project/run.json"));
+        }
         rig.ok(&format!("resume {out} --no-report"));
         let comparison = rig.json(&format!("{out}/comparison.json"));
         assert_eq!(comparison["vehicle_hours_saved"]["mean"], 0.0, "{out}");

@@ -14,6 +14,7 @@ mod fork;
 mod formats;
 mod importing;
 mod late_options;
+mod origin_waits;
 mod pacing;
 mod parts;
 mod ports;

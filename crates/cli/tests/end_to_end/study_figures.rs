@@ -132,14 +132,6 @@ fn so_are_those_that_were_not_recorded() {
 }
 
 #[test]
-fn a_report_does_not_load_a_vast_city_to_find_them() {
-    let rig = Rig::new();
-    rig.write("city.toml", include_str!("../../../../scenarios/small.toml"));
-    rig.ok("run city.toml --set city.intersections=1100000 --set demand.trips=10 --sequential --out run");
-    assert_eq!(rig.page("run")["traffic"]["mornings"][0]["has_origin_waits"], false);
-}
-
-#[test]
 fn a_path_that_leads_to_two_files_is_a_guess() {
     let rig = fork(3000, 100);
     rig.write("demand.csv", "o_node_id,d_node_id,volume\n1,4,777\n");

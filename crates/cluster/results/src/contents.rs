@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use tidewarp_model::{ModelSpec, Table};
-use tidewarp_rows::{PartSizes, RowDigest, RowsError, count_rows_in, encode_part, read_words, run_digest};
+use tidewarp_rows::{PartSizes, RowDigest, RowsError, count_rows_in, encode_part, read_words};
 
-use crate::{Error, Folder, State, Summary, hex, is_plain_name, part_name};
+use crate::{Error, Folder, State, Summary, is_plain_name, part_name};
 
 /// Their names have six digits.
 const MOST_PARTS: usize = 1_000_000;
@@ -103,7 +103,7 @@ impl Folder {
             })
         };
         let digests = spec.tables.iter().map(digest_of).collect::<Result<Vec<_>, Error>>()?;
-        match hex(run_digest(digests)) == summary.digest {
+        match summary.describes(&spec.tables, &digests) {
             true => Ok(()),
             false => Err(flawed("its rows are not those that its summary describes".into())),
         }

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidewarp_model::{ModelSpec, Time, TotalFormat};
+use tidewarp_format::RESULTS;
+use tidewarp_model::{ModelSpec, Table, Time, TotalFormat};
+use tidewarp_rows::{RowDigest, digest_without_asides, run_digest};
 
+use crate::writer::USUAL_VERSION;
 use crate::{Error, Folder, Writer};
 
 /// What the folder is known to hold while it has no summary. If the command is killed, the next one is held to it.
@@ -36,8 +39,11 @@ pub struct Summary {
     /// That of the scenario which the rows were computed from. Earlier builds noted none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scenario_fingerprint: Option<String>,
-    /// Of every saved row, in order.
+    /// Of every saved row, in order, but for those of tables that are [aside](Table::is_aside).
     pub digest: String,
+    /// Of those too, if there are such tables.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub whole_digest: Option<String>,
     /// Of every committed event.
     pub event_digest: String,
     /// How many rows of each table are saved.
@@ -65,6 +71,38 @@ pub struct Summary {
 impl Summary {
     /// Among the `missing` if the GVT is later than the checkpoint that the rest describes.
     pub const LAST_MANIFEST: &str = "the last manifest";
+
+    /// With nothing but what follows from the digests of these tables.
+    pub fn of_rows(tables: &[Table], digests: &[RowDigest]) -> Self {
+        let whole = || hex(run_digest(digests.iter().copied()));
+        Self {
+            digest: hex(digest_without_asides(tables, digests)),
+            whole_digest: tables.iter().any(Table::is_aside).then(whole),
+            rows: tables
+                .iter()
+                .zip(digests)
+                .map(|(table, digest)| (table.name.clone(), digest.rows))
+                .collect(),
+            ..Self::default()
+        }
+    }
+
+    /// The digest that leaves out no table.
+    pub fn digest_of_all(&self) -> &str {
+        self.whole_digest.as_ref().unwrap_or(&self.digest)
+    }
+
+    /// Whether its digests are those of these rows.
+    pub fn describes(&self, tables: &[Table], digests: &[RowDigest]) -> bool {
+        let own = Self::of_rows(tables, digests);
+        self.digest_of_all() == own.digest_of_all()
+            && (self.whole_digest.is_none() || self.digest == own.digest)
+    }
+
+    /// An earlier build would take a `digest` that leaves out a table for a sign of damage.
+    fn version(&self) -> u32 {
+        if self.whole_digest.is_some() { RESULTS.version } else { USUAL_VERSION }
+    }
 
     /// Whether it describes all of the run, though the folder may lack some of that.
     pub fn is_complete(&self, spec: &ModelSpec) -> bool {
@@ -122,7 +160,7 @@ impl Folder {
 
 impl Writer {
     pub fn write_summary(&self, summary: &Summary) -> Result<(), Error> {
-        self.write_json(Folder::SUMMARY, summary)?;
+        self.write_json_as(summary.version(), Folder::SUMMARY, summary)?;
         self.remove(EARLIER_SUMMARY)
     }
 
@@ -142,6 +180,6 @@ impl Writer {
 
     /// Keeps a summary for [`Writer::last_summary`] alone.
     pub fn note_progress(&self, summary: &Summary) -> Result<(), Error> {
-        self.write_json(EARLIER_SUMMARY, summary)
+        self.write_json_as(summary.version(), EARLIER_SUMMARY, summary)
     }
 }

@@ -155,14 +155,14 @@ impl Writer {
             }
             digests.push(so_far);
         }
-        if hex(run_digest(digests)) != summary.digest {
+        if !summary.describes(tables, &digests) {
             return Ok(false);
         }
         parts.into_iter().try_for_each(|(table, part, digest)| self.append_part(table, part, digest))?;
         Ok(true)
     }
 
-    /// Proves that the tables' folders hold the appended parts, unchanged, and that those make up the run's digest. All
+    /// Proves that the tables' folders hold the appended parts, unchanged, and that those make up the digest of them all. All
     /// else in them is set aside. Only then may a summary say that the run is finished.
     pub fn finish_tables(&self, tables: &[Table], digest: &str) -> Result<(), Error> {
         for table in tables.iter().filter(|table| self.parts_appended(&table.name) == 0) {

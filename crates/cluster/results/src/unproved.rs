@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use tidewarp_model::{ModelSpec, Table};
-use tidewarp_rows::{PartSizes, RowDigest, read_words, run_digest};
+use tidewarp_rows::{PartSizes, RowDigest, read_words};
 
-use crate::{Error, Folder, State, hex, part_name};
+use crate::{Error, Folder, State, part_name};
 
 impl Folder {
     /// The files that readers take: a table's parts up to the first gap, and a tail that follows them.
@@ -52,9 +52,10 @@ impl Folder {
                 Ok(digest.then(RowDigest::of_rows(table.width(), &words)))
             })
         };
-        let counted = spec.tables.iter().filter(|table| summary.rows.contains_key(&table.name));
-        let digests = counted.map(digest_of).collect::<Result<Vec<_>, Error>>()?;
-        Ok(hex(run_digest(digests)) == summary.digest)
+        let counted =
+            Vec::from_iter(spec.tables.iter().filter(|it| summary.rows.contains_key(&it.name)).cloned());
+        let digests = counted.iter().map(digest_of).collect::<Result<Vec<_>, Error>>()?;
+        Ok(summary.describes(&counted, &digests))
     }
 
     /// A table's first file whose columns, size or order of rows does not suit its place, and the rows before it.

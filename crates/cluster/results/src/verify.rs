@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 
 use tidewarp_model::{ColumnKind, ModelSpec, Table, Time};
-use tidewarp_rows::{RowDigest, RowsError, read_words, run_digest};
+use tidewarp_rows::{RowDigest, RowsError, read_words};
 use tidewarp_sequential::{Outcome, Sequential};
 
 use self::Unverified::Difference;
@@ -103,9 +103,13 @@ impl<'a> Verifier<'a> {
             }
         }
         let Some(summary) = self.summary.as_ref().filter(|_| self.is_finished_run()) else { return Ok(()) };
-        same("digest", &summary.digest, &hex(run_digest(self.tables.iter().map(|table| table.checked))))?;
-        let rows = self.tables.iter().map(|saved| (saved.table.name.clone(), saved.checked.rows));
-        same("rows", &summary.rows, &rows.collect())?;
+        let digests = Vec::from_iter(self.tables.iter().map(|table| table.checked));
+        let own = Summary::of_rows(&self.spec.tables, &digests);
+        if !summary.describes(&self.spec.tables, &digests) {
+            same("digest", &summary.digest, &own.digest)?;
+            same("whole_digest", &summary.whole_digest, &own.whole_digest)?;
+        }
+        same("rows", &summary.rows, &own.rows)?;
         same("event_digest", &summary.event_digest, &hex(outcome.event_digest))?;
         same("events_committed", &summary.events_committed, &outcome.events)?;
         same("model", &summary.model, &named_totals(self.spec, &outcome.totals))

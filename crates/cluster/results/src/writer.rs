@@ -9,7 +9,6 @@ use std::sync::Mutex;
 
 use serde::Serialize;
 use tempfile::{NamedTempFile, TempPath};
-use tidewarp_format::RESULTS;
 
 use crate::checksums::CHECKSUMS;
 use crate::folder::{Versioned, unless_absent};
@@ -17,6 +16,8 @@ use crate::marks::top_of;
 use crate::tables::Tables;
 use crate::{Error, Folder};
 
+/// Of the JSON files that need no later one, so that earlier builds can read them.
+pub(crate) const USUAL_VERSION: u32 = 1;
 const FOR_ALL: u32 = 0o666;
 const FOR_THE_OWNER: u32 = 0o600;
 
@@ -41,14 +42,24 @@ impl Writer {
     }
 
     pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
-        self.write(name, &self.json(name, value)?)?;
+        self.write_json_as(USUAL_VERSION, name, value)
+    }
+
+    pub(crate) fn write_json_as(
+        &self,
+        version: u32,
+        name: &str,
+        value: &impl Serialize,
+    ) -> Result<(), Error> {
+        self.write(name, &self.json(version, name, value)?)?;
         // A run's files are marked only afterwards, which shows that the run had begun.
         self.mark(name.as_ref())
     }
 
     /// Writes a file that only its owner can read, at any moment.
     pub fn write_private_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
-        self.publish_for_good(self.draft_with_mode(&self.json(name, value)?, FOR_THE_OWNER)?, name.as_ref())
+        let json = self.json(USUAL_VERSION, name, value)?;
+        self.publish_for_good(self.draft_with_mode(&json, FOR_THE_OWNER)?, name.as_ref())
     }
 
     /// Gives its name to a file that a library has written, at a place that begins with [`Folder::DRAFT_PREFIX`].
@@ -184,8 +195,8 @@ impl Writer {
         if is_inside && name.file_name().is_some() { Ok(()) } else { Err(Error::Outside(name.into())) }
     }
 
-    fn json(&self, name: &str, value: &impl Serialize) -> Result<Vec<u8>, Error> {
-        let file = Versioned { format: RESULTS.version, contents: value };
+    fn json(&self, format: u32, name: &str, value: &impl Serialize) -> Result<Vec<u8>, Error> {
+        let file = Versioned { format, contents: value };
         let text = serde_json::to_string_pretty(&file).map_err(self.failed(name))?;
         Ok((text + "\n").into_bytes())
     }

@@ -15,8 +15,9 @@ pub const TOMBSTONES: Format = Format::new("tombstones", 1..=1);
 pub const TAIL: Format = Format::new("tail", 1..=1);
 /// A part is plain Parquet, with its version in the key-value metadata.
 pub const PART: Format = Format::new("part", 0..=1);
-/// Each JSON file of a results folder has its version under the key `format`.
-pub const RESULTS: Format = Format::new("results", 0..=1);
+/// Each JSON file of a results folder has its version under the key `format`. Only a summary that has a `whole_digest`
+/// is written as version 2.
+pub const RESULTS: Format = Format::new("results", 0..=2);
 
 /// Raise it whenever [`MANIFEST`] is raised, so that no build takes a published manifest that it cannot read for lost.
 pub const RECORD: Format = Format::new("record", 1..=3);

@@ -96,6 +96,11 @@ impl Table {
         Self { name: name.into(), columns }
     }
 
+    /// Whether a run's `digest` leaves it out, so that a model can gain it and keep its digests.
+    pub fn is_aside(&self) -> bool {
+        self.name.starts_with("aside_")
+    }
+
     /// The words in a row, `time` and `lp` included.
     pub fn width(&self) -> usize {
         2 + self.columns.len()

@@ -1,6 +1,7 @@
 //! A fingerprint of rows that depends on their order, but not on where parts begin and end.
 
 use serde::{Deserialize, Serialize};
+use tidewarp_model::Table;
 use tidewarp_model::hash::mix;
 
 /// Odd, and 5 modulo 8, so that its powers take as long as any to repeat.
@@ -53,6 +54,11 @@ fn absorb(hash: u64, word: u64) -> u64 {
 }
 
 /// The summary's `digest`, from the tables' digests in the spec's order.
+pub fn digest_without_asides(tables: &[Table], digests: &[RowDigest]) -> u64 {
+    run_digest(tables.iter().zip(digests).filter(|(table, _)| !table.is_aside()).map(|(_, &digest)| digest))
+}
+
+/// The digest of all these tables.
 pub fn run_digest(tables: impl IntoIterator<Item = RowDigest>) -> u64 {
     tables.into_iter().fold(0, |digest, table| mix(mix(digest ^ table.rows) ^ table.hash))
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Time};
 
 pub use block::{Block, BlockSpan, encode_blocks};
-pub use digest::{RowDigest, run_digest};
+pub use digest::{RowDigest, digest_without_asides, run_digest};
 pub use earlier::{PartReader, PartStore};
 pub use part::{Part, assemble, encode_part, schema};
 pub use part_sizes::{PartSizes, most_rows};

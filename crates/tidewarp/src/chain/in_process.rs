@@ -5,8 +5,8 @@
 
 use std::path::Path;
 
-use tidewarp_results::{State, Summary, Writer, hex, named_totals, part_name};
-use tidewarp_rows::{RowDigest, encode_part, run_digest};
+use tidewarp_results::{State, Summary, Writer, named_totals, part_name};
+use tidewarp_rows::{RowDigest, encode_part};
 
 use crate::exit::Exit;
 use crate::interrupt::{self, Interrupt};
@@ -48,5 +48,5 @@ pub fn simulate(
         digests.push(digest);
     }
     let model = named_totals(&spec, &oracle.outcome().totals);
-    Ok(Summary { state: State::Finished, digest: hex(run_digest(digests)), model, ..Summary::default() })
+    Ok(Summary { state: State::Finished, model, ..Summary::of_rows(&spec.tables, &digests) })
 }

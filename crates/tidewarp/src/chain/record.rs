@@ -28,6 +28,9 @@ pub struct ChainedRun {
     pub id: String,
     /// Of its rows.
     pub digest: String,
+    /// The summary's `whole_digest`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    whole_digest: Option<String>,
     /// The summary's `model`.
     pub totals: BTreeMap<String, Value>,
     /// How often it went back to a checkpoint after a failure.
@@ -36,7 +39,12 @@ pub struct ChainedRun {
 
 impl ChainedRun {
     pub(super) fn of(id: String, summary: Summary) -> Self {
-        Self { id, digest: summary.digest, totals: summary.model, recoveries: summary.recoveries }
+        let Summary { digest, whole_digest, model, recoveries, .. } = summary;
+        Self { id, digest, whole_digest, totals: model, recoveries }
+    }
+
+    pub(super) fn digest_of_all(&self) -> &str {
+        self.whole_digest.as_ref().unwrap_or(&self.digest)
     }
 }
 

@@ -24,7 +24,7 @@ impl Chain<'_> {
     pub fn run_into(
         &mut self,
         name: &str,
-        scenario: Scenario,
+        mut scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<ChainedRun> {
         let (id, stopwatch) = (self.id(name), Stopwatch::start());
@@ -37,6 +37,10 @@ impl Chain<'_> {
             // Another build made it, and its rows must be neither lost nor mixed with the new ones.
             self.folder.set_aside(name.as_ref())?;
         }
+        // A run that was begun without them goes on without them.
+        let mut asides = self.models.hooks(&scenario).asides(&scenario);
+        asides.retain(|it| saved.as_ref().is_none_or(|saved| saved.scenario.overrides.contains(it)));
+        scenario.overrides.extend(asides);
         let request = match saved.filter(|_| finished.is_some()) {
             Some(saved) => saved,
             None => {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidewarp_checkpoint::RunId;
 use tidewarp_model::{ModelSpec, Scenario, Table};
-use tidewarp_results::{Summary, Writer, hex, named_totals};
-use tidewarp_rows::{RowDigest, run_digest};
+use tidewarp_results::{Summary, Writer, named_totals};
+use tidewarp_rows::RowDigest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::record::{Entry, Place, check_name, copy_path};
@@ -124,8 +124,8 @@ impl Chain<'_> {
                     *digest = digest.then(RowDigest::of_rows(table.width(), &std::mem::take(words)));
                 }
             }
-            let (digest, model) = (hex(run_digest(digests)), named_totals(&spec, &run.outcome().totals));
-            if is_right(Summary { digest, model, ..Summary::default() }) {
+            let model = named_totals(&spec, &run.outcome().totals);
+            if is_right(Summary { model, ..Summary::of_rows(&spec.tables, &digests) }) {
                 return Ok(Some(overrides));
             }
         }
@@ -140,7 +140,7 @@ impl Chain<'_> {
         }
         let folder = Arc::new(self.folder.scratch_within(&copy_path(&entry.name), &entry.tables)?);
         self.cluster()?.copy(id.parse()?, &folder, &self.interrupt)?;
-        folder.finish_tables(&entry.tables, &entry.run.digest)?;
+        folder.finish_tables(&entry.tables, entry.run.digest_of_all())?;
         self.enter(entry, Some(Place::AgentsAndFolder))
     }
 

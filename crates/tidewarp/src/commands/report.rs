@@ -66,7 +66,8 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         let baseline = options.against.as_deref().map(|dir| open_run(&open_folder(dir)?)).transpose()?;
         let (baseline, baselines_doubt) = baseline.unzip();
         let doubts = Vec::from_iter(doubt.into_iter().chain(baselines_doubt.flatten()));
-        let options = report::Options { baseline, geometry: options.geometry || has_geometry(&run, models) };
+        let geometry = options.geometry || has_geometry(&run, models);
+        let options = report::Options { baseline, geometry, may_take_long: true };
         let written = plan(&run, &options, models)
             .and_then(|own| report::write(&run, &options, own, &[warnings(&run, models)?, doubts].concat()))
             .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
@@ -176,14 +177,14 @@ impl AfterRun {
         simulate: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let outcome = simulate();
-        let options = report::Options { baseline: None, geometry: has_geometry(run, models) };
+        let options = report::Options { geometry: has_geometry(run, models), ..Default::default() };
         self.conclude(run, models, || check_if_stopped(run).and_then(|()| plan(run, &options, models)));
         outcome
     }
 
     /// For a run within a chain, which has a report and warnings of its own.
     pub fn write_quietly(&self, run: &Run, models: &Models) {
-        let options = report::Options { baseline: None, geometry: has_geometry(run, models) };
+        let options = report::Options { geometry: has_geometry(run, models), ..Default::default() };
         let write = || report::write(run, &options, plan(run, &options, models)?, &warnings(run, models)?);
         if let Some(Err(error)) = (!self.no_report).then(write) {
             note(format_args!("warning: {} has no report: {error:#}", run.folder.path().display()));

@@ -97,6 +97,25 @@ impl Launcher {
         models: &Models,
         stopwatch: &Stopwatch,
     ) -> anyhow::Result<()> {
+        let mut with_asides = scenario.clone();
+        with_asides.overrides.extend(models.hooks(&scenario).asides(&scenario));
+        let may_be_refused_for_them = !self.access.cluster.is_empty() && with_asides != scenario;
+        match self.run_as_it_is(with_asides, out, models, stopwatch) {
+            // Agents of an earlier build do not know those overrides.
+            Err(error) if may_be_refused_for_them && Exit::of(&error) == Some(Exit::BadInput) => {
+                self.run_as_it_is(scenario, out, models, stopwatch)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn run_as_it_is(
+        &self,
+        scenario: Scenario,
+        out: &Path,
+        models: &Models,
+        stopwatch: &Stopwatch,
+    ) -> anyhow::Result<()> {
         let model = models.build(&scenario)?;
         let spec = model.spec();
         let request = Request { engine: self.engine(&*model)?, scenario };

@@ -78,7 +78,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
         summary = Reviewer { models, scenario }.add_warnings(summary);
     }
     if summary.state == State::Finished {
-        folder.finish_tables(&spec.tables, &summary.digest)?;
+        folder.finish_tables(&spec.tables, summary.digest_of_all())?;
     }
     folder.sync_tables(&spec.tables)?;
     folder.write_timeline(&[])?;

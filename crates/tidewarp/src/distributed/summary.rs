@@ -2,7 +2,6 @@
 
 use tidewarp_checkpoint::Manifest;
 use tidewarp_results::{Folder, State, Summary, hex, named_totals, part_name};
-use tidewarp_rows::run_digest;
 
 /// The run counts as finished if there is no reason to give. Its times are those that the cluster measured.
 pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {
@@ -26,9 +25,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         published_gvt: manifest.published_gvt(),
         salvaged_gvt: None,
         scenario_fingerprint: Some(hex(manifest.scenario.id.history.scenario)),
-        digest: hex(run_digest(digests.iter().copied())),
         event_digest: hex(manifest.event_digest),
-        rows: tables.iter().zip(&digests).map(|(table, digest)| (table.name.clone(), digest.rows)).collect(),
         missing,
         events_committed: manifest.events_committed,
         events_executed: counters.events_executed,
@@ -42,5 +39,6 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         recoveries: statistics.recoveries,
         model: named_totals(&manifest.spec, &manifest.totals),
         statistics: serde_json::to_value(statistics)?,
+        ..Summary::of_rows(tables, &digests)
     })
 }

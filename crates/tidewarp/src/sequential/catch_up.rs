@@ -1,8 +1,8 @@
 //! Holds a sequential run that has started again to the rows that an earlier command saved.
 
 use tidewarp_model::ModelSpec;
-use tidewarp_results::{Summary, hex};
-use tidewarp_rows::{RowDigest, run_digest};
+use tidewarp_results::Summary;
+use tidewarp_rows::RowDigest;
 
 use super::EVENTS_IN_A_STEP;
 use crate::models::AnyModel;
@@ -59,6 +59,6 @@ impl<'a> CatchUp<'a> {
         }
         let is_level = self.computed.iter().enumerate().all(|(table, it)| it.rows == self.saved_rows(table));
         (has_ended || is_level && !is_complete)
-            .then(|| hex(run_digest(self.computed.iter().copied())) == self.earlier.digest)
+            .then(|| self.earlier.describes(&self.spec.tables, &self.computed))
     }
 }

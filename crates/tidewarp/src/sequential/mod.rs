@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{CheckedPart, State, Summary, TimelineRow, Writer, hex, named_totals, part_name};
-use tidewarp_rows::{Part, PartSizes, RowDigest, encode_part, read_words, run_digest};
+use tidewarp_rows::{Part, PartSizes, RowDigest, encode_part, read_words};
 use tidewarp_sequential::{Outcome, Sequential};
 
 use self::catch_up::CatchUp;
@@ -275,16 +275,13 @@ impl Run<'_> {
     }
 
     fn summary(&self, reason: Option<String>) -> Summary {
-        let digests = || self.tables.iter().map(|output| output.digest);
-        let names = self.spec.tables.iter().map(|table| table.name.clone());
+        let digests = Vec::from_iter(self.tables.iter().map(|output| output.digest));
         Summary {
             state: if reason.is_none() { State::Finished } else { State::Stopped },
             reason,
             published_gvt: Some(self.saved.gvt),
             scenario_fingerprint: Some(self.fingerprint.into()),
-            digest: hex(run_digest(digests())),
             event_digest: hex(self.saved.event_digest),
-            rows: names.zip(digests().map(|digest| digest.rows)).collect(),
             events_committed: self.saved.events,
             events_executed: self.saved.events,
             workers: 1,
@@ -293,7 +290,7 @@ impl Run<'_> {
             cpu_s: own_cpu_s(),
             peak_worker_rss_bytes: tidewarp_process::resident_bytes().1,
             model: named_totals(self.spec, &self.saved.totals),
-            ..Summary::default()
+            ..Summary::of_rows(&self.spec.tables, &digests)
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct Options {
     pub baseline: Option<Run>,
     /// Asks for the model's geometry, in a file for a GIS.
     pub geometry: bool,
+    /// Whether the report is all that the user asked for, so that it may take as long as the run to find something.
+    pub may_take_long: bool,
 }
 
 /// Why two runs cannot be set against each other.

@@ -59,7 +59,7 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response
         end: spec.end,
         time_of_day: spec.time_of_day,
         events_committed: manifest.events_committed,
-        digest: format!("{:016x}", tidewarp_rows::run_digest(manifest.digests())),
+        digest: format!("{:016x}", tidewarp_rows::digest_without_asides(&spec.tables, &manifest.digests())),
         event_digest: format!("{:016x}", manifest.event_digest),
         tables: tables.collect(),
     };

@@ -15,7 +15,7 @@ mod warnings;
 pub use edition::Edition;
 pub use incident::{Circle, Incident, capacity_at};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
-pub use queues::{Traffic, delay_tables, incident_waits_table, link_stats_table};
+pub use queues::{Traffic, aside_waits_table, delay_tables, incident_waits_table, link_stats_table};
 pub use sample::Sample;
 pub use settings::Settings;
 pub use synthetic_city::City;

@@ -21,6 +21,8 @@ pub struct Settings {
     pub(crate) delay_tables: Option<usize>,
     /// Where the [`crate::incident_waits_table`] is. It goes with those two, if there are incidents.
     pub(crate) incident_waits_table: Option<usize>,
+    /// Where the waits at origins go: the second of those two, or else the [`crate::aside_waits_table`], which is last.
+    pub(crate) origin_waits_table: Option<usize>,
     /// How long a full link may hold up a vehicle before that is forced into it.
     pub(crate) stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
@@ -47,7 +49,9 @@ impl Settings {
             }
         }
         let [trips_table, link_stats_table, events_table] = tables;
-        let delay_tables = output.get("delays").or(false).flag()?.then(|| tables.iter().flatten().count());
+        let chosen = tables.iter().flatten().count();
+        let delay_tables = output.get("delays").or(false).flag()?.then_some(chosen);
+        let aside_waits_table = output.get("aside_waits").or(false).flag()?.then_some(chosen);
         let has_incidents = !root.get("incident").list()?.is_empty();
         let edition = Edition::read(queues.get("edition"))?;
         let has_incident_waits = has_incidents && edition >= Edition::IncidentWaits;
@@ -61,6 +65,7 @@ impl Settings {
             events_table,
             delay_tables,
             incident_waits_table: delay_tables.filter(|_| has_incident_waits).map(|first| first + 2),
+            origin_waits_table: delay_tables.map(|first| first + 1).or(aside_waits_table),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
             edition,

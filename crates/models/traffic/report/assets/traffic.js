@@ -119,7 +119,7 @@ class TrafficReport {
     if (this.morning.has_origin_waits) return "This includes the time that trips waited for a link at their origins.";
     const waitedMs = sum(trips.sums, (sums) => sums.delay_ms) - linkDelayMs;
     const amount = unfinished === 0 && waitedMs >= 3_600_000 ? `: ${format.hours(waitedMs)} vehicle-hours` : "";
-    const cure = "A run with output.delays charges it to those links.";
+    const cure = "The command tidewarp report finds it, by driving the run again if the machine has the memory.";
     return `This leaves out the time that trips waited at their origins for a full first link${amount}. ${cure}`;
   }
 

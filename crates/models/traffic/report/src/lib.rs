@@ -10,6 +10,7 @@ mod map;
 mod origin_waits;
 mod parts;
 mod periods;
+mod replay;
 mod roads;
 mod scale;
 mod tallies;
@@ -20,6 +21,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use origin_waits::OriginWaits;
+pub use replay::asides;
 pub use roads::{LinkName, Roads};
 use tallies::{Tallies, cores};
 use tidewarp_results::Folder;
@@ -38,7 +40,7 @@ pub struct Summed(Tallies);
 
 impl Summed {
     pub fn read(run: &Run, baseline: Option<&Run>) -> Result<Self> {
-        let tallies = Tallies::plan(run, baseline)?.context("it is not a run of road traffic")?;
+        let tallies = Tallies::plan(run, baseline, true)?.context("it is not a run of road traffic")?;
         tallies.read_the_rest()?;
         Ok(Self(tallies))
     }
@@ -85,7 +87,9 @@ fn section(tallies: &Tallies) -> Section {
 
 /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
 pub fn plan(run: &Run, options: &Options) -> Result<Option<Box<dyn ModelReport>>> {
-    let Some(tallies) = Tallies::plan(run, options.baseline.as_ref())? else { return Ok(None) };
+    let Some(tallies) = Tallies::plan(run, options.baseline.as_ref(), options.may_take_long)? else {
+        return Ok(None);
+    };
     // Unless it is asked for, only an imported network of modest size gets `links.fgb`.
     let writes_geometry =
         options.geometry || (tallies.subject.roads.is_imported() && tallies.map.has_lines());

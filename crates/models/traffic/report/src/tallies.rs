@@ -6,16 +6,15 @@ use std::thread;
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tidewarp_traffic::link_stats_table;
 use tidewarp_web::report::{Run, join};
 
-use crate::bottlenecks;
 use crate::link_tally::LinkTally;
 use crate::map::Map;
 use crate::origin_waits::OriginWaits;
 use crate::parts::Parts;
 use crate::roads::Roads;
 use crate::trip_tally::TripTally;
+use crate::{bottlenecks, replay};
 
 /// More would only wait for memory.
 const MOST_THREADS: usize = 8;
@@ -33,22 +32,22 @@ pub struct Morning {
     run: Run,
     /// Empty if the run wrote none, until they are found otherwise.
     pub waits: OnceLock<Option<OriginWaits>>,
-    writes_waits: bool,
+    may_take_long: bool,
     trips: Mutex<TripTally>,
-    wait_parts: Parts,
+    wait_parts: Option<Parts>,
     link_parts: Parts,
     trip_parts: Parts,
 }
 
 impl Tallies {
     /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
-    pub fn plan(run: &Run, baseline: Option<&Run>) -> Result<Option<Self>> {
+    pub fn plan(run: &Run, baseline: Option<&Run>, may_take_long: bool) -> Result<Option<Self>> {
         let Some(roads) = Roads::of(&run.scenario)? else { return Ok(None) };
         let other = baseline.map(|baseline| Roads::of(&baseline.scenario)).transpose()?.flatten();
         other.iter().try_for_each(|other| roads.check_comparable(other))?;
         let map = Map::of(&std::iter::once(&roads).chain(&other).collect::<Vec<_>>());
-        let baseline = baseline.zip(other).map(|(run, roads)| Morning::new(run, roads, &map));
-        Ok(Some(Self { subject: Morning::new(run, roads, &map), baseline, map }))
+        let baseline = baseline.zip(other).map(|(run, roads)| Morning::new(run, roads, &map, may_take_long));
+        Ok(Some(Self { subject: Morning::new(run, roads, &map, may_take_long), baseline, map }))
     }
 
     pub fn read_the_rest(&self) -> Result<()> {
@@ -73,15 +72,15 @@ impl Tallies {
 }
 
 impl Morning {
-    fn new(run: &Run, roads: Roads, map: &Map) -> Self {
-        let writes_waits = run.spec.tables.iter().any(|table| table.name == OriginWaits::TABLE);
+    fn new(run: &Run, roads: Roads, map: &Map, may_take_long: bool) -> Self {
+        let waits_table = OriginWaits::table_in(&run.spec).map(|table| &run.spec.tables[table].name);
         Self {
             links: LinkTally::new(&roads, map),
             trips: TripTally::new(&roads).into(),
             run: Run { folder: run.folder.clone(), scenario: run.scenario.clone(), spec: run.spec.clone() },
-            waits: if writes_waits { Some(OriginWaits::default()).into() } else { OnceLock::new() },
-            writes_waits,
-            wait_parts: Parts::new(&run.folder, OriginWaits::TABLE, OriginWaits::COLUMNS),
+            waits: waits_table.map_or_else(OnceLock::new, |_| Some(OriginWaits::default()).into()),
+            may_take_long,
+            wait_parts: waits_table.map(|table| Parts::new(&run.folder, table, OriginWaits::COLUMNS)),
             link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
             trip_parts: Parts::new(&run.folder, "trips", TripTally::COLUMNS),
             roads,
@@ -89,22 +88,13 @@ impl Morning {
     }
 
     pub fn waits(&self) -> Option<&OriginWaits> {
-        let Run { folder, scenario, spec } = &self.run;
-        let has_bottlenecks = spec.tables.contains(&link_stats_table());
-        let replay = || {
-            OriginWaits::replayed(
-                scenario,
-                spec.lps,
-                &folder.summary().ok().flatten().filter(|_| has_bottlenecks)?,
-            )
-        };
-        self.waits.get_or_init(replay).as_ref()
+        self.waits.get_or_init(|| replay::waits_of(&self.run, self.may_take_long)).as_ref()
     }
 
     /// Sums parts until none is left, or `goes_on` says to stop.
     pub fn read_while(&self, threads: usize, goes_on: &(dyn Fn() -> bool + Sync)) -> Result<()> {
-        let waits = self.writes_waits.then(|| self.waits()).flatten();
-        let has_wait_parts = waits.is_some() && self.wait_parts.has_next();
+        let waits = self.wait_parts.as_ref().and_then(|parts| Some((parts, self.waits()?)));
+        let has_wait_parts = waits.is_some_and(|(parts, _)| parts.has_next());
         if !self.link_parts.has_next() && !self.trip_parts.has_next() && !has_wait_parts {
             return Ok(());
         }
@@ -112,9 +102,9 @@ impl Morning {
             let mut trips = TripTally::new(&self.roads);
             while goes_on() && self.link_parts.read_next(|batch| self.links.add(batch))? {}
             while goes_on() && self.trip_parts.read_next(|batch| trips.add(batch))? {}
-            while let Some(waits) = waits
+            while let Some((parts, waits)) = waits
                 && goes_on()
-                && self.wait_parts.read_next(|batch| waits.add(batch))?
+                && parts.read_next(|batch| waits.add(batch))?
             {}
             self.trips.lock().absorb(trips);
             Ok(())

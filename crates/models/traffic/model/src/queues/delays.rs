@@ -22,6 +22,12 @@ pub fn delay_tables() -> [Table; 2] {
     ]
 }
 
+/// `origin_waits` for a run that has no [`delay_tables`], under a name that keeps it out of the run's `digest`.
+pub fn aside_waits_table() -> Table {
+    let [_, origin_waits] = delay_tables();
+    Table { name: "aside_origin_waits".into(), ..origin_waits }
+}
+
 /// A row for each vehicle that comes to stand at the head of a queue because an incident has shut its next link, or
 /// narrowed it so that it is full. It holds up everyone behind it, wherever they are going, so the delays alone do not
 /// show what the incident has to do with them.
@@ -65,10 +71,10 @@ impl<N: Network> Intersection<'_, '_, N> {
     }
 
     pub fn emit_origin_wait(&mut self, exit: u16, wait_ms: u32) {
-        if let Some(first_table) = self.model.settings.delay_tables
+        if let Some(table) = self.model.settings.origin_waits_table
             && wait_ms >= LEAST_DELAY_MS
         {
-            self.lp.emit(first_table + 1, &[exit.into(), wait_ms.into()]);
+            self.lp.emit(table, &[exit.into(), wait_ms.into()]);
         }
     }
 
@@ -111,20 +117,20 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// A queue that is left at the end may have let nobody out for hours, and would look empty. So its last
     /// vehicle gets a row, as if the queue began to clear at full capacity now.
     pub fn close_delays(&mut self, total: usize) {
+        let now = self.now();
+        for exit in 0..self.span.exits {
+            if let Some(since) = self.lp.front(self.origin_queue(exit).into()).map(|first| first.since) {
+                self.emit_origin_wait(exit, since.age_at(now));
+            }
+        }
         if self.model.settings.delay_tables.is_none() {
             return;
         }
-        let now = self.now();
         for approach in 0..self.span.approaches {
             let road = self.approach(approach);
             let Some(since) = self.last_in_queue(approach) else { continue };
             let left = now + self.queue_length(approach) as u64 * u64::from(road.headway_ms);
             self.emit_passage(approach, left, u64::from(road.free_flow_ms) + u64::from(since.age_at(left)));
-        }
-        for exit in 0..self.span.exits {
-            if let Some(since) = self.lp.front(self.origin_queue(exit).into()).map(|first| first.since) {
-                self.emit_origin_wait(exit, since.age_at(now));
-            }
         }
         self.lp.add_to_total(total, self.trip_times_ms());
     }

@@ -20,7 +20,7 @@ use tidewarp_model::{
 
 use crate::{Network, Settings};
 use constants::TileConstants;
-pub use delays::{delay_tables, incident_waits_table};
+pub use delays::{aside_waits_table, delay_tables, incident_waits_table};
 use event::{Event, Message, Waiting};
 use intersection::Intersection;
 pub use tables::link_stats_table;

@@ -3,7 +3,7 @@
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::{Table, Time, Total, TotalFormat};
 
-use super::delays::{delay_tables, incident_waits_table};
+use super::delays::{aside_waits_table, delay_tables, incident_waits_table};
 use super::event::{Event, Message, Vehicle, Waiting};
 use super::intersection::Intersection;
 use crate::{Network, Settings};
@@ -27,7 +27,9 @@ pub fn tables(settings: &Settings) -> Vec<Table> {
     tables.sort_by_key(|(position, _)| *position);
     let chosen = tables.into_iter().filter_map(|(position, table)| position.and(Some(table)));
     let delays = settings.delay_tables.iter().flat_map(|_| delay_tables());
-    chosen.chain(delays).chain(settings.incident_waits_table.map(|_| incident_waits_table())).collect()
+    let incident_waits = settings.incident_waits_table.map(|_| incident_waits_table());
+    let aside_waits = settings.origin_waits_table.filter(|_| settings.delay_tables.is_none());
+    chosen.chain(delays).chain(incident_waits).chain(aside_waits.map(|_| aside_waits_table())).collect()
 }
 
 pub fn link_stats_table() -> Table {
