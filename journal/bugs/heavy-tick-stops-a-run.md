@@ -27,9 +27,7 @@ Two failed, where such a build called a tick heavy after the closing cut, which 
 
 **The cost.** A checkpoint for each such tick, and a call that is put off is begun three times. Other runs pay a store and two branches for each stretch of events.
 
-**What is left.** A call's packed messages, 10 bytes or more each, are all held until it returns. One that sends enough to fill dozens of workers
-takes its own past its budget: three million took one with 16 MiB to 40. The run finishes. `one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget`
-shows it, and is expected to fail. Sending them from within the call has not been tried.
+**Since then.** A call's packed messages were all held until it returned, which [has been mended](one-call-fills-dozens-of-workers.md).
 
 **Tried against it,** by its author, with real processes of a debug build. The study above kept the sequential digest on one worker, and on two with tiles moving and workers killed.
 Broadcasts to 300,000 and a million LPs in each call kept the sequential events' digest on four workers. The largest worker took 133 to 148 MiB of 128, but 52 to 61 of 40, and
@@ -43,5 +41,5 @@ Half had tiles moving every 5 or 20 ms, and 84 had lock-step, no pacing or a ste
 a heavy handler failed or panicked, and the reason was the sequential one. 293 fresh plans of the simulator with such ticks kept the promises, half with agents of 1 MiB and a fifth with a failing handler.
 Two heavy PHOLD runs that `04323e0` had begun were refused as another build's, and `--recompute` gave the sequential digest. In three PHOLD cases with heavy ticks, this build took no more checkpoints than that one. Slow events in a tile that moves in mid-tick were not tried.
 
-The budget did not always hold. Of the excess that the author saw, 14 to 25 MiB are the program's shared pages. The rest is two open bugs, of [decoded plans](decoded-plans-escape-the-budget.md) and of [repeated broadcasts](repeated-broadcast-escapes-the-budget.md).
-And in 16 of the drawn runs, a worker's own pages and 8 MiB for the program came to 1.3 to 1.6 times its budget. Thirteen had [tiles moving](moving-tiles-bring-a-heavy-ticks-rows.md), and three had bursts of messages at 16 MiB. They were not diagnosed one by one.
+The budget did not always hold. Of the excess that the author saw, 14 to 25 MiB are the program's shared pages. The rest was two bugs, since mended, of [decoded plans](decoded-plans-escape-the-budget.md) and of [repeated broadcasts](repeated-broadcast-escapes-the-budget.md).
+And in 16 of the drawn runs, a worker's own pages and 8 MiB for the program came to 1.3 to 1.6 times its budget. Thirteen had [tiles moving](moving-tiles-bring-a-heavy-ticks-rows.md), and three had [bursts of messages](bursts-overfill-a-small-worker.md) at 16 MiB. They were not diagnosed one by one.

@@ -11,5 +11,6 @@ bundles each worker may have, so that a run's index keeps to an eighth of its bu
 of `close` and of one tick, which more frequent cuts would not. A bundle has at most 65,536 rows, where the index is about as long as the manifest's list of parts.
 
 **The test.** `any_slice_is_found_among_bundles_however_few_they_must_be`. In the simulator, `the_index_of_rows_keeps_to_an_eighth_of_the_coordinators_budget` counts what agents really list.
+`the_index_of_rows_takes_no_more_than_an_eighth_of_any_agents_budget`, in `testing/simulator/tests/limits`, weighs their heaps.
 
 **The cost.** Packed rows are copied once more in the worker, and a block has about 20 bytes more. Where bundles are long, a part's maker is sent more rows that it does not need.

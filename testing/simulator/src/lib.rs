@@ -25,4 +25,4 @@ pub use models::{Stress, Subject};
 pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Plan, PlannedFault};
 pub use recording::Recording;
 pub use script::{Aim, Hop, Script, Unscripted};
-pub use world::{Story, record, simulate};
+pub use world::{Story, record, record_with, simulate};

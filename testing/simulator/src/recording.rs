@@ -29,6 +29,19 @@ impl Recording {
         })
     }
 
+    /// Replays it unchanged to a new agent, whose outputs are dropped.
+    pub fn replay(&self) {
+        let mut agent = Agent::new(self.config.clone(), self.disk.clone(), Duration::ZERO);
+        for (now, input) in &self.steps {
+            match input.clone() {
+                Some(input) => agent.handle(*now, input),
+                None => agent.tick(*now),
+            }
+            while agent.poll_output().is_some() {}
+        }
+        crate::logs::take();
+    }
+
     /// Replays it to a new agent, with this in place of the message at a position. Says whether there was one.
     ///
     /// The tasks that follow are run, but the agent is given the recorded results, since the disk is not the same.

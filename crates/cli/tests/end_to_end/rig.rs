@@ -311,6 +311,17 @@ impl Process {
         self.status("VmHWM:").map(|kib| kib.parse::<u64>().unwrap() * 1024)
     }
 
+    /// The most that any worker under it now holds, without the program's pages, which they all share.
+    pub fn largest_workers_own_bytes(self) -> u64 {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten().flatten();
+        let children: String =
+            tasks.flat_map(|task| fs::read_to_string(task.path().join("children"))).collect();
+        let below =
+            children.split_whitespace().map(|pid| Self(pid.parse().unwrap()).largest_workers_own_bytes());
+        let own = self.status("Name:").filter(|name| name.contains("worker")).and(self.status("RssAnon:"));
+        below.chain(own.map(|kib| kib.parse::<u64>().unwrap() * 1024)).max().unwrap_or(0)
+    }
+
     pub fn cpu_time(self) -> Duration {
         let stat = fs::read_to_string(format!("/proc/{}/stat", self.0)).unwrap();
         let after_name = stat.rsplit(')').next().unwrap().split_whitespace();

@@ -41,6 +41,21 @@ fn a_study_whose_plans_do_not_fit_a_worker_is_the_same() {
     assert_eq!(digest(&rig, "small"), digest(&rig, "sequential"));
 }
 
+/// The state takes about half of the budget, and the plans would take most of it again if they were kept decoded.
+#[test]
+fn the_plans_that_a_worker_reads_keep_it_to_its_budget() {
+    let (rig, trips) =
+        (Rig::new(), "--set city.intersections=10000 --set demand.trips=600000 --set demand.mean_links=2");
+    let options = "--gap 0 --iterations 1 --workers 1 --memory 48MiB --no-report --out study";
+    let (mut study, mut peak) = (rig.start(&format!("assign small.toml {trips} {options}")), 0);
+    while study.process().is_alive() {
+        peak = study.process().largest_workers_own_bytes().max(peak);
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    study.exits_with(0);
+    assert!((1..=60 << 20).contains(&peak), "a worker had {peak} bytes of its own");
+}
+
 #[test]
 fn a_study_is_the_same_on_any_number_of_workers() {
     for scenario in [TOWN, "town/scenario.toml"] {

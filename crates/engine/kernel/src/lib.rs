@@ -70,8 +70,19 @@ pub trait Kernel: Send {
     fn adopt(&mut self, tile: &[u8]) -> Result<(), Garbled>;
     /// Records a tile's new owner, to whom its events go from now on unless the tile is still here.
     fn assign(&mut self, tile: TileId, owner: WorkerId);
-    /// Takes out every tile that belongs elsewhere, with all its history.
+    /// Takes out every tile that belongs elsewhere, with all its history, unless [`Kernel::run_for_good`] is in the midst of it.
     fn release(&mut self) -> Vec<Released>;
+    /// The tiles that have stayed for that reason.
+    fn late_tiles(&self) -> Vec<TileId>;
+    /// Makes tiles lighter to move, if their rows or their history take more than these bytes. Their committed rows go to the
+    /// clock. If that is not enough, their work is undone, even at GVT, which must not be able to advance. Says whether it was.
+    fn unload(
+        &mut self,
+        tiles: &[TileId],
+        most_bytes: usize,
+        allowance: Allowance,
+        clock: &mut dyn Clock,
+    ) -> bool;
     fn tiles(&self) -> usize;
     fn has_tile(&self, tile: TileId) -> bool;
 
@@ -99,11 +110,13 @@ pub trait Kernel: Send {
     fn take_put_off(&mut self) -> Option<Time>;
     /// Carries on running the events at GVT, and says whether it has finished. They keep no history, and their rows go to the
     /// clock. So there can be no further cut at that time, and nothing else may be run until it has finished.
+    ///
+    /// A tile gives way before its first large call, and does not go on until [`Kernel::allow_large_calls`].
     fn run_for_good(&mut self, step: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;
-    /// The tile that [`Kernel::run_for_good`] is in the midst of, which must not be released.
-    fn half_run_tile(&self) -> Option<TileId>;
-    /// Lets that tile be released.
-    fn finish_tile(&mut self, step: Time, clock: &mut dyn Clock);
+    /// Whether all that is left at GVT waits for that.
+    fn is_giving_way(&self) -> bool;
+    /// It holds until GVT advances.
+    fn allow_large_calls(&mut self);
     /// Undoes work at or after this time, and says whether it got through all of it before the deadline. It frees memory
     /// whenever it has taken the allowance's bytes. GVT must not be able to pass that time.
     fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool;

@@ -11,7 +11,7 @@ use crate::envelope::Envelope;
 use crate::outboxes::Outboxes;
 use crate::pending::Pending;
 use crate::stint::Stint;
-use crate::tile::{KEPT_BYTES, Scratch, Tile};
+use crate::tile::{KEPT_BYTES, Scratch, Tile, Turns, offer_rows};
 use crate::{Activity, Allowance, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const ABSENT: u32 = u32::MAX;
@@ -32,7 +32,6 @@ pub struct TimeWarp<M: Model> {
     gvt: Time,
     /// Where the sweep under way has got to.
     cursor: usize,
-    half_run_tile: Option<TileId>,
 }
 
 impl<M: Model> TimeWarp<M> {
@@ -49,7 +48,6 @@ impl<M: Model> TimeWarp<M> {
             scratch: Scratch::new(model),
             gvt: 0,
             cursor: 0,
-            half_run_tile: None,
         }
     }
 
@@ -155,37 +153,51 @@ impl<M: Model> TimeWarp<M> {
         slot
     }
 
-    /// It keeps to each tile until that is done, so that the rows of an LP leave together. `next` gives another.
-    fn visit_for_good(
-        &mut self,
-        step: Time,
-        allowance: Allowance,
-        clock: &mut dyn Clock,
-        next: fn(&mut Self) -> Option<usize>,
-    ) -> bool {
-        let mut stint = Stint::new(allowance, Self::EVENT_BYTES, clock);
-        stint.is_for_good = true;
-        let has_finished =
-            self.visit_all(Sweep { horizon: self.gvt + 1, step }, allowance.deadline, stint, |kernel| {
-                let slot = kernel.half_run_slot().or_else(|| next(kernel));
-                kernel.half_run_tile = slot.map(|slot| kernel.tiles[slot].id);
-                slot
-            });
-        self.half_run_tile = self.half_run_tile();
-        has_finished
+    fn next_for_good(&self) -> Option<usize> {
+        let is_ready = |&slot: &usize| {
+            self.next_times[slot] <= self.gvt && !self.scratch.turns.is_waiting(self.tiles[slot].id)
+        };
+        (self.cursor.min(self.tiles.len())..self.tiles.len()).chain(0..self.tiles.len()).find(is_ready)
     }
 
-    fn half_run_slot(&self) -> Option<usize> {
-        let slot = self.slots[self.half_run_tile? as usize] as usize;
+    fn is_half_run(&self, slot: usize) -> bool {
+        self.next_times[slot] <= self.gvt && self.scratch.turns.has_begun(self.tiles[slot].id)
+    }
+
+    fn current_slot(&self) -> Option<usize> {
+        let slot = self.slots[self.scratch.turns.current? as usize] as usize;
         self.next_times.get(slot).is_some_and(|&time| time <= self.gvt).then_some(slot)
+    }
+
+    /// See [`Kernel::retreat`]. The tiles are chosen by their slots.
+    fn retreat_tiles(
+        &mut self,
+        is_chosen: impl Fn(usize) -> bool,
+        time: Time,
+        allowance: Allowance,
+        clock: &mut dyn Clock,
+    ) -> bool {
+        loop {
+            let is_done =
+                self.undo_from(&is_chosen, time, &mut Stint::new(allowance, Self::EVENT_BYTES, clock));
+            if is_done {
+                self.compact_history();
+            }
+            self.collect();
+            if is_done || clock.glance() >= allowance.deadline {
+                return is_done;
+            }
+        }
     }
 
     /// Undoes work at or after a time, and says whether it got to the end of it. The newest goes first, so each
     /// anti-message finds its event pending, and the two can be dropped.
-    fn undo_from(&mut self, time: Time, stint: &mut Stint) -> bool {
+    fn undo_from(&mut self, is_chosen: impl Fn(usize) -> bool, time: Time, stint: &mut Stint) -> bool {
         for index in (0..self.scratch.history.visits()).rev() {
-            if let Some((tile, visit)) = self.scratch.history.visit_reaching(index, time) {
-                let slot = self.slots[tile as usize] as usize;
+            if let Some((tile, visit)) = self.scratch.history.visit_reaching(index, time)
+                && let slot = self.slots[tile as usize] as usize
+                && is_chosen(slot)
+            {
                 self.tiles[slot].retreat(visit, time, &mut self.scratch, stint);
                 self.settle(slot);
                 if stint.is_over() {
@@ -271,7 +283,9 @@ impl<M: Model> Kernel for TimeWarp<M> {
     fn release(&mut self) -> Vec<Released> {
         let mut released = Vec::new();
         for slot in (0..self.tiles.len()).rev() {
-            if let Some(to) = self.outboxes.foreign_owner(self.tiles[slot].id) {
+            if let Some(to) = self.outboxes.foreign_owner(self.tiles[slot].id)
+                && !self.is_half_run(slot)
+            {
                 let tile = self.remove(slot);
                 let (lps, next_time) = (tile.lp_count(), tile.pending.earliest());
                 released.push(Released { to, lps, next_time, bytes: tile.encode(&mut self.scratch) });
@@ -280,6 +294,42 @@ impl<M: Model> Kernel for TimeWarp<M> {
         // Events held for a tile that never came must follow it too.
         self.deliver_held();
         released
+    }
+
+    fn late_tiles(&self) -> Vec<TileId> {
+        let tiles =
+            (0..self.tiles.len()).filter(|&slot| self.is_half_run(slot)).map(|slot| self.tiles[slot].id);
+        tiles.filter(|&tile| self.outboxes.foreign_owner(tile).is_some()).collect()
+    }
+
+    fn unload(
+        &mut self,
+        tiles: &[TileId],
+        most_bytes: usize,
+        allowance: Allowance,
+        clock: &mut dyn Clock,
+    ) -> bool {
+        let slots = tiles.iter().map(|&tile| self.slots[tile as usize] as usize);
+        let mut slots = Vec::from_iter(slots.filter(|&slot| !self.is_half_run(slot)));
+        slots.sort_unstable();
+        let is_chosen = |slot| slots.binary_search(&slot).is_ok();
+        let rows = |kernel: &Self| slots.iter().map(|&slot| kernel.footprints[slot].rows).sum::<usize>();
+        if rows(self) > most_bytes {
+            let mut portion = vec![Vec::new(); self.scratch.spec.tables.len()];
+            for &slot in &slots {
+                self.tiles[slot].take_rows(self.gvt, &self.scratch.spec, &mut portion);
+                self.measure(slot);
+                offer_rows(&mut portion, clock);
+            }
+            clock.take_rows(&mut portion);
+        }
+        let history =
+            self.scratch.history.bytes_of(self.gvt, |tile| is_chosen(self.slots[tile as usize] as usize));
+        let is_too_heavy = rows(self) + history > most_bytes;
+        if is_too_heavy {
+            self.retreat_tiles(is_chosen, self.gvt, allowance, clock);
+        }
+        is_too_heavy
     }
 
     fn tiles(&self) -> usize {
@@ -348,29 +398,29 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn run_for_good(&mut self, step: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool {
-        self.visit_for_good(step, allowance, clock, |kernel| kernel.next_due(kernel.gvt + 1))
+        let mut stint = Stint::new(allowance, Self::EVENT_BYTES, clock);
+        stint.is_for_good = true;
+        let sweep = Sweep { horizon: self.gvt + 1, step };
+        let has_finished = self.visit_all(sweep, allowance.deadline, stint, |kernel| {
+            let slot = kernel.current_slot().or_else(|| kernel.next_for_good());
+            kernel.cursor = slot.unwrap_or(0);
+            kernel.scratch.turns.current = slot.map(|slot| kernel.tiles[slot].id);
+            slot
+        });
+        self.scratch.turns.current = self.current_slot().and(self.scratch.turns.current);
+        has_finished
     }
 
-    fn half_run_tile(&self) -> Option<TileId> {
-        self.half_run_slot().and(self.half_run_tile)
+    fn is_giving_way(&self) -> bool {
+        self.next_time() <= self.gvt && self.next_for_good().is_none()
     }
 
-    fn finish_tile(&mut self, step: Time, clock: &mut dyn Clock) {
-        while !self.visit_for_good(step, Allowance::UNLIMITED, clock, |_| None) {}
+    fn allow_large_calls(&mut self) {
+        self.scratch.turns.allows_large_calls = true;
     }
 
     fn retreat(&mut self, time: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool {
-        let time = time.max(self.gvt).max(1);
-        loop {
-            let is_done = self.undo_from(time, &mut Stint::new(allowance, Self::EVENT_BYTES, clock));
-            if is_done {
-                self.compact_history();
-            }
-            self.collect();
-            if is_done || clock.glance() >= allowance.deadline {
-                return is_done;
-            }
-        }
+        self.retreat_tiles(|_| true, time.max(self.gvt).max(1), allowance, clock)
     }
 
     fn cut(&mut self, time: Time, clock: &mut dyn Clock) -> Cut {
@@ -388,6 +438,9 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn commit(&mut self, gvt: Time) {
+        if gvt > self.gvt {
+            self.scratch.turns = Turns::default();
+        }
         self.gvt = gvt;
         while self.collect_fossil() {}
         self.outboxes.outstanding.settle(gvt, Time::MAX);
@@ -401,7 +454,8 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.outboxes.outstanding.settle(self.gvt, self.latest());
         self.footprint.crowd = 0;
         for slot in 0..self.tiles.len() {
-            self.tiles[slot].squeeze();
+            let is_half_run = self.is_half_run(slot);
+            self.tiles[slot].squeeze(is_half_run);
             self.settle(slot);
         }
     }

@@ -21,6 +21,8 @@ pub struct Poll {
     /// Changes of ownership, never in the same poll as a cut. The round is the ownership table's version.
     pub moves: Vec<Move>,
     pub measure: bool,
+    /// Whether nobody had anything left to run at the previous round's GVT, but for large calls that were giving way.
+    pub was_tick_clear: bool,
     pub pace: Pace,
     /// Since the run was submitted. Workers time their spans by this.
     pub sent_us: u64,
@@ -50,6 +52,8 @@ pub struct Report {
     pub tiles_at_home: u32,
     /// Whether anyone has work that it is allowed to do.
     pub busy: bool,
+    /// See [`Poll::was_tick_clear`].
+    pub is_tick_clear: bool,
     /// Whether anyone's unsaved rows are filling its memory.
     pub wants_cut: bool,
     pub counters: Counters,
@@ -80,6 +84,7 @@ impl Report {
             received: Vec::new(),
             tiles_at_home: 0,
             busy: false,
+            is_tick_clear: true,
             wants_cut: false,
             counters: Counters::default(),
             measurements: Vec::new(),
@@ -104,6 +109,7 @@ impl AddAssign for Report {
         other.received.into_iter().for_each(|(colour, frames)| self.count_received(colour, frames));
         self.tiles_at_home = self.tiles_at_home.saturating_add(other.tiles_at_home);
         self.busy |= other.busy;
+        self.is_tick_clear &= other.is_tick_clear;
         self.wants_cut |= other.wants_cut;
         self.counters += other.counters;
         self.measurements.extend(other.measurements);

@@ -1,4 +1,6 @@
 //! Reads ranges of rows from the parts of finished runs, for models that take those as their input.
+//!
+//! No budget counts what is kept here. So a part is decoded a stretch at a time, and only one of each table is held.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, PoisonError};
@@ -6,10 +8,12 @@ use std::sync::{Mutex, PoisonError};
 use bytes::Bytes;
 use tidewarp_model::{LpId, RowKeys, RowSource, Table, Time};
 
-use crate::read_words;
+use crate::read::read_batches_from;
+use crate::{RowsError, batch_words};
 
-/// Tiles are mostly built in order, so the parts that one needs are those that the last one did.
-const DECODED_BYTES: usize = 64 << 20;
+const ROWS_IN_A_STRETCH: usize = 8192;
+/// Tiles are mostly built in order, so the stretches that one needs are those that the last one did.
+const KEPT_STRETCHES: usize = 4;
 
 /// Where the parts are kept.
 pub trait PartStore: Send {
@@ -26,18 +30,28 @@ pub struct PartReader<S>(Mutex<Reader<S>>);
 
 struct Reader<S> {
     store: S,
-    /// The last key of each part that has been decoded. An empty part has none.
-    last_keys: HashMap<PartName, Option<(Time, LpId)>>,
+    /// For each part that has been seen, the last key of each of its stretches.
+    last_keys: HashMap<PartName, Vec<(Time, LpId)>>,
+    open: Vec<OpenPart>,
     /// The most recently used last.
-    decoded: VecDeque<(PartName, Vec<u64>)>,
+    decoded: VecDeque<(PartName, usize, Vec<u64>)>,
 }
 
 /// A run, a table, and a position.
 type PartName = (String, String, usize);
 
+struct OpenPart {
+    name: PartName,
+    parquet: Bytes,
+    /// The stretches from this one on.
+    next: usize,
+    stretches: Box<dyn Iterator<Item = Result<Vec<u64>, String>> + Send>,
+}
+
 impl<S: PartStore> PartReader<S> {
     pub fn new(store: S) -> Self {
-        Self(Mutex::new(Reader { store, last_keys: HashMap::new(), decoded: VecDeque::new() }))
+        let (last_keys, open, decoded) = Default::default();
+        Self(Mutex::new(Reader { store, last_keys, open, decoded }))
     }
 }
 
@@ -59,43 +73,83 @@ impl<S: PartStore> RowSource for PartReader<S> {
         let (mut first, mut beyond) = (0, if keys.start == (0, 0) { 0 } else { parts });
         while first < beyond {
             let middle = first.midpoint(beyond);
-            let is_before = reader.last_key(name(middle), table)?.is_some_and(|last| last < keys.start);
+            let is_before =
+                reader.last_keys(&name(middle), table)?.last().is_some_and(|&last| last < keys.start);
             (first, beyond) = if is_before { (middle + 1, beyond) } else { (first, middle) };
         }
-        for part in first..parts {
-            let (words, width) = (reader.words(name(part), table)?, table.width());
-            let [start, end] = [keys.start, keys.end].map(|bound| width * rows_before(words, width, bound));
-            words[start..end.max(start)].chunks_exact(width).for_each(&mut *visit);
-            if end < words.len() {
-                break;
+        for name in (first..parts).map(name) {
+            let last_keys = reader.last_keys(&name, table)?;
+            for stretch in last_keys.partition_point(|&last| last < keys.start)..last_keys.len() {
+                let (words, width) = (reader.words(&name, stretch, table)?, table.width());
+                let [start, end] =
+                    [keys.start, keys.end].map(|bound| width * rows_before(words, width, bound));
+                words[start..end.max(start)].chunks_exact(width).for_each(&mut *visit);
+                if end < words.len() {
+                    return Ok(());
+                }
             }
         }
+        reader.close(run, table);
         Ok(())
     }
 }
 
 impl<S: PartStore> Reader<S> {
-    fn last_key(&mut self, name: PartName, table: &Table) -> Result<Option<(Time, LpId)>, String> {
-        if !self.last_keys.contains_key(&name) {
-            self.words(name.clone(), table)?;
+    fn last_keys(&mut self, name: &PartName, table: &Table) -> Result<&[(Time, LpId)], String> {
+        if !self.last_keys.contains_key(name) {
+            let mut keys = Vec::new();
+            while let Some(words) = self.decode(name, keys.len(), table)? {
+                keys.push(key(&words[words.len() - table.width()..]));
+            }
+            self.last_keys.insert(name.clone(), keys);
         }
-        Ok(self.last_keys[&name])
+        Ok(&self.last_keys[name])
     }
 
-    fn words(&mut self, name: PartName, table: &Table) -> Result<&[u64], String> {
-        let known = self.decoded.iter().position(|(decoded, _)| *decoded == name);
+    fn words(&mut self, name: &PartName, stretch: usize, table: &Table) -> Result<&[u64], String> {
+        let known = self.decoded.iter().position(|(part, position, _)| (part, *position) == (name, stretch));
         let words = match known.and_then(|position| self.decoded.remove(position)) {
-            Some((_, words)) => words,
-            None => read_words(table, self.store.fetch(&name.0, &name.1, name.2)?)
-                .map_err(|error| error.to_string())?,
+            Some((.., words)) => words,
+            None => self.decode(name, stretch, table)?.ok_or("a part has fewer rows than it had")?,
         };
-        self.last_keys.insert(name.clone(), words.rchunks_exact(table.width()).next().map(key));
-        let room = DECODED_BYTES.saturating_sub(size_of_val(&*words));
-        while self.decoded.iter().map(|(_, words)| size_of_val(&**words)).sum::<usize>() > room {
+        if self.decoded.len() == KEPT_STRETCHES {
             self.decoded.pop_front();
         }
-        self.decoded.push_back((name, words));
-        Ok(&self.decoded[self.decoded.len() - 1].1)
+        self.decoded.push_back((name.clone(), stretch, words));
+        Ok(&self.decoded[self.decoded.len() - 1].2)
+    }
+
+    /// Gives nothing past the end of the part.
+    fn decode(&mut self, name: &PartName, stretch: usize, table: &Table) -> Result<Option<Vec<u64>>, String> {
+        let mut part = match self.close(&name.0, table).filter(|part| part.name == *name) {
+            Some(part) if part.next == stretch => part,
+            Some(part) => OpenPart::at(name, part.parquet, stretch, table)?,
+            None => OpenPart::at(name, self.store.fetch(&name.0, &name.1, name.2)?, stretch, table)?,
+        };
+        let words = part.stretches.next().transpose()?;
+        part.next += 1;
+        self.open.push(part);
+        Ok(words)
+    }
+
+    fn close(&mut self, run: &str, table: &Table) -> Option<OpenPart> {
+        let position = self.open.iter().position(|part| part.name.0 == run && part.name.1 == table.name)?;
+        Some(self.open.swap_remove(position))
+    }
+}
+
+impl OpenPart {
+    fn at(name: &PartName, parquet: Bytes, next: usize, table: &Table) -> Result<Self, String> {
+        let (table, explain) = (table.clone(), |error: RowsError| error.to_string());
+        let batches = read_batches_from(parquet.clone(), next * ROWS_IN_A_STRETCH, ROWS_IN_A_STRETCH);
+        let words =
+            move |batch: Result<_, _>| batch.and_then(|batch| batch_words(&table, &batch)).map_err(explain);
+        Ok(Self {
+            name: name.clone(),
+            parquet,
+            next,
+            stretches: Box::new(batches.map_err(explain)?.map(words)),
+        })
     }
 }
 
@@ -115,6 +169,7 @@ fn rows_before(words: &[u64], width: usize, bound: (Time, LpId)) -> usize {
 #[cfg(test)]
 mod tests {
     use tidewarp_model::ColumnKind;
+    use tidewarp_model::hash::mix;
 
     use super::*;
     use crate::encode_part;
@@ -149,5 +204,23 @@ mod tests {
             );
             assert!(reader.0.into_inner().unwrap().store.1 <= 10);
         }
+    }
+
+    #[test]
+    fn ranges_of_large_parts_are_exact_in_any_order() {
+        let table = Table::new("t", &[("n", ColumnKind::U64), ("odd", ColumnKind::Bool)]);
+        let rows: Vec<[u64; 4]> = (0..400_000).map(|n| [0, n / 1000, mix(n), mix(n) % 2]).collect();
+        let part = |rows: &[[u64; 4]]| encode_part(&table, rows.as_flattened()).unwrap().parquet;
+        let reader = PartReader::new(Counting(rows.chunks(20 * ROWS_IN_A_STRETCH).map(part).collect(), 0));
+        let check = |lp: LpId| {
+            let mut found = Vec::new();
+            reader
+                .read("run", &table, (0, lp)..(0, lp + 1), &mut |row| found.extend_from_slice(row))
+                .unwrap();
+            assert!(found == rows[lp as usize * 1000..][..1000].as_flattened(), "at {lp}");
+        };
+        (0..400).for_each(check);
+        assert!(reader.0.lock().unwrap().store.1 <= 9, "reading in order fetches a part again and again");
+        (0..400).rev().chain((0..100).map(|draw| (mix(draw) % 400) as LpId)).for_each(check);
     }
 }

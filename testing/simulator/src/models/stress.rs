@@ -17,6 +17,7 @@ const RELAY: u32 = 1;
 const DEPOSIT: u32 = 2;
 const WITHDRAW: u32 = 3;
 const ECHO: u32 = 4;
+const MURMUR: u32 = 5;
 const BURST_ROWS: u64 = 130_000;
 const QUEUES: u64 = 2;
 const WITHDRAWALS: usize = 0;
@@ -34,6 +35,8 @@ pub struct Stress<const WORDS: usize> {
     echo_rows: u64,
     /// The rows of one echo in this many are too many to be kept for undoing.
     burst_one_in: u64,
+    /// The events, which nobody answers, that such an echo sends as well.
+    burst_messages: u64,
     /// The echoes that each LP adds as it closes.
     closing_rows: u64,
     /// From this time on, a withdrawal is a real fault.
@@ -70,6 +73,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
                 longest_delay: number("longest_delay")?,
                 echo_rows: number("echo_rows")?,
                 burst_one_in: root.get("burst_one_in").or(0).integer(0..=u32::MAX.into())?,
+                burst_messages: root.get("burst_messages").or(0).integer(0..=u32::MAX.into())?,
                 closing_rows: root.get("closing_rows").or(0).integer(0..=u32::MAX.into())?,
                 doom: number("doom")?,
                 tile_bytes: number("tile_bytes")? as usize,
@@ -134,8 +138,13 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
                 lp.emit(WITHDRAWALS, &[amount, amount % 2]);
                 self.transfer(lp);
             }
+            MURMUR => {}
             _ if stirred.checked_rem(self.burst_one_in) == Some(0) => {
-                (0..BURST_ROWS).for_each(|count| lp.emit(ECHOES, &[count]))
+                (0..BURST_ROWS).for_each(|count| lp.emit(ECHOES, &[count]));
+                for token in (0..self.burst_messages).map(|count| mix(stirred ^ count)) {
+                    let to = token as LpId % self.lps;
+                    lp.send(to, self.delay(token), Transfer { kind: MURMUR, account: to, token });
+                }
             }
             _ => (1..=self.echo_rows).for_each(|count| lp.emit(ECHOES, &[count])),
         }

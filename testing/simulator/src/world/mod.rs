@@ -78,7 +78,10 @@ pub fn simulate(plan: Plan, script: &mut dyn Script, narrates: bool) -> Story {
 
 /// Gives what each agent that is alive at the end has been given.
 pub fn record(plan: Plan) -> Vec<Recording> {
-    let script = &mut Unscripted;
+    record_with(plan, &mut Unscripted)
+}
+
+pub fn record_with(plan: Plan, script: &mut dyn Script) -> Vec<Recording> {
     let mut world = World { records: true, ..World::new(plan, script, false) };
     world.run();
     world.machines.into_iter().filter_map(|machine| machine.agent?.recording).collect()

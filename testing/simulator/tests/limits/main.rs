@@ -3,6 +3,7 @@
 mod heap;
 mod model;
 mod rig;
+mod rows;
 
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ fn trial(model: Heavy, speeds: &'static [u32]) -> Trial {
         is_wary: false,
         has_moves: false,
         gathering: None,
+        departure: None,
     }
 }
 
@@ -229,24 +231,29 @@ fn one_call_that_sends_to_many_workers_keeps_its_own_to_the_budget() {
     keeps_to_its_budget(trial(model, &[8; 8]));
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "the messages are all held at once")]
 fn one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
     let model = Heavy { holders: 1, messages: 3_000_000, start_together: true, ..tokens(4096, 1) };
-    let trial =
-        Trial { settings: Settings { memory: BUDGET / 2, ..Settings::default() }, ..trial(model, &[8; 48]) };
-    let findings = trial.run();
-    assert_eq!(findings.stop, None);
-    assert!(
-        findings.peak_bytes < trial.settings.memory * 5 / 4,
-        "the messages are all held at once: {findings:?}"
-    );
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    keeps_to_its_budget(Trial { settings, ..trial(model, &[8; 48]) });
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "two broadcasts are held at once")]
+fn a_call_that_is_run_again_for_its_messages_does_the_rest_once() {
+    let model = Heavy { messages: 150_000, rows: 50_000, cell_writes: 5001, ..tokens(4096, 3 * DELAY) };
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    keeps_to_its_budget(Trial { settings, ..trial(Heavy { holders: 1, ..model }, &[8; 8]) });
+}
+
+#[test]
+fn a_tile_that_is_sending_a_large_calls_messages_moves_when_they_have_gone() {
+    let model = Heavy { holders: 1, messages: 1_500_000, start_together: true, ..tokens(4096, 1) };
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    let findings = keeps_to_its_budget(Trial { settings, departure: Some(5), ..trial(model, &[8; 24]) });
+    assert!(findings.counters.lps_migrated > 0, "{findings:?}");
+}
+
+#[test]
 fn one_broadcast_after_another_keeps_its_workers_to_the_budget() {
     let once = Heavy {
         holders: 1,
@@ -257,23 +264,40 @@ fn one_broadcast_after_another_keeps_its_workers_to_the_budget() {
     };
     let settings = Settings { memory: 40 << 20, ..Settings::default() };
     keeps_to_its_budget(Trial { settings: settings.clone(), ..trial(once.clone(), &[8; 4]) });
-    let trial = Trial { settings, most_rounds: 100_000, ..trial(Heavy { end: 4 * DELAY, ..once }, &[8; 4]) };
-    let findings = finishes(&trial);
-    assert!(
-        PROGRAM_BYTES + findings.peak_bytes <= trial.settings.memory * 5 / 4,
-        "two broadcasts are held at once: {findings:?}"
-    );
+    for (speeds, are_logged) in [(&[8; 4], false), (&[64, 1, 8, 8], true)] {
+        let trial = trial(Heavy { end: 4 * DELAY, are_logged, ..once.clone() }, speeds);
+        keeps_to_its_budget(Trial { settings: settings.clone(), most_rounds: 100_000, ..trial });
+    }
+}
+
+#[test]
+fn tiles_that_move_in_a_heavy_tick_keep_their_receiver_to_the_budget() {
+    let model = Heavy { rows: 1000, dealt_tiles: 8, start_together: true, ..tokens(1000, 1) };
+    keeps_to_its_budget(trial(model.clone(), &[8; 4]));
+    keeps_to_its_budget(Trial { gathering: Some(2), ..trial(model.clone(), &[8; 4]) });
+    let changes = Heavy { rows: 0, passing_items: 2000, ..model };
+    keeps_to_its_budget(Trial { gathering: Some(2), ..trial(changes, &[8; 4]) });
+}
+
+/// No worker has enough rows to ask for a cut.
+#[test]
+fn tiles_from_many_workers_leave_their_committed_rows_behind() {
+    let model = Heavy { rows: 800, dealt_tiles: 32, ..tokens(1024, DELAY + 10) };
+    let trial = Trial { steps: [DELAY / 8; 2], gathering: Some(3), ..trial(model, &[8; 16]) };
+    let findings = keeps_to_its_budget(trial);
+    assert!(findings.counters.lps_migrated > 0, "{findings:?}");
 }
 
 /// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "the tiles bring their rows")]
-fn tiles_that_move_in_a_heavy_tick_keep_their_receiver_to_the_budget() {
-    let model = Heavy { rows: 1000, dealt_tiles: 8, start_together: true, ..tokens(1000, 1) };
-    keeps_to_its_budget(trial(model.clone(), &[8; 4]));
-    let findings = finishes(&Trial { gathering: Some(2), ..trial(model, &[8; 4]) });
+#[should_panic(expected = "the bursts leave no room")]
+fn bursts_of_messages_keep_a_very_small_worker_to_its_budget() {
+    let model = Heavy { holders: 1, messages: 50_000, dealt_tiles: 2, ..tokens(16, 8 * DELAY) };
+    keeps_to_its_budget(trial(model.clone(), &[8]));
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    let findings = finishes(&Trial { settings, ..trial(model, &[8]) });
     assert!(
-        PROGRAM_BYTES + findings.peak_bytes <= BUDGET * 5 / 4,
-        "the tiles bring their rows: {findings:?}"
+        PROGRAM_BYTES + findings.peak_bytes <= BUDGET / 2 * 5 / 4,
+        "the bursts leave no room: {findings:?}"
     );
 }

@@ -35,6 +35,8 @@ pub struct Heavy {
     pub is_for_the_first: bool,
     /// Whether they all come with the token's next hop.
     pub come_together: bool,
+    /// Whether each of them leaves a row.
+    pub are_logged: bool,
     pub takes: Duration,
     /// Items that are put on a queue, and taken off again.
     pub passing_items: u64,
@@ -87,6 +89,7 @@ impl Model for Heavy {
             *lp.cell_mut(1) = 1;
         }
         if event % 2 == 1 {
+            (0..u64::from(self.are_logged)).for_each(|row| lp.emit(0, &[state, row]));
             return;
         }
         let roams = mix(draw) % 1_000_000 < self.roaming_ppm;

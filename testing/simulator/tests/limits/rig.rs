@@ -30,6 +30,8 @@ pub struct Trial {
     pub has_moves: bool,
     /// In this round, every tile goes to the first worker.
     pub gathering: Option<u64>,
+    /// In this round, the first tile goes to the last worker.
+    pub departure: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -71,7 +73,11 @@ impl Trial {
                 let others = spec.tiles().div_ceil(self.speeds.len() as u32)..spec.tiles();
                 moves.extend(others.map(|tile| Move { tile, to: 0 }));
             }
-            rig.poll(&Poll { round, gvt, cut, moves, measure: round % 4 == 0, pace, sent_us: 0 });
+            if self.departure == Some(round) && cut.is_none() {
+                moves.push(Move { tile: 0, to: self.speeds.len() as WorkerId - 1 });
+            }
+            let (measure, was_tick_clear) = (round % 4 == 0, round > 1 && rig.report.is_tick_clear);
+            rig.poll(&Poll { round, gvt, cut, moves, measure, was_tick_clear, pace, sent_us: 0 });
             if rig.findings.stop.is_some() {
                 return rig.findings();
             }

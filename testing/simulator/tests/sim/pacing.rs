@@ -74,7 +74,16 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
     let mut host = SlowHost(Duration::ZERO);
     let mut worker = Worker::new(assignment, &catalog, 0, &mut host).unwrap();
     let pace = Pace { step: STEP, window: 1 };
-    let poll = Poll { round: 1, gvt: 0, cut: None, moves: Vec::new(), measure: false, pace, sent_us: 0 };
+    let poll = Poll {
+        round: 1,
+        gvt: 0,
+        cut: None,
+        moves: Vec::new(),
+        measure: false,
+        was_tick_clear: false,
+        pace,
+        sent_us: 0,
+    };
     worker.handle_poll(&poll, &mut host);
     while worker.work(&mut host) == Rest::None {}
 

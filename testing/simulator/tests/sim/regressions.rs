@@ -146,6 +146,22 @@ fn ticks_that_are_run_for_good_keep_the_promises_through_faults_and_moves() {
     assert!(stories.filter(|story| story.marks.contains_key(&Mark::RowsSentAhead)).count() >= 8);
 }
 
+/// A call's messages have no room even packed, so it is run again for them. Half of the tiles move at every chance.
+#[test]
+fn calls_that_send_in_several_runs_keep_the_promises_through_faults_and_moves() {
+    let plans = (1..=8).map(|seed| {
+        let subject = Subject::of::<Stress<1>>(&format!(
+            "seed = {seed}\nlps = 8\ntile_bits = 0\nstart = 0\nend = 12\nlongest_delay = 2\necho_rows = 1\n\
+             burst_one_in = 16\nburst_messages = 150_000\ndoom = 12\ntile_bytes = 0"
+        ));
+        let mut plan = Plan { subject, ..Plan::draw_plain(seed) };
+        (plan.settings.churn, plan.settings.churn_interval) = (0.5, Duration::ZERO);
+        plan
+    });
+    let stories = plans.map(|plan| simulate(plan, &mut Unscripted, false));
+    assert!(stories.filter(|story| story.marks.contains_key(&Mark::RowsSentAhead)).count() >= 4);
+}
+
 /// Without bundles, each machine would list nearly 800 blocks for the closing cut.
 #[test]
 fn the_index_of_rows_keeps_to_an_eighth_of_the_coordinators_budget() {

@@ -161,6 +161,13 @@ impl<M: Model> History<M> {
         self.visits.iter().filter(|visit| visit.survivors > 0).map(|visit| visit.latest).max().unwrap_or(0)
     }
 
+    /// About what the uncommitted work of some tiles takes, going by their share of the entries.
+    pub fn bytes_of(&self, gvt: Time, is_chosen: impl Fn(TileId) -> bool) -> usize {
+        let chosen = self.visits.iter().filter(|visit| !visit.is_fossil(gvt) && is_chosen(visit.tile));
+        let chosen: usize = chosen.map(|visit| visit.survivors as usize).sum();
+        self.bytes() / self.visits.iter().map(|visit| visit.executed as usize).sum::<usize>().max(1) * chosen
+    }
+
     /// Whether a quarter of the entries have been undone, or are fossils that wait behind a visit that is not.
     pub fn is_sparse(&self, gvt: Time) -> bool {
         let needed = self.visits.iter().filter(|visit| !visit.is_fossil(gvt));

@@ -17,6 +17,7 @@ const SOON_STEPS: Time = 10;
 const MOST_COPIED_BYTES: usize = 256 << 10;
 /// Finding the earliest due events takes a pass over them all, so at least one in this many is taken.
 const VISITS_FOR_A_FLOOD: usize = 8;
+const LONG_INBOX: usize = 1024;
 const DUE: usize = 0;
 const SOON: usize = 1;
 const FAR: usize = 2;
@@ -109,6 +110,9 @@ impl<E: Pod + Ord> Pending<E> {
     #[inline(always)]
     pub fn receive(&mut self, event: &Envelope<E>) -> bool {
         let grows = self.inbox.len() == self.inbox.capacity();
+        if grows {
+            self.grow_inbox();
+        }
         self.earliest_in_inbox = self.earliest_in_inbox.min(event.time);
         self.new_antis += usize::from(event.is_anti());
         self.inbox.push(*event);
@@ -238,6 +242,14 @@ impl<E: Pod + Ord> Pending<E> {
             + self.slots.capacity() * size_of::<Stored<E>>()
             + self.vacant.capacity() * size_of::<Slot>()
             + self.rungs.iter().map(Vec::capacity).sum::<usize>() * size_of::<Key>()
+    }
+
+    /// A flood may come while the one before it still waits, so a long list does not double.
+    #[cold]
+    fn grow_inbox(&mut self) {
+        if self.inbox.len() >= LONG_INBOX {
+            self.inbox.reserve_exact(self.inbox.len() / 8);
+        }
     }
 
     #[cold]

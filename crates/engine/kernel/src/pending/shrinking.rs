@@ -21,8 +21,8 @@ impl<E: Pod + Ord> Pending<E> {
     }
 
     /// Returns all the memory that is worth the trouble.
-    pub fn squeeze(&mut self) {
-        if self.new_antis * EVENTS_FOR_EACH_ANTI > self.count() {
+    pub fn squeeze(&mut self, may_annihilate: bool) {
+        if may_annihilate && self.new_antis * EVENTS_FOR_EACH_ANTI > self.count() {
             self.annihilate();
         }
         if self.vacant.len() > self.slots.len() / 4 + SPARE_EVENTS {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use tidewarp_model::{LpId, Model, Phase};
+use tidewarp_model::{Effects, LpId, Model, Phase};
 
 use super::for_good::offer_rows;
 use super::{Scratch, Tile};
@@ -65,8 +65,9 @@ impl<M: Model> Tile<M> {
         clock.note_lp(lp);
         let own = std::iter::from_fn(|| events.pop_if(|event| { event.lp } == lp));
         let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
-        let (memory, take_rows) =
-            (self.lps.memory(lp, &self.constants), |effects: &mut _| offer_rows(effects, clock));
+        let (memory, take_rows) = (self.lps.memory(lp, &self.constants), |effects: &mut Effects<M>| {
+            _ = offer_rows(&mut effects.rows, clock)
+        });
         memory.run_for_good(Phase::Close, spec.end, spare_journal, effects, take_rows, |context| {
             model.close(context, &unhandled)
         });

@@ -65,6 +65,9 @@ impl<M: Model> Tile<M> {
         };
         stint.watch(deadline, self.slow_visits > 0);
         let mut latest = 0;
+        if stint.is_for_good {
+            scratch.turns.resume(self.id, &mut scratch.final_rows);
+        }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
         while let Some(slot) = scratch.due_events.pop() {
             if stint.is_for_good {
@@ -84,7 +87,7 @@ impl<M: Model> Tile<M> {
             self.admit_due(scratch);
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        if stint.is_for_good {
+        if stint.is_for_good && self.pending.earliest() >= sweep.horizon {
             stint.clock.take_rows(&mut scratch.final_rows);
         }
         let (executed, undone) =

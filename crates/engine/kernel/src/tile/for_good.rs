@@ -2,9 +2,9 @@
 //!
 //! Every delay is at least a tick, so those events and their anti-messages have all come. Taken in order, each is certain.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use tidewarp_model::{Effects, Model, Phase};
+use tidewarp_model::{Effects, LpId, Memory, Model, Phase, Table, TileId};
 
 use super::{KEPT_BYTES, Scratch, Tile};
 use crate::Clock;
@@ -16,32 +16,127 @@ use crate::pending::{Key, Pending, Slot, Stored};
 use crate::stint::Stint;
 
 const PORTION_BYTES: usize = 1 << 20;
+/// The rest of what a call may take is left for those of its messages that stay with this worker.
+const BACKLOGS_IN_AN_ALLOWANCE: usize = 3;
 
-/// Gives the rows to the clock, if there are enough.
-pub(super) fn offer_rows<M: Model>(effects: &mut Effects<M>, clock: &mut dyn Clock) {
-    if effects.rows.iter().map(|rows| size_of_val(&**rows)).sum::<usize>() >= PORTION_BYTES {
-        clock.take_rows(&mut effects.rows);
+/// Gives the rows to the clock if there are enough, and says whether it did.
+pub fn offer_rows(rows: &mut [Vec<u64>], clock: &mut dyn Clock) -> bool {
+    let are_enough = bytes(rows) >= PORTION_BYTES;
+    if are_enough {
+        clock.take_rows(rows);
+    }
+    are_enough
+}
+
+fn bytes(rows: &[Vec<u64>]) -> usize {
+    rows.iter().map(|rows| size_of_val(&**rows)).sum()
+}
+
+/// The order in which a worker's tiles are run in one tick. An LP's rows must leave with no other's between them.
+#[derive(Default)]
+pub struct Turns {
+    /// No other runs until it is done, or has given way.
+    pub current: Option<TileId>,
+    pub allows_large_calls: bool,
+    /// Each with the rows that the call's LP has made so far, and the bytes of them all.
+    have_given_way: BTreeMap<TileId, Vec<Vec<u64>>>,
+    row_bytes: usize,
+    /// The last LP of which some rows may have left.
+    last_sent: Option<LpId>,
+}
+
+impl Turns {
+    pub fn has_begun(&self, tile: TileId) -> bool {
+        self.current == Some(tile) || self.have_given_way.contains_key(&tile)
+    }
+
+    pub fn is_waiting(&self, tile: TileId) -> bool {
+        !self.allows_large_calls && self.have_given_way.contains_key(&tile)
+    }
+
+    /// Before its first large call, a tile lets the others go first, here and on every worker. Their events then make room for
+    /// its messages.
+    fn give_way(&mut self, tile: TileId, lp: LpId, rows: &mut [Vec<u64>], tables: &[Table]) -> bool {
+        if self.allows_large_calls || self.last_sent == Some(lp) || self.row_bytes >= PORTION_BYTES {
+            return false;
+        }
+        let take_own = |(rows, table): (&mut Vec<u64>, &Table)| {
+            let own = rows.rchunks_exact(table.width()).take_while(|row| row[1] == lp.into()).count();
+            rows.split_off(rows.len() - own * table.width())
+        };
+        let own = Vec::from_iter(rows.iter_mut().zip(tables).map(take_own));
+        (self.current, self.row_bytes) = (None, self.row_bytes + bytes(&own));
+        self.have_given_way.insert(tile, own);
+        true
+    }
+
+    pub(super) fn resume(&mut self, tile: TileId, rows: &mut Vec<Vec<u64>>) {
+        if let Some(earlier) = self.have_given_way.remove(&tile) {
+            *rows = earlier;
+        }
     }
 }
 
-/// The messages of a call that has sent many. They cannot leave while it runs, so they wait packed.
-#[derive(Default)]
-pub(super) struct Backlog {
+/// The messages of a call that has sent many. They cannot leave while it runs, so they wait packed. Those that have no room
+/// are dropped, and made again by running the call on a copy of its LP, once the others have gone.
+pub(super) struct Backlog<M: Model> {
     portions: VecDeque<Box<[u8]>>,
+    /// How many portions the call has made in this run, and how many have been kept in all its runs.
+    made: usize,
+    kept: usize,
+    room: usize,
+    /// As it was before the call.
+    lp: Option<LpCopy<M>>,
     compressor: Compressor,
 }
 
-impl Backlog {
-    fn offer_messages<M: Model>(&mut self, effects: &mut Effects<M>) {
-        if size_of_val(&*effects.sent) >= KEPT_BYTES {
-            let mut events: Vec<_> = effects.sent.drain(..).map(|sent| Envelope::new(&sent)).collect();
+struct LpCopy<M: Model> {
+    state: M::State,
+    cells: Vec<M::Cell>,
+    queues: Vec<VecDeque<M::Item>>,
+}
+
+impl<M: Model> Backlog<M> {
+    pub fn new() -> Self {
+        Self {
+            portions: VecDeque::new(),
+            made: 0,
+            kept: 0,
+            room: 0,
+            lp: None,
+            compressor: Compressor::default(),
+        }
+    }
+
+    fn begin_run(&mut self, stint: &Stint) {
+        (self.made, self.room) = (0, (stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE).max(1));
+    }
+
+    fn offer_messages(&mut self, effects: &mut Effects<M>) {
+        if size_of_val(&*effects.sent) < KEPT_BYTES {
+            return;
+        }
+        if self.made == self.kept && self.room > 0 {
+            let mut events: Vec<_> = effects.sent.iter().map(Envelope::new).collect();
             let packed = pack(
                 bytemuck::cast_slice_mut(&mut events),
                 size_of::<Envelope<M::Event>>(),
                 &mut self.compressor,
             );
+            (self.kept, self.room) = (self.kept + 1, self.room.saturating_sub(packed.len()));
             self.portions.push_back(packed.into());
         }
+        self.made += 1;
+        effects.sent.clear();
+    }
+
+    fn is_empty(&self) -> bool {
+        self.portions.is_empty() && self.kept == self.made
+    }
+
+    fn clear(&mut self) {
+        self.portions.clear();
+        (self.made, self.kept, self.lp) = (0, 0, None);
     }
 }
 
@@ -53,6 +148,8 @@ impl<M: Model> Tile<M> {
         let key = Key { time: event.time, slot };
         if let Some(portion) = scratch.backlog.portions.pop_front() {
             self.dispatch_packed(&portion, scratch, stint);
+        } else if !scratch.backlog.is_empty() {
+            self.refill_backlog(slot, scratch, stint);
         } else {
             // An LP's rows of one tick must all leave in the same way, so it begins the tick again.
             self.roll_back(event.lp, |done| done.time >= event.time, scratch, stint);
@@ -62,37 +159,108 @@ impl<M: Model> Tile<M> {
             if !self.handle_straggler(slot, scratch, stint) {
                 return;
             }
-            self.run_for_good(slot, scratch, stint);
+            if !self.run_for_good(slot, scratch, stint) {
+                return self.pending.file(key);
+            }
             self.dispatch_sent(scratch);
         }
-        if scratch.backlog.portions.is_empty() { self.pending.vacate(slot) } else { self.pending.file(key) }
+        if scratch.backlog.is_empty() {
+            scratch.backlog.clear();
+            self.pending.vacate(slot)
+        } else {
+            self.pending.file(key)
+        }
     }
 
-    fn run_for_good(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let Scratch { model, effects, spare_journal, final_rows, backlog, activity, .. } = scratch;
-        let event = self.pending.get(slot);
-        let (time, lp) = (event.time, event.lp);
+    /// Says whether the event has run. If not, the tile has given way to the others.
+    fn run_for_good(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) -> bool {
+        let &Stored { time, lp, fingerprint, .. } = self.pending.get(slot);
         stint.clock.note_lp(lp);
-        let take = |effects: &mut _| {
-            offer_rows(effects, stint.clock);
-            backlog.offer_messages(effects);
-        };
+        std::mem::swap(&mut scratch.final_rows, &mut scratch.effects.rows);
+        let is_large = !self.run_if_small(slot, scratch);
+        let gives_way =
+            is_large && scratch.turns.give_way(self.id, lp, &mut scratch.effects.rows, &scratch.spec.tables);
+        if is_large && !gives_way {
+            self.run_large(slot, scratch, stint);
+        }
+        let Scratch { effects, final_rows, backlog, turns, activity, .. } = scratch;
         std::mem::swap(final_rows, &mut effects.rows);
-        let memory = self.lps.memory(lp, &self.constants);
-        memory.run_for_good(Phase::Event, time, spare_journal, effects, take, |context| {
-            model.handle(context, &event.payload)
-        });
-        std::mem::swap(final_rows, &mut effects.rows);
+        if gives_way {
+            stint.clock.take_rows(final_rows);
+            stint.spend(usize::MAX);
+            return false;
+        }
+        if offer_rows(final_rows, stint.clock) || is_large {
+            turns.last_sent = Some(lp);
+        }
         (effects.sent_sum, effects.row_bytes) = (0, 0);
         if let Some(reason) = effects.fault.take() {
             // The run will stop, and may have no room for them.
-            backlog.portions.clear();
+            backlog.clear();
             self.faults.push(Fault { time, lp, reason });
         }
-        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint);
+        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(fingerprint);
         self.sums.events += 1;
         activity.executed += 1;
         stint.count_event(effects.sent.len() * Pending::<M::Event>::EVENT_BYTES);
+        true
+    }
+
+    /// Only a call that proves to be large is worth a copy of its LP. It leaves no trace here.
+    fn run_if_small(&mut self, slot: Slot, scratch: &mut Scratch<M>) -> bool {
+        let Scratch { model, effects, spare_journal: journal, .. } = scratch;
+        let (event, row_words) = (self.pending.get(slot), Vec::from_iter(effects.rows.iter().map(Vec::len)));
+        let memory = self.lps.memory(event.lp, &self.constants);
+        let state_before = *memory.state;
+        effects.most_bytes = KEPT_BYTES;
+        memory
+            .run(Phase::Event, event.time, journal, effects, |context| model.handle(context, &event.payload));
+        let is_large = std::mem::take(&mut effects.is_broken_off);
+        if is_large {
+            self.lps.restore(event.lp, state_before, journal.all());
+            effects.rows.iter_mut().zip(row_words).for_each(|(rows, words)| rows.truncate(words));
+            effects.sent.clear();
+            (effects.sent_sum, effects.row_bytes, effects.fault) = (0, 0, None);
+        }
+        journal.clear();
+        !is_large
+    }
+
+    fn run_large(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let Scratch { model, effects, spare_journal, backlog, .. } = scratch;
+        let event = self.pending.get(slot);
+        let memory = self.lps.memory(event.lp, &self.constants);
+        backlog.lp =
+            Some(LpCopy { state: *memory.state, cells: memory.cells.into(), queues: memory.queues.clone() });
+        backlog.begin_run(stint);
+        let take = |effects: &mut Effects<M>| {
+            offer_rows(&mut effects.rows, stint.clock);
+            backlog.offer_messages(effects);
+        };
+        memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
+            model.handle(context, &event.payload)
+        });
+    }
+
+    fn refill_backlog(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let Scratch { model, spec, effects, spare_journal, backlog, .. } = scratch;
+        let (event, lp) = (self.pending.get(slot), backlog.lp.as_ref().expect("the call was large"));
+        let (state, cells, queues) = (&mut { lp.state }, &mut lp.cells.clone(), &mut lp.queues.clone());
+        let memory = Memory { state, cells, queues, ..self.lps.memory(event.lp, &self.constants) };
+        let rows = std::mem::replace(&mut effects.rows, vec![Vec::new(); spec.tables.len()]);
+        stint.clock.note_lp(event.lp);
+        backlog.begin_run(stint);
+        let take = |effects: &mut Effects<M>| {
+            effects.rows.iter_mut().for_each(Vec::clear);
+            backlog.offer_messages(effects);
+        };
+        memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
+            model.handle(context, &event.payload)
+        });
+        effects.sent.clear();
+        (effects.rows, effects.sent_sum, effects.row_bytes, effects.fault) = (rows, 0, 0, None);
+        // It may have taken long.
+        stint.spend(usize::MAX);
     }
 
     fn dispatch_packed(&mut self, portion: &[u8], scratch: &mut Scratch<M>, stint: &mut Stint) {

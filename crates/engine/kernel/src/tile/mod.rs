@@ -16,6 +16,7 @@ use tidewarp_model::TileLoad;
 use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, StateLimits, TileId, Time};
 
 use self::for_good::Backlog;
+pub use self::for_good::{Turns, offer_rows};
 use self::revoked_rows::RevokedRows;
 use crate::codec::Writer;
 use crate::cut::Fault;
@@ -92,14 +93,15 @@ pub struct Scratch<M: Model> {
     pub lines: Prefetcher,
     /// See [`crate::Kernel::take_put_off`].
     pub put_off: Option<Time>,
+    pub turns: Turns,
     due_events: DueEvents<M::Event>,
     effects: Effects<M>,
     /// For calls into the model that the history has no part in.
     spare_journal: Journal<M>,
     revoked_rows: RevokedRows,
-    /// Of the events that this visit has run for good.
+    /// Of the events that the current tile has run for good, until they are sent.
     final_rows: Vec<Vec<u64>>,
-    backlog: Backlog,
+    backlog: Backlog<M>,
 }
 
 impl<M: Model> Scratch<M> {
@@ -109,8 +111,9 @@ impl<M: Model> Scratch<M> {
             effects: Effects::new(&spec),
             revoked_rows: RevokedRows::new(spec.tables.len()),
             final_rows: vec![Vec::new(); spec.tables.len()],
-            backlog: Backlog::default(),
+            backlog: Backlog::new(),
             put_off: None,
+            turns: Turns::default(),
             model,
             spec,
             outgoing: Vec::new(),

@@ -16,9 +16,9 @@ impl<M: Model> Tile<M> {
         self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
     }
 
-    /// The same, when memory is short.
-    pub fn squeeze(&mut self) {
-        self.pending.squeeze();
+    /// The same, when memory is short. A tick that is half run for good must be ended by a visit, which sends its last rows.
+    pub fn squeeze(&mut self, is_half_run: bool) {
+        self.pending.squeeze(!is_half_run);
         self.rows.iter_mut().for_each(|rows| rows.shrink_to(2 * rows.len()));
         self.shrink();
     }

@@ -65,7 +65,12 @@ impl<M: Model> Tile<M> {
                 .min_by_key(|fault| fault.place())
                 .cloned(),
         };
-        for ((rows, taken), table) in self.rows.iter_mut().zip(&mut cut.rows).zip(&spec.tables) {
+        self.take_rows(time, spec, &mut cut.rows);
+    }
+
+    /// Moves the rows before a time to the end of each table's list.
+    pub fn take_rows(&mut self, time: Time, spec: &ModelSpec, taken: &mut [Vec<u64>]) {
+        for ((rows, taken), table) in self.rows.iter_mut().zip(taken).zip(&spec.tables) {
             take_rows_before(time, table.width(), rows, taken);
         }
     }

@@ -34,7 +34,16 @@ fn complaint(
     };
     let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1 });
     let mut workers = LocalWorkers::new(now, epoch(1), &tree, 0, Arc::new(work), outbox);
-    let poll = Poll { round: 1, gvt: 0, cut: None, moves: Vec::new(), measure: false, pace, sent_us: 0 };
+    let poll = Poll {
+        round: 1,
+        gvt: 0,
+        cut: None,
+        moves: Vec::new(),
+        measure: false,
+        was_tick_clear: false,
+        pace,
+        sent_us: 0,
+    };
     workers.poll(now, Arc::new(poll), outbox);
     loop {
         now += TICK;

@@ -44,6 +44,7 @@ pub struct Rounds {
     still_rounds: u32,
     pace: PaceController,
     wants_cut: bool,
+    is_tick_clear: bool,
     is_everyone_home: bool,
     settings: Settings,
     machines: usize,
@@ -71,6 +72,7 @@ impl Rounds {
             still_rounds: 0,
             pace: PaceController::new(now, spec, settings, &work.workers_per_machine),
             wants_cut: false,
+            is_tick_clear: false,
             is_everyone_home: true,
             settings: settings.clone(),
             machines,
@@ -141,7 +143,8 @@ impl Rounds {
             self.measured_at = now;
         }
         moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
-        Poll { round: self.round, gvt, cut, moves, measure, pace: self.moving.hold(gvt, pace), sent_us: 0 }
+        let (pace, was_tick_clear) = (self.moving.hold(gvt, pace), self.is_tick_clear);
+        Poll { round: self.round, gvt, cut, moves, measure, was_tick_clear, pace, sent_us: 0 }
     }
 
     pub fn take_report(&mut self, report: Report) {
@@ -165,7 +168,7 @@ impl Rounds {
         let span = self.gvt() - before;
         self.still_rounds = if span == 0 { self.still_rounds + 1 } else { 0 };
         self.pace.observe(context.now, report.counters, span, report.furthest.saturating_sub(before));
-        self.wants_cut = report.wants_cut;
+        (self.wants_cut, self.is_tick_clear) = (report.wants_cut, report.is_tick_clear);
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
         if self.is_everyone_home {
             self.moving.note_everyone_home();

@@ -6,11 +6,13 @@
 //! Work at GVT cannot wait for room. If there is too much of it to keep, the worker asks for a cut at that time. Nothing can
 //! then go back to before it, so the rest of the tick is run for good: with no history, and with its rows sent to the agent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewarp_balance::Move;
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
-use tidewarp_kernel::{Allowance, Footprint, Kernel};
-use tidewarp_model::{Scenario, Time, WorkerId};
+use tidewarp_kernel::{Allowance, Clock, Footprint, Kernel};
+use tidewarp_model::{Scenario, TileId, Time, WorkerId};
 
 use super::Host;
 use super::interface::HostClock;
@@ -188,6 +190,28 @@ impl Budget {
         }
     }
 
+    /// Called after that. What is committed, or was done at GVT, would still go with the tiles that leave. All that go to one
+    /// worker share the room that it has for them.
+    pub fn unload(
+        &self,
+        kernel: &mut dyn Kernel,
+        moves: &[Move],
+        late_tiles: &[TileId],
+        clock: &mut dyn Clock,
+        counters: &mut Counters,
+    ) {
+        let mut arrivals = BTreeMap::new();
+        moves.iter().for_each(|shift| *arrivals.entry(shift.to).or_insert(0) += 1);
+        let leaving = moves.iter().filter(|shift| kernel.has_tile(shift.tile));
+        let mut parts = BTreeMap::from_iter(late_tiles.iter().map(|&tile| (tile, late_tiles.len())));
+        parts.extend(leaving.map(|shift| (shift.tile, arrivals[&shift.to])));
+        let room = self.percent(MOVABLE_PERCENT) / ROW_WEIGHT;
+        let most = parts.values().map(|parts| room / parts).fold(0, usize::saturating_add);
+        let tiles = Vec::from_iter(parts.into_keys());
+        let allowance = self.allowance(kernel, clock.glance() + LONGEST_RETREAT);
+        counters.retreats += u64::from(kernel.unload(&tiles, most, allowance, clock));
+    }
+
     /// Lists that grow leave gaps in the heap, which no footprint counts. Clearing those pages again takes time, so they
     /// are given back only while the process is near its budget, or the copies that are `coming` would bring it there.
     pub fn trim(&mut self, footprint: Footprint, coming: usize, now: Duration, host: &mut impl Host) {
@@ -229,7 +253,8 @@ impl Budget {
             Remedy::None | Remedy::RestOfRetreat => 1,
             Remedy::Cut => 0,
         });
-        self.heavy_tick.map_or(horizon, |time| horizon.min(time + Time::from(self.is_tick_for_good(gvt))))
+        let may_run = self.is_tick_for_good(gvt) && !kernel.is_giving_way();
+        self.heavy_tick.map_or(horizon, |time| horizon.min(time + Time::from(may_run)))
     }
 
     pub fn is_tick_for_good(&self, gvt: Time) -> bool {

@@ -20,7 +20,7 @@ use recorder::Recorder;
 use tidewarp_balance::{HostSample, WorkerLoad};
 use tidewarp_checkpoint::{Address, Counters};
 use tidewarp_kernel::{Catalog, Kernel, Sweep};
-use tidewarp_model::{ModelSpec, Time, WorkerId};
+use tidewarp_model::{ModelSpec, TileId, Time, WorkerId};
 use tidewarp_telemetry::Activity;
 pub use turns::{is_contended, last_turn};
 
@@ -41,6 +41,8 @@ pub struct Worker {
     machine_of_worker: Vec<Address>,
     /// The sweep under way.
     sweep: Option<Sweep>,
+    /// The tiles that are to leave once they have finished a tick that is run for good.
+    late_tiles: Vec<TileId>,
     /// Whether it breaks into sweeps for old stragglers. That costs frames, so it must have a core to itself.
     is_watchful: bool,
     /// What it is waiting for, and since when.
@@ -96,6 +98,7 @@ impl Worker {
             spec,
             machine_of_worker,
             sweep: None,
+            late_tiles: Vec::new(),
             is_watchful: false,
             waiting: None,
             counters: Counters::default(),
@@ -233,24 +236,25 @@ impl Worker {
         self.recorder.note_poll(Stamp { wall: began, ..host.woken_at() }, poll.sent_us);
         let busy = self.waiting.is_none();
         self.stop_waiting(began);
-        let is_moving =
-            poll.moves.iter().any(|shift| shift.to == self.id || self.kernel.has_tile(shift.tile));
+        let is_moving = !self.late_tiles.is_empty()
+            || poll.moves.iter().any(|shift| shift.to == self.id || self.kernel.has_tile(shift.tile));
         let footprint = self.kernel.footprint();
         let coming = if poll.cut.is_some() || is_moving { Budget::copy_bytes(footprint) } else { 0 };
         self.budget.trim(footprint, coming, began, host);
         if poll.cut.is_some() {
             self.recording(Activity::Saving, host, |worker, host| worker.cut(poll.gvt, host));
         }
-        if poll.moves.iter().any(|shift| Some(shift.tile) == self.kernel.half_run_tile()) {
-            let clock = &mut RowClock { host: HostClock(host), tables: &self.spec.tables };
-            self.kernel.finish_tile(poll.pace.step, clock);
-        }
         self.budget.share_out(&mut *self.kernel, self.ledger.neighbours());
         self.kernel.commit(poll.gvt);
+        if poll.was_tick_clear && poll.gvt == self.pacer.gvt {
+            self.kernel.allow_large_calls();
+        }
         self.pacer.follow(poll);
         self.budget.review(&mut *self.kernel, poll.gvt, host, &mut self.counters);
         if is_moving {
             self.budget.make_room_for_moves(&mut *self.kernel, poll.gvt, host, &mut self.counters);
+            let clock = &mut RowClock { host: HostClock(host), tables: &self.spec.tables };
+            self.budget.unload(&mut *self.kernel, &poll.moves, &self.late_tiles, clock, &mut self.counters);
         }
 
         // Tiles leave under the new colour, so the report counts them first.
@@ -260,7 +264,7 @@ impl Worker {
         let measurement = poll.measure.then(|| self.measure(poll.gvt, host));
         let measured_at = host.now();
         poll.moves.iter().for_each(|shift| self.kernel.assign(shift.tile, shift.to));
-        if !poll.moves.is_empty() || self.ledger.take_early_tiles() {
+        if !poll.moves.is_empty() || self.ledger.take_early_tiles() || !self.late_tiles.is_empty() {
             self.recording(Activity::Moving, host, |worker, _| worker.ship_tiles());
             self.budget.trim(self.kernel.footprint(), coming, measured_at, host);
         }
@@ -268,8 +272,9 @@ impl Worker {
         self.count_activity();
 
         (report.earliest, report.furthest) = (earliest, self.pacer.furthest);
-        report.tiles_at_home = self.kernel.tiles() as u32;
+        report.tiles_at_home = self.kernel.tiles() as u32 - self.late_tiles.len() as u32;
         report.busy = busy;
+        report.is_tick_clear = self.kernel.next_time() > poll.gvt || self.kernel.is_giving_way();
         report.wants_cut = self.budget.wants_cut(self.kernel.footprint(), poll.gvt);
         report.counters += std::mem::take(&mut self.counters);
         report.measurements.extend(measurement);
@@ -293,6 +298,7 @@ impl Worker {
 
     fn ship_tiles(&mut self) {
         let tiles = self.kernel.release();
+        self.late_tiles = self.kernel.late_tiles();
         self.counters.lps_migrated += tiles.iter().map(|tile| u64::from(tile.lps)).sum::<u64>();
         self.ledger.ship(tiles, &mut self.outputs);
     }

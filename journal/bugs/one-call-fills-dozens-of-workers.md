@@ -1,0 +1,16 @@
+# One call that filled dozens of workers took its own past the budget
+
+**How it showed.** One call sent three million messages to 48 workers with 16 MiB each, and its own worker reached 40 MiB.
+
+**The cause.** Messages cannot leave while a call runs. They [waited packed](heavy-tick-stops-a-run.md), at 10 bytes or more each, however many there were.
+
+**The fix.** A call that is run for good keeps only the messages that fit in a third of its worker's unused memory. When those have gone it is run again, on a copy of its LP as it was before,
+and keeps the next ones. Its rows and its changes count only the first time. To know which calls need that copy, each is first tried as one that can be undone, with a small limit.
+
+**The tests.** In `testing/simulator/tests/limits`, `one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget`, whose worker now reaches 7 MiB, and
+`a_call_that_is_run_again_for_its_messages_does_the_rest_once`. In the simulator, `calls_that_send_in_several_runs_keep_the_promises_through_faults_and_moves`.
+
+**The cost.** Such a call is run once for each helping, so its time grows with the square of its messages. Every large call that is run for good is begun once more, and copies its LP.
+
+**Tried against it,** by its author. 99 drawn runs of heavy calls and ticks on real workers, with tiles moving, kills and pauses, all had the sequential results, though [bursts](bursts-overfill-a-small-worker.md) still overfill small workers.
+2,000 fresh seeds kept the promises.
