@@ -588,8 +588,6 @@ and sixteen parts of the fixes to studies, samples, editions and fingerprints. E
 
 ## Waits at origins, and a comparison that another build resumes
 
-## The budget's last cases
-
 These are their author's verdicts.
 
 | test | was the old one wrong? | is the new one as strict? |
@@ -598,6 +596,12 @@ These are their author's verdicts.
 | The reproducer `large-city-report-leaves-out-origin-waits`, removed | No, and it now passes | `origin_waits.rs` compares all twelve bottlenecks to the millisecond, in a small city that is told to record its waits, and sees that a large one does so unasked |
 | The reproducer `resumed-comparison-mixes-editions`, removed | No, and it now passes | Stricter. `editions.rs` makes the same demand at four places where a comparison can be left, and compares the last loadings too |
 
+## The budget's last cases
+
+These are their author's verdicts.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
 | `the_index_of_rows_takes_no_more_than_an_eighth_of_any_agents_budget`, for the reproducer `index-of-rows-escapes-the-budget` | No | It weighs all that rows add to the heap of the real `Agent`, coordinator included, at the reproducer's 1.5 million rows for each MiB. It allows an eighth of the budget, and demands that an index with no limit be seen. The rows' bytes and the making of parts are weighed in real processes by `the_rows_of_one_checkpoint_stay_within_the_budget`. No test has both at once, over 96 million rows |
 | The reproducer `decoded-plans-escape-the-budget`, removed | No | As strict. `the_plans_that_a_worker_reads_keep_it_to_its_budget` has the same study, measure and limit |
 | Three tests in `limits/main.rs` that were expected to fail | No | Stricter. Each keeps its case and must pass. The one with dozens of workers now counts the program too, and the other two have a further case |
