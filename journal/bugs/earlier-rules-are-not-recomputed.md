@@ -6,10 +6,12 @@
 
 **The fix.** If the workers' rows differ and the scenario has earlier rules, the command goes on sequentially, held to the saved rows. The first try of that numbered its parts on from those already copied, so the sequential engine now rewinds the folder's tables before it begins.
 
-**The test.** `an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its_scenario`, in `crates/cli/tests/end_to_end/editions.rs`. Real runs of `bd93a2d` and `04323e0`, local and on three agents, now finish with their own digests.
+**The test.** `an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its_scenario`, in `crates/cli/tests/end_to_end/editions.rs`. Real runs of `bd93a2d` and `04323e0`, local and on three agents, now finish and verify. A sample that was stopped early may fit a later edition too, and then ends by that.
 
 **The cost.** Such a run finishes on one core.
 
 **What is open.** The cluster's own copy stays stopped, and a finished one that loses a piece cannot be made again there (G13). No saved row is harmed. Workers would have to be told the rules, and every
 manifest would have to keep them. A run's settings cannot carry that, since a build drops those that it does not know. It needs a new version of the manifest and the record, and has not been tried.
 `agents_recompute_a_run_that_had_earlier_rules_of_the_road`, in `crates/cli/tests/cluster/upgrades.rs`, is expected to fail.
+
+**Tried against it.** Six local runs of `bd93a2d`, with an incident or a sample, were killed. In four, `--recompute` was then interrupted or killed too. All six ended as finished folders that passed `verify`, and no part changed.
