@@ -19,4 +19,5 @@ An earlier build noted none, so a chain's scenario is also held to those of its 
 hidden files. A study of `04323e0` was killed after a few iterations, and given the `chain.json` of one with half the capacity. `resume` ended it with 2,102 vehicle-hours for 474.
 
 **Tried against it again.** At `442a910`, 141 commands met the request, files or record of a run, study or comparison with another demand, seed, capacity or project. 112 were refused. The rest were of the runs inside a chain,
-which had no fingerprint. At `d859b28` four still exit with 0, and those give the true digests. But with another comparison's `base/run.json`, `report` then panics where it should refuse, and so does a `resume` that has a part to mend.
+which had no fingerprint. At `d859b28` four still exit with 0, and those give the true digests. But with another comparison's `base/run.json`, `report` then panicked where it should refuse, and so did a `resume` that had a part to mend.
+[They now refuse](request-without-its-inputs-panics.md).

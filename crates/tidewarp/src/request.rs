@@ -93,6 +93,11 @@ impl Engine {
 
 impl Request {
     pub fn load(folder: &Folder) -> anyhow::Result<Self> {
+        Self::load_within_chain(folder)?.with_own_inputs(folder)
+    }
+
+    /// A chain may have been killed between replacing the inputs of an unfinished run and its request.
+    pub fn load_within_chain(folder: &Folder) -> anyhow::Result<Self> {
         if Chain::is_in(folder) {
             let path = folder.path().display();
             return Err(Exit::BadInput
@@ -103,6 +108,23 @@ impl Request {
             Err(Error::Flawed { .. }) => Err(another_scenario(folder, Folder::REQUEST)),
             checked => Ok(checked.map(|_| request)?),
         }
+    }
+
+    /// The ids of the earlier runs whose tables come with it, once for each part.
+    pub fn inputs(&self) -> impl Iterator<Item = &str> {
+        self.scenario.files.keys().filter_map(|key| Some(key.split_once('/')?.0))
+    }
+
+    /// Refuses it if its files are gone, or bring only runs that it never names. No model could be run from it.
+    pub fn with_own_inputs(self, folder: &Folder) -> anyhow::Result<Self> {
+        let Scenario { text, overrides, files, .. } = &self.scenario;
+        let ids = Vec::from_iter(self.inputs().filter(|id| id.parse::<RunId>().is_ok()));
+        let is_named = |id: &&str| text.contains(id) || overrides.iter().any(|it| it.contains(id));
+        let are_gone = files.is_empty() && folder.has_marks()? && folder.owns(FILES)?;
+        if are_gone || !ids.is_empty() && !ids.iter().any(is_named) {
+            return Err(another_scenario(folder, Folder::REQUEST));
+        }
+        Ok(self)
     }
 
     /// Of the scenario alone. How it is run may change.

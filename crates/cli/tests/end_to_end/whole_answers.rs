@@ -533,3 +533,19 @@ fn an_earlier_builds_unfinished_study_or_comparison_takes_no_other_ones_scenario
         assert_eq!(digests(), own);
     }
 }
+
+#[test]
+fn a_chains_run_whose_inputs_are_not_its_requests_is_refused() {
+    let rig = Rig::new();
+    for out in ["study", "other"] {
+        rig.ok(&format!("assign {CITY} --iterations 1 --sequential --out {out}"));
+    }
+    fs::remove_file(&rig.parts("study/final", "trips")[0]).unwrap();
+    let commands = ["resume study", "resume study/final", "verify study/final"];
+    refuse_anothers(&rig, ["study", "other"], &["final/run.json"], &commands);
+    assert_eq!(rig.summary("study/final").state, State::Finished);
+    rig.ok("resume study");
+    refuse_anothers(&rig, ["study", "other"], &["final/run.json"], &["report study", "report study/final"]);
+    fs::remove_file(rig.path("study/final/scenario-files.bin")).unwrap();
+    rig.start("report study/final").exits_with(2).says("put back the folder's own");
+}

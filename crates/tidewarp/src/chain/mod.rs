@@ -85,7 +85,9 @@ impl<'a> Chain<'a> {
         let (record, results) = (Record::load(folder)?, folder.within(name));
         let has_finished = record.runs.iter().any(|entry| entry.name == name);
         // Whoever needs that folder says what is wrong with it.
-        let Some(run) = Request::load(&results).ok().filter(|_| has_finished) else { return Ok(()) };
+        let Some(run) = Request::load_within_chain(&results).ok().filter(|_| has_finished) else {
+            return Ok(());
+        };
         let (own, run) = (Self::scenario_in(folder)?, run.scenario);
         let added = run.overrides.strip_prefix(&own.overrides[..]).and_then(|it| it.get(..keys.len()));
         let follows = run.text == own.text

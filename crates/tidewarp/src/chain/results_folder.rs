@@ -31,7 +31,7 @@ impl Chain<'_> {
         let finished = self.finished(id)?;
         let saved = self.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
         let is_from_before =
-            |saved: &Request| inputs_of(saved).any(|id| self.record.forgotten.iter().any(|it| it == id));
+            |saved: &Request| saved.inputs().any(|id| self.record.forgotten.iter().any(|it| it == id));
         if finished.is_none() && saved.as_ref().is_some_and(is_from_before) && !self.record.will_repeat(name)
         {
             // Another build made it, and its rows must be neither lost nor mixed with the new ones.
@@ -42,7 +42,7 @@ impl Chain<'_> {
         asides.retain(|it| saved.as_ref().is_none_or(|saved| saved.scenario.overrides.contains(it)));
         scenario.overrides.extend(asides);
         let request = match saved.filter(|_| finished.is_some()) {
-            Some(saved) => saved,
+            Some(saved) => saved.with_own_inputs(&self.folder.within(name))?,
             None => {
                 inputs.iter().try_for_each(|input| self.keep(input))?;
                 let scenario = self.with_attachments(scenario.clone(), inputs, |_| true)?;
@@ -108,7 +108,8 @@ impl Chain<'_> {
 
     /// Whether the results folder of this name was begun for a run that reads this one.
     pub fn has_begun_into(&self, name: &str, input: &str) -> bool {
-        Request::load(&self.folder.within(name)).is_ok_and(|saved| inputs_of(&saved).any(|id| id == input))
+        Request::load_within_chain(&self.folder.within(name))
+            .is_ok_and(|saved| saved.inputs().any(|id| id == input))
     }
 
     /// What an earlier command asked for in that folder. Anyone else's run there is refused.
@@ -127,17 +128,13 @@ impl Chain<'_> {
                 folder.has_marks()? || !self.folder.has_marks()? || self.folder.is_vacant(name.as_ref())?;
             return if is_own { Ok(None) } else { Err(taken()) };
         }
-        let saved = Request::load(&folder)?;
+        let saved = Request::load_within_chain(&folder)?;
         // Its inputs' ids are this chain's alone, though they change with `--recompute`.
         let is_ours = |id: &str| inputs.contains(&id) || self.record.forgotten.iter().any(|it| it == id);
         let is_own = match inputs {
             [] => saved.scenario == *scenario,
-            _ => inputs_of(&saved).any(is_ours),
+            _ => saved.inputs().any(is_ours),
         };
         if is_own { Ok(Some(saved)) } else { Err(taken()) }
     }
-}
-
-fn inputs_of(request: &Request) -> impl Iterator<Item = &str> {
-    request.scenario.files.keys().filter_map(|key| Some(key.split_once('/')?.0))
 }

@@ -1,0 +1,10 @@
+# A command panicked on a request whose inputs were another's
+
+**How it showed.** With another comparison's `base/run.json`, `report` exited with 101. A `resume` that had a part to mend withdrew the summary first, and then did the same.
+
+**The cause.** That request names plans which the folder's `scenario-files.bin` does not hold, and a model cannot go on without its input. `report` came to run the model once it
+[held a scenario to its rows](copied-run-takes-anothers-scenario.md).
+
+**The fix.** A request is refused with 2, before anything changes, if it names none of the runs that come with it, or if the folder's marks show that its files are gone. A chain still replaces the request of a run that has not finished. It costs nothing.
+
+**The test.** `a_chains_run_whose_inputs_are_not_its_requests_is_refused`, in `crates/cli/tests/end_to_end/whole_answers.rs`.
