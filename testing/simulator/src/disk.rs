@@ -211,12 +211,12 @@ impl FakeDisk {
     fn replace(&mut self, files: Files, epoch: u64) {
         let state = self.0.get_mut();
         for (name, old) in std::mem::replace(&mut state.files, files) {
-            if (old.is_durable() || old.has_unnoticed_rot())
-                && !state.files.get(&name).is_some_and(File::has_unnoticed_rot)
-                && !state.files.get(&name).is_some_and(File::is_durable)
-            {
+            let new = state.files.get(&name);
+            if (old.is_durable() || old.has_unnoticed_rot()) && !new.is_some_and(File::is_durable) {
                 state.exposed_at.remove(&name);
-                state.lost.insert(name, epoch);
+                state
+                    .lost
+                    .insert(name, if new.is_some_and(File::has_unnoticed_rot) { UNNOTICED } else { epoch });
             }
         }
         state.half_removed.clear();

@@ -439,7 +439,18 @@ impl World<'_> {
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
     fn resume_by_steps(&mut self) {
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
-        let is_resumed = self.operator.resumed_by.is_some_and(|id| exists(manifest_name(RUN, id)));
+        // A cancel wins if the record that took the resumption never heard of it, and is lost too.
+        let is_outdone = |id: CheckpointId| {
+            let Some((record, entry)) = self.register.record.as_ref().zip(self.register.entry()) else {
+                return false;
+            };
+            let mut resumption = self.checker.manifests_of(RUN).filter(|it| it.id == id);
+            record.lineage() != id.epoch.lineage
+                && entry.cancels.is_in_force()
+                && resumption.any(|it| !it.cancels.includes(&entry.cancels))
+        };
+        let is_resumed =
+            self.operator.resumed_by.is_some_and(|id| exists(manifest_name(RUN, id)) && !is_outdone(id));
         assert!(!is_resumed, "a stop from before the last resumption has come back");
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;

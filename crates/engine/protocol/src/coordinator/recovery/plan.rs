@@ -94,7 +94,8 @@ pub fn plan_epoch(
             first_manifest(findings, launch, Some(manifest))
         }
         (Some(manifest), _) => {
-            (Manifest { restated_from: manifest.cut_under(), ..Manifest::clone(manifest) }, None)
+            let build = if manifest.state.is_empty() { context.roster.build } else { manifest.build };
+            (Manifest { restated_from: manifest.cut_under(), build, ..Manifest::clone(manifest) }, None)
         }
         (None, Some(launch)) => first_manifest(findings, launch, base.ahead.as_deref()),
         (None, None) => unreachable!("only a run that has work begins at its start"),
