@@ -1,26 +1,27 @@
-# A sample's study no longer converges where it did (open)
+# A sample's study no longer converged where it had
 
-**How it showed.** These are five seeds of each. All the trips converge, at 14,591 vehicle-hours in Winnipeg and 22,037 in Barcelona.
+**How it showed.** Once [a real queue repaid its saved headways](sample-understates-a-benefit.md), Winnipeg at 10% levelled off at a gap of 1.1% to 1.4%, and Barcelona at 2% at 1.6% to 2.4%.
+With `queues.edition=3` they converged as before. Repaying more slowly, later or less brought the bias back, and not Barcelona.
 
-| | `bd93a2d` | `04323e0` | now | the gap now | hours against the whole's, at `04323e0` and now |
-|---|---|---|---|---|---|
-| Winnipeg at 10% | 5 converge | 5 | 0 | 1.1% to 1.4% | −0.4%, +0.7% |
-| Barcelona at 2% | 3 | 3 | 0 | 1.6% to 2.4% | −0.4%, +1.2% |
-| Eastern Massachusetts at 2% | 5 | 5 | 5 | under 1% | |
+**Cause.** Repaying only made two faults of the search matter. In a sample one vehicle adds a headway and a half to a queue, which is minutes at 2%, so many a driver switched to a queue that this made the slower.
+And each switch then moved the gap up or down by chance. The step took every rise for an overshoot, and shrank until three trips in 3,700 switched, with 70 left that could save over 80 s.
 
-**Cause.** [A real queue repays its saved headways](sample-understates-a-benefit.md). With `queues.edition=3` the first seed of each has the very digest that `04323e0` gives, so the rules for full links have no part in it.
-Repaying makes a link's delay jump by over two headways once its queue has lasted, which probably leaves drivers no even split to settle on.
+**Fix.** Once a sample's gap has levelled off under 4%, [its study settles](../../docs/reference/studies.md#the-gap-exactly). The step shrinks with the iterations alone, and a driver who switches allows for what one more vehicle adds to a queue.
+Neither did much alone. The rules of the road, the gap and the goal are as they were, so there is no new edition.
 
-**What was tried.** Each of these had two seeds. With none did Barcelona converge, and each brings some of the bias back.
-
-| repaying | Winnipeg converges | the worst junction's error at 10% | at 5% |
+| seeds that converge | `bd93a2d` | before | after |
 |---|---|---|---|
-| As now | 0 | −6% | −21% |
-| A tenth of a headway at a time | 1 | −8% | −30% |
-| After twelve long waits | 1 | −7% | −28% |
-| 1.2 headways in all | 2 | −18% | −35% |
+| Winnipeg at 10%, of 5 | 5 | 0 | 5, in 29 to 37 iterations |
+| Barcelona at 2%, of the first 5 | 3 | 0 | 5, in 38 to 44 |
+| The same, of 12 | 6 | | 9 |
 
-**Why it stays.** The bug that it mends was worse: a benefit that was up to 23% too small at 10%, and 46% at 5%.
-These studies say that they did not converge, and their hours are within 2% of the whole's. They take all 60 iterations, unless `--gap` allows more.
+The constants were chosen on those twelve seeds of Barcelona, and on small towns and grids. Winnipeg's hours are now 0.1% to 0.9% under the whole's, and were 0.7% over.
+A first form began at the tenth iteration and allowed a headway and a half in every sample. It kept a grid at 70% from converging, so a study that is still making progress is left alone, and a larger sample allows for less.
+Keeping a queue's repayment through a short gap did not help. Favouring large savings helped less, and was not needed.
 
-**Test.** `testing/known-bugs/traffic/sample-levels-off-over-the-goal` shows it on a generated town, and is expected to fail.
+**Test.** `a_sample_whose_gap_levels_off_still_settles`, in `crates/cli/tests/end_to_end/study_figures.rs`.
+
+**Cost.** A sample's study that levels off has another digest. One that an earlier build began keeps the steps that it took, and settles from there on. Each trip that is drawn to switch takes one more search.
+Kelheim still converges in 18 iterations with 33,818 hours. A tenth of either Chicago still does not, ends at about the same gap, and has 1.5% fewer hours, which is further under the whole's. A gap that stays over 4% gets no help.
+
+**Tried against it.** By its author: grids at 25% to 90%, two towns, Anaheim at 2% and 10%, and Eastern Massachusetts at 2%, under two or three seeds each. All that had converged still do.

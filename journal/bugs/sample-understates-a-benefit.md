@@ -55,4 +55,4 @@ a project that changes nothing saved 1.7 ± 38. The earlier `final` fails `verif
 `resume` stops with 3, and the earlier build then mends it. A study that was stopped just before `final` [ended with other traffic](earlier-sample-ends-with-other-traffic.md).
 
 **Tried against the second fix.** With eight other seeds, the table's errors at 10% and 5% came out again to within about a point. Kelheim converges in 18 iterations at 0.89%. A tenth of DTALite's Chicago gives the same digests on three workers as sequentially.
-Its study ends 5.5% under the whole's hours, where `bd93a2d` ended 16% under, and converges under neither. Samples of Berlin-Center, Anaheim and Eastern Massachusetts still converge, but [others no longer do](sample-levels-off-over-the-goal.md).
+Its study ends 5.5% under the whole's hours, where `bd93a2d` ended 16% under, and converges under neither. Samples of Berlin-Center, Anaheim and Eastern Massachusetts still converge, but others no longer did, until [their studies were made to settle](sample-levels-off-over-the-goal.md).

@@ -1,4 +1,4 @@
-# A study did not find the way round two short bottlenecks side by side (partly open)
+# A study did not find the way round two short bottlenecks side by side
 
 **How it showed.** Two short, narrow links leave one fork, beside an empty detour that is faster than either when full. With two links of 100 m, the study had
 322 vehicle-hours after 60 iterations, where going round takes 122. Other such forks ended at up to 12 times the right figure.
@@ -17,12 +17,12 @@ The study ends at 120.
 
 **Cost.** [That of the other fix](study-converges-beside-a-congested-detour.md).
 
-**What is left.** Of 80 fresh forks with two or three bottlenecks, 12 end over a quarter too high, and at 2.1 times at most. Before, 28 did, at up to 5 times. None says that it converged.
+**What was left.** Of 80 fresh forks with two or three bottlenecks, 12 end over a quarter too high, and at 2.1 times at most. Before, 28 did, at up to 5 times. None says that it converged.
 A bottleneck that is starved by its neighbour's queue looks free, so drivers swing between them, and the step shrinks. Looking first for a way that is faster even if all
 its links are full did no better, and took drivers off a link that really was the fastest. A least step of 0.08 made 11 of 40 forks end high, where 4 had.
-`testing/known-bugs/traffic/study-swings-between-short-bottlenecks` is expected to fail.
+[Most of that was mended later](study-converges-beside-a-third-way.md), and [the rest is open](study-converges-before-full-ways.md).
 
 **Tried against it.** Only those forks, and 40 on which the rule was chosen.
 
 **Tried against it again.** A separate calculation gives 842 hours for the first reproducer's roads, 121 for two links of 100 m, and 131 for the case that still fails.
-[Fresh forks](study-converges-beside-a-congested-detour.md) were mostly better, but [three with an incident converge too high](study-converges-beside-a-third-way.md).
+[Fresh forks](study-converges-beside-a-congested-detour.md) were mostly better, but [three with an incident converged too high](study-converges-beside-a-third-way.md).

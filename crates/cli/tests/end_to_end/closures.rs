@@ -147,6 +147,35 @@ fn they_stay_if_one_of_the_two_is_faster_than_the_detour_even_then() {
     assert!((hours(&study) / 843.0 - 1.0).abs() < 0.1, "{}", hours(&study));
 }
 
+/// `main` and `p1` block the fork by turns, so neither has half of a full link's delay. The detour is faster than either when full.
+#[test]
+fn drivers_learn_to_go_round_an_incident_and_a_third_way_that_fill_by_turns() {
+    let (rig, all_go_round) =
+        (narrow_fork([40, 1800], [348, 1800], 0), (1032.0 * 3348.0 + 688.0 * 3000.0) / 60_000.0);
+    rig.write("files/node.csv", "node_id\n1\n2\n3\n4\n5\n6\n7\n");
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,4,1032\n1,6,688\n");
+    add_links(&rig, &["p1,2,7,40,500", "p2,7,3,20,1800"]);
+    rig.import("--accept demand");
+    for seed in ["1", "2"] {
+        let incident = incident("links=['main']", "07:10", "07:50", 2.0 / 9.0);
+        let study = rig.assign(&format!("{incident} --set seed={seed}"), seed);
+        assert!(hours(&study) < 1.1 * all_go_round, "{seed}: {}", hours(&study));
+    }
+}
+
+/// Once full, both are slower than the empty detour. Whichever is starved by the other's queue looks free.
+#[test]
+fn they_do_not_swing_between_two_short_bottlenecks() {
+    let (rig, all_go_round) = (narrow_fork([80, 300], [1510, 1800], 1750), 1750.0 * 4510.0 / 60_000.0);
+    rig.write("files/node.csv", "node_id\n1\n2\n3\n4\n5\n6\n7\n");
+    add_links(&rig, &["p1,2,7,50,200", "p2,7,3,5,1800"]);
+    rig.import("--accept demand");
+    for seed in ["1", "2", "3"] {
+        let study = rig.assign(&format!("--set seed={seed}"), seed);
+        assert!(hours(&study) < 1.25 * all_go_round, "{seed}: {}", hours(&study));
+    }
+}
+
 /// They are gone in ten minutes, but the road is too busy for their queue to clear.
 #[test]
 fn a_few_drivers_go_round_whose_queue_holds_up_others_for_an_hour() {

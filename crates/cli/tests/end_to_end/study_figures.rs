@@ -162,3 +162,34 @@ fn the_documents_studies_work_as_they_are_typed() {
         }
     }
 }
+
+/// An uneven grid of 6 by 6, with as many trips between any two of its nodes.
+fn grid(trips: u32) -> Rig {
+    let rig = Rig::new();
+    let pairs = || (0..36u32).flat_map(|from| (0..36u32).map(move |to| (from, to)));
+    let blocks = |&(from, to): &(u32, u32)| (from / 6).abs_diff(to / 6) + (from % 6).abs_diff(to % 6);
+    let links = String::from_iter(pairs().filter(|pair| blocks(pair) == 1).map(|(from, to)| {
+        let (length_m, capacity) = (600 + from * to % 7 * 60, 400 + (from + to) % 5 * 150);
+        format!("{from}-{to},{from},{to},{length_m},{capacity},1,40\n")
+    }));
+    let demand = pairs().filter(|pair| blocks(pair) > 0).map(|(from, to)| format!("{from},{to},{trips}\n"));
+    let nodes = String::from_iter((0..36).map(|node| format!("{node}\n")));
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write("files/node.csv", &format!("node_id\n{nodes}"));
+    let heading = "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed";
+    rig.write("files/link.csv", &format!("{heading}\n{links}"));
+    rig.write("files/demand.csv", &format!("o_node_id,d_node_id,volume\n{}", String::from_iter(demand)));
+    rig
+}
+
+/// The usual rule leaves these at gaps of 1.2% to 1.4%.
+#[test]
+fn a_sample_whose_gap_levels_off_still_settles() {
+    for (trips, share) in [(7, 0.25), (8, 0.4)] {
+        let rig = grid(trips);
+        rig.import(&format!("--accept demand --sample {share}"));
+        let study = rig.assign("--set seed=1 --no-report", "study");
+        assert!(study["converged"] == true, "{share}: {}", study["gap"]);
+    }
+}

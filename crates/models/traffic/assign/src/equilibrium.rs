@@ -210,7 +210,7 @@ impl Equilibrium {
         let (scenario, prefix) = (with(&self.scenario, [project]), format!("{}{name}-", self.prefix));
         let mut branch = Self { scenario, prefix, ..self.clone() };
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        branch.plans = branch.replan(runner, &self.diversions_name(name), &last.loading, 0)?;
+        branch.plans = branch.replan(runner, &self.diversions_name(name), &last.loading, 0, false)?;
         match branch.plans.total("cut_off")? {
             0 => Ok(branch),
             trips => Err(CutOff(trips).into()),
@@ -231,7 +231,10 @@ impl Equilibrium {
     pub fn damping(&self, left: usize) -> Damping {
         let storage_percent =
             if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(&self.iterations) };
-        Damping { step: schedule::step(self.rule, &self.iterations), storage_percent }
+        let settling =
+            schedule::settling_step(self.rule, &self.iterations).filter(|_| is_sample(&self.scenario));
+        let step = settling.unwrap_or_else(|| schedule::step(self.rule, &self.iterations));
+        Damping { step, storage_percent, settles: settling.is_some() }
     }
 
     /// The same, for both of two searches that are to move alike.
@@ -239,6 +242,7 @@ impl Equilibrium {
         Damping {
             step: schedule::joint_step(self.rule, [&self.iterations, &other.iterations]),
             storage_percent: self.damping(left).storage_percent.max(other.damping(left).storage_percent),
+            settles: false,
         }
     }
 
@@ -248,11 +252,11 @@ impl Equilibrium {
     }
 
     pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
-        let Damping { step, storage_percent } = damping;
+        let Damping { step, storage_percent, settles } = damping;
         let [loading, replanning] = self.next_names();
         let scenario = self.judged_loading(&self.plans, storage_percent);
         let loading = runner.run(&loading, scenario, &[&self.plans])?;
-        let replanning = self.replan(runner, &replanning, &loading, step)?;
+        let replanning = self.replan(runner, &replanning, &loading, step, settles)?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
         self.iterations.push(Iteration {
             trips: self.trips,
@@ -288,6 +292,7 @@ impl Equilibrium {
         name: &str,
         loading: &FinishedRun,
         step: u32,
+        settles: bool,
     ) -> Result<FinishedRun> {
         let keys = [
             format!("plans='{}'", self.plans.id),
@@ -299,6 +304,7 @@ impl Equilibrium {
         ];
         let frees_the_held = step > 0 && schedule::frees_the_held(&self.iterations);
         let keys = keys.into_iter().chain(frees_the_held.then(|| "frees_the_held=true".into()));
+        let keys = keys.chain(settles.then(|| "settles=true".into()));
         runner.run(
             name,
             self.in_overtime(with(&self.scenario, keys.map(|key| format!("replanning.{key}")))),
@@ -321,6 +327,11 @@ pub fn judged_loading(scenario: &Scenario, plans: &FinishedRun, storage_percent:
 
 fn loading(scenario: &Scenario, plans: &FinishedRun, storage_percent: u32) -> Scenario {
     with(scenario, [format!("loading={{plans='{}',storage_percent={storage_percent}}}", plans.id)])
+}
+
+fn is_sample(scenario: &Scenario) -> bool {
+    let share = scenario.root().and_then(|root| root.get("network").get("sample").or(1.0).number(0.0..=1.0));
+    share.is_ok_and(|share| share < 1.0)
 }
 
 fn with(scenario: &Scenario, overrides: impl IntoIterator<Item = String>) -> Scenario {

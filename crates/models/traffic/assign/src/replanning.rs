@@ -19,7 +19,7 @@ use crate::blockages::{Blockages, Driver};
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, emit_route, planning_spec};
 use crate::roads::{BaseNetwork, Roads};
-use crate::router::{Graph, Landmarks, NEVER, Router, Search, TravelTimes};
+use crate::router::{ArcId, Graph, Landmarks, NEVER, Router, Search, TravelTimes};
 use crate::spillback::{self, WayRound};
 use crate::switching::{Rule, WHOLE_STEP};
 
@@ -28,6 +28,10 @@ const TRIPS_IN_AN_EVENT: usize = 256;
 const GAP_SAMPLE: usize = 2;
 /// Drivers leave a full link this much more readily than they come back, since one too many on it holds up all the rest.
 const HELD_STEPS: u32 = 2;
+/// What one more vehicle adds to the queue of a very small sample: its own headway, and the half that it makes the link repay.
+const ADDED_HEADWAYS: f64 = 1.5;
+/// A larger sample allows for less, or the savings that it then forgoes would keep its gap up.
+const LEAST_ADDED_HEADWAYS: f64 = 0.75;
 
 /// The trips on which the gap is measured, with the times of their own routes and of the fastest.
 pub fn gap_sample_table() -> Table {
@@ -42,6 +46,8 @@ pub struct Replanning<N> {
     has_incidents: bool,
     /// Whether the queue before a full link counts towards the saving of those who could go round it.
     frees_the_held: bool,
+    /// Whether a driver who switches allows for what one more vehicle adds to a queue.
+    settles: bool,
     rule: Rule,
     step: u32,
     /// Decides, with a trip's number, its roll.
@@ -98,6 +104,7 @@ impl<N: BaseNetwork> Model for Replanning<N> {
                 loading: keys.get("loading").earlier_run()?,
                 has_incidents: !root.get("incident").list()?.is_empty(),
                 frees_the_held: keys.get("frees_the_held").or(false).flag()?,
+                settles: keys.get("settles").or(false).flag()?,
                 rule: keys.get("rule").choice(&Rule::NAMES)?,
                 step: keys.get("step").integer(0..=2 * WHOLE_STEP)?,
                 draw: mix(mix(settings.seed) ^ keys.get("draw").integer(0..=u64::MAX)?),
@@ -182,7 +189,16 @@ impl<N: BaseNetwork> Replanning<N> {
         let journey = router.journey(search, ends, plan.time, own_route());
         let after = |arc, elapsed_ms| router.after(arc, plan.time, elapsed_ms);
         let best_ms = router.fastest_for(search, landmarks, journey, sampled_ms.unwrap_or(to_beat_ms), after);
-        let faster = best_ms.filter(|&best_ms| best_ms < to_beat_ms).map(|_| journey.route(search));
+        let mut faster = best_ms.filter(|&best_ms| best_ms < to_beat_ms).map(|_| journey.route(search));
+        if let Some(own_ms) = own_ms.filter(|_| self.settles && faster.is_some()) {
+            let own = Vec::from_iter(own_route());
+            let as_one_more = |arc, elapsed_ms| match own.contains(&arc) {
+                true => after(arc, elapsed_ms),
+                false => after_one_more(router, arc, plan.time, elapsed_ms),
+            };
+            let found = router.fastest_for(search, landmarks, journey, own_ms, as_one_more);
+            faster = found.map(|_| journey.route(search));
+        }
         let round_full_link = sampled_ms.or(own_ms.filter(|_| self.frees_the_held)).and_then(|_| {
             let driver =
                 Driver { trip: plan.trip, ends, depart: plan.time, route: &Vec::from_iter(own_route()) };
@@ -217,4 +233,14 @@ impl<N: BaseNetwork> Replanning<N> {
             plans.emit(lp, plan);
         }
     }
+}
+
+/// As [`Router::after`], for a vehicle that was not on the link in the loading. In a sample, what it adds to a queue can be
+/// more than it came to save. A slight delay shows that there is a queue only now and then.
+fn after_one_more(router: &Router, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
+    let after_ms = router.after(arc, depart, elapsed_ms);
+    let delay_ms = (after_ms - elapsed_ms).saturating_sub(router.graph.arc(arc).empty_ms);
+    let turn_ms = router.graph.headway_ms(arc).min(delay_ms.saturating_mul(2));
+    let headways = (ADDED_HEADWAYS * (1.0 - router.graph.share())).max(LEAST_ADDED_HEADWAYS);
+    after_ms.saturating_add((headways * f64::from(turn_ms)) as u32)
 }

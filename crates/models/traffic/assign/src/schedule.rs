@@ -17,6 +17,14 @@ const WARY_ITERATIONS: usize = 10;
 /// A gap that grows by more than this factor shows an overshoot, and not just noise.
 const OVERSHOOT: f64 = 1.02;
 const LARGE_OVERSHOOT: f64 = 1.1;
+/// A gap has levelled off if so many iterations leave it over this share of the least before them.
+const LEVEL_ITERATIONS: usize = 4;
+const LEVEL_SHARE: f64 = 0.9;
+/// A sample settles once that has happened after so many iterations, and while its gap is under this.
+const SETTLING_AFTER: usize = 10;
+const SETTLING_GAP: f64 = 0.04;
+/// Its step is then this over the number of iterations.
+const SETTLING_STEPS: u32 = 36 * WHOLE_STEP;
 
 /// The storage of the links, in percent of the truth, on the way out of gridlock.
 const STORAGE_PERCENTS: [u32; 8] = [800, 400, 250, 180, 145, 125, 110, TRUE_STORAGE];
@@ -32,6 +40,8 @@ const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
 pub struct Damping {
     pub step: u32,
     pub(crate) storage_percent: u32,
+    /// See [`settling_step`].
+    pub(crate) settles: bool,
 }
 
 /// Whether drivers are charged with the queues that they cause at forks. Once that was needed it stays, or the queues
@@ -57,20 +67,32 @@ pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
     if counts_held && rule == Rule::Saving { step.min(GREATEST_HELD_STEP) } else { step }
 }
 
+/// For a sample that is close to its equilibrium. Each switch moves its gap up or down by chance, which [`step`] would take for
+/// overshoots until hardly anybody switched. So this one shrinks with the iterations alone.
+pub fn settling_step(rule: Rule, earlier: &[Iteration]) -> Option<u32> {
+    let is_close = earlier.last()?.gap < SETTLING_GAP;
+    let has_levelled_off = || (SETTLING_AFTER..=earlier.len()).any(|count| is_level(&earlier[..count]));
+    (rule == Rule::Saving && is_close && has_levelled_off() && !is_wary(earlier))
+        .then(|| (SETTLING_STEPS / earlier.len() as u32).clamp(LEAST_STEP, GREATEST_STEP))
+}
+
+fn is_level(earlier: &[Iteration]) -> bool {
+    let least_gap = |iterations: &[Iteration]| iterations.iter().map(|it| it.gap).fold(f64::MAX, f64::min);
+    let (before, lately) = earlier.split_at(earlier.len() - LEVEL_ITERATIONS);
+    least_gap(lately) > LEVEL_SHARE * least_gap(before)
+}
+
+/// Whether a bold step could lock the network up, or fill a link that blocks a fork.
+fn is_wary(earlier: &[Iteration]) -> bool {
+    earlier.iter().rev().take(WARY_ITERATIONS).any(Iteration::is_locked_up) || frees_the_held(earlier)
+}
+
 /// A step that suits both of two searches that are to move alike. One in which nobody switches holds no other back.
 pub fn joint_step(rule: Rule, searches: [&[Iteration]; 2]) -> u32 {
     let is_at_rest = |earlier: &[Iteration]| earlier.last().is_some_and(|last| last.switched == 0);
-    let has_locked_up =
-        |earlier: &[Iteration]| earlier.iter().rev().take(WARY_ITERATIONS).any(Iteration::is_locked_up);
     let [one, other] = searches.map(|earlier| (is_at_rest(earlier), step(rule, earlier)));
     let (_, step) = one.min(other);
-    if rule == Rule::Msa
-        || searches.into_iter().any(|earlier| has_locked_up(earlier) || frees_the_held(earlier))
-    {
-        step
-    } else {
-        step.max(LEAST_JOINT_STEP)
-    }
+    if rule == Rule::Msa || searches.into_iter().any(is_wary) { step } else { step.max(LEAST_JOINT_STEP) }
 }
 
 /// Sparse traffic needs steps over 1, and heavy traffic cannot bear them.

@@ -16,6 +16,8 @@ use crate::router::{ArcId, BIN_MS, Landmarks, Router, Search};
 /// A link with a queue before it counts as full if its mean delay is this much of a full link's. It drains a little in
 /// every gap of its traffic, but those who hold up the queue are the ones who find it full.
 const NEARLY_FULL: f64 = 0.5;
+/// Two ways of one fork that fill by turns starve each other, so they have that much between them, and each this much.
+const FULL_BY_TURNS: f64 = 0.25;
 /// The time over which a queue's growth is measured.
 const MOMENT_MS: Time = 60_000;
 
@@ -38,6 +40,13 @@ struct Passage {
     extra_ms: Option<u32>,
 }
 
+/// Which links count as full.
+#[derive(Clone, Copy, PartialEq)]
+enum Full {
+    Alone,
+    OrByTurns,
+}
+
 /// A full link of a route, with a queue before it.
 struct FullLink {
     position: usize,
@@ -55,12 +64,28 @@ pub fn way_round(
     landmarks: &Landmarks,
     search: &mut Search,
 ) -> Option<WayRound> {
-    let (&Driver { ends, depart, route: own, .. }, full_links) = (driver, full_links(driver, router));
+    let full_links = full_links(driver, router);
     if full_links.is_empty() {
         return None;
     }
+    // A way that never fills is best. Failing that, one that fills by turns may still have more room than the driver's own.
+    [Full::OrByTurns, Full::Alone]
+        .into_iter()
+        .find_map(|full| way_past(&full_links, full, driver, router, landmarks, search))
+}
+
+/// `full` is for the links off the driver's route.
+fn way_past(
+    full_links: &[FullLink],
+    full: Full,
+    &Driver { ends, depart, route: own, .. }: &Driver,
+    router: &Router,
+    landmarks: &Landmarks,
+    search: &mut Search,
+) -> Option<WayRound> {
     let at_the_head = |arc, elapsed_ms: u32| {
-        let Passage { travel_ms, delay_ms, extra_ms, .. } = Passage::new(router, arc, depart, elapsed_ms);
+        let Passage { travel_ms, delay_ms, extra_ms, .. } =
+            Passage::new(router, arc, depart, elapsed_ms, full);
         let after_ms = elapsed_ms + travel_ms;
         if own.contains(&arc) {
             let link = full_links.iter().find(|link| link.passage.arc == arc);
@@ -82,7 +107,7 @@ pub fn way_round(
         |link: &&FullLink| route.contains(&own[link.position - 1]) && !route.contains(&own[link.position]);
     let link = full_links.iter().filter(turns_off).max_by_key(|link| link.queued_ms)?;
     // A way round that is as congested, and hardly faster, could take little of the queue, and one that is full none.
-    let other_links = passages(router, depart, &route).filter(|passage| !own.contains(&passage.arc));
+    let other_links = passages(router, depart, &route, full).filter(|passage| !own.contains(&passage.arc));
     let delay_ms: u32 = other_links
         .map(|passage| passage.extra_ms.is_none().then_some(passage.delay_ms))
         .sum::<Option<_>>()?;
@@ -93,22 +118,34 @@ pub fn way_round(
 }
 
 impl Passage {
-    fn new(router: &Router, arc: ArcId, depart: Time, elapsed_ms: u32) -> Self {
-        let travel_ms = router.after(arc, depart, elapsed_ms) - elapsed_ms;
-        let delay_ms = travel_ms.saturating_sub(router.graph.arc(arc).empty_ms);
-        let extra_ms = (delay_ms > 0).then(|| {
-            let full_ms = router.graph.full_ms(arc, depart + Time::from(elapsed_ms)).max(travel_ms);
-            let is_full = f64::from(delay_ms) >= NEARLY_FULL * f64::from(delay_ms + (full_ms - travel_ms));
-            is_full.then(|| router.graph.turn_ms(arc, full_ms).saturating_add(full_ms - travel_ms))
-        });
-        Self { arc, travel_ms, delay_ms, extra_ms: extra_ms.flatten() }
+    fn new(router: &Router, arc: ArcId, depart: Time, elapsed_ms: u32, full: Full) -> Self {
+        let graph = &router.graph;
+        // A link's time, the delay in that, and how much more it would have if it were full.
+        let times_ms = |arc| {
+            let travel_ms = router.after(arc, depart, elapsed_ms) - elapsed_ms;
+            let delay_ms = travel_ms.saturating_sub(graph.arc(arc).empty_ms);
+            let full_ms = if delay_ms > 0 { graph.full_ms(arc, depart + Time::from(elapsed_ms)) } else { 0 };
+            [travel_ms, delay_ms, full_ms.saturating_sub(travel_ms)]
+        };
+        let fill =
+            |[_, delay_ms, rest_ms]: [u32; 3]| f64::from(delay_ms) / f64::from((delay_ms + rest_ms).max(1));
+        let own @ [travel_ms, delay_ms, rest_ms] = times_ms(arc);
+        let is_full = match fill(own) {
+            NEARLY_FULL.. => true,
+            FULL_BY_TURNS.. if full == Full::OrByTurns => {
+                graph.leaving(graph.tail(arc)).map(times_ms).map(fill).sum::<f64>() >= NEARLY_FULL
+            }
+            _ => false,
+        };
+        let extra_ms = is_full.then(|| graph.turn_ms(arc, travel_ms + rest_ms).saturating_add(rest_ms));
+        Self { arc, travel_ms, delay_ms, extra_ms }
     }
 }
 
 /// Of an open route.
-fn passages(router: &Router, depart: Time, route: &[ArcId]) -> impl Iterator<Item = Passage> {
+fn passages(router: &Router, depart: Time, route: &[ArcId], full: Full) -> impl Iterator<Item = Passage> {
     route.iter().scan(0, move |elapsed_ms, &arc| {
-        let passage = Passage::new(router, arc, depart, *elapsed_ms);
+        let passage = Passage::new(router, arc, depart, *elapsed_ms, full);
         *elapsed_ms += passage.travel_ms;
         Some(passage)
     })
@@ -116,7 +153,7 @@ fn passages(router: &Router, depart: Time, route: &[ArcId]) -> impl Iterator<Ite
 
 fn full_links(&Driver { depart, route, .. }: &Driver, router: &Router) -> Vec<FullLink> {
     let (mut links, mut queued_ms) = (Vec::new(), 0);
-    for (position, passage) in passages(router, depart, route).enumerate() {
+    for (position, passage) in passages(router, depart, route, Full::OrByTurns).enumerate() {
         if queued_ms > 0 && passage.extra_ms.is_some() {
             let turn_ms = router.graph.turn_ms(passage.arc, passage.travel_ms);
             let beside = router.graph.leaving(router.graph.tail(passage.arc));

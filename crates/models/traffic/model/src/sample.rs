@@ -33,6 +33,10 @@ impl Sample {
         (share < 1.0).then_some(Self { share })
     }
 
+    pub fn share(self) -> f64 {
+        self.share
+    }
+
     /// The unused capacity that a link may save up, so that a few vehicles that meet by chance need not wait.
     pub(crate) fn most_saved_up_ms(self, headway_ms: u32) -> u32 {
         (SAVED_HEADWAYS * (1.0 - self.share) * f64::from(headway_ms)).min(LONGEST_MS) as u32

@@ -122,6 +122,16 @@ impl Graph {
         }
     }
 
+    /// Of the real trips that are simulated.
+    pub(crate) fn share(&self) -> f64 {
+        self.sample.map_or(1.0, Sample::share)
+    }
+
+    /// Between two simulated vehicles.
+    pub(crate) fn headway_ms(&self, id: ArcId) -> u32 {
+        self.places[id as usize].headway_ms
+    }
+
     /// How often a full link that takes so long frees a place for a real vehicle.
     pub(crate) fn turn_ms(&self, id: ArcId, travel_ms: u32) -> u32 {
         let Places { count, wave_ms, .. } = self.places[id as usize];
