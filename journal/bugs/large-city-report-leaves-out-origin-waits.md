@@ -22,3 +22,4 @@ The third is that of such a run on a machine with under 2 kB of memory for each 
 
 **Tried against it,** by its author only. The city of 1.6 million trips had the same worst links with and without `output.delays`. A run that records its waits was sent to agents of this build and of `442a910`,
 and had one `digest` in both summaries and both answers of the API. It was salvaged by both builds, and all four folders passed `verify`.
+The main job, run sequentially, kept both digests. It recorded 106,616 waits beside 131 million other rows, and its report came a second later.
