@@ -10,7 +10,7 @@ and keeps the next ones. Its rows and its changes count only the first time. To 
 **The tests.** In `testing/simulator/tests/limits`, `one_call_that_fills_dozens_of_workers_keeps_its_own_to_the_budget`, whose worker now reaches 7 MiB, and
 `a_call_that_is_run_again_for_its_messages_does_the_rest_once`. In the simulator, `calls_that_send_in_several_runs_keep_the_promises_through_faults_and_moves`.
 
-**The cost.** Such a call is run once for each helping, so its time grows with the square of its messages. Every large call that is run for good is begun once more, and copies its LP.
+**The cost.** Such a call is run once for each helping, so its time grows with the square of its messages. Every large call that is run for good is begun once more, and copies its LP [if that is small](large-calls-copy-a-large-lp.md).
 
 **Tried against it,** by its author. 99 drawn runs of heavy calls and ticks on real workers, with tiles moving, kills and pauses, all had the sequential results, though [bursts](bursts-overfill-a-small-worker.md) still overfill small workers.
 2,000 fresh seeds kept the promises.

@@ -6,6 +6,8 @@ use std::cell::Cell;
 thread_local! {
     /// Now, and at the peak.
     static BYTES: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
+    /// All that has ever been allocated.
+    pub static TAKEN: Cell<u64> = const { Cell::new(0) };
 }
 
 struct Counting;
@@ -16,6 +18,7 @@ static HEAP: Counting = Counting;
 fn count(change: isize) {
     let (now, peak) = BYTES.get();
     BYTES.set((now + change, peak.max(now + change)));
+    TAKEN.set(TAKEN.get() + change.max(0) as u64);
 }
 
 // SAFETY: every call is passed on to the system's allocator as it came, and counting allocates nothing.

@@ -246,6 +246,40 @@ fn a_call_that_is_run_again_for_its_messages_does_the_rest_once() {
 }
 
 #[test]
+fn a_large_lp_is_not_copied_for_each_call_of_a_heavy_tick() {
+    let model = Heavy { holders: 1, tokens_each: 300, rows: 4000, start_together: true, ..tokens(16, 1) };
+    let taken = |more_cells| {
+        let before = heap::TAKEN.get();
+        keeps_to_its_budget(trial(Heavy { more_cells, ..model.clone() }, &[8]));
+        heap::TAKEN.get() - before
+    };
+    for bytes in [2 << 20, 8 << 20] {
+        let copies = taken(bytes / 8).saturating_sub(taken(0)) / bytes as u64;
+        assert!(copies < 30, "an LP of {bytes} bytes was copied {copies} times");
+    }
+}
+
+#[test]
+fn a_large_lp_that_sends_many_messages_is_not_held_three_times() {
+    let model = Heavy { holders: 1, messages: 400_000, start_together: true, ..tokens(4096, 1) };
+    keeps_to_its_budget(trial(Heavy { more_cells: (12 << 20) / 8, ..model }, &[8; 8]));
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the messages are all held at once")]
+fn a_large_lp_that_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
+    let model = Heavy { holders: 1, messages: 1_500_000, start_together: true, ..tokens(4096, 1) };
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    let model = Heavy { more_cells: (4 << 20) / 8, ..model };
+    let findings = finishes(&Trial { settings, ..trial(model, &[8; 24]) });
+    assert!(
+        PROGRAM_BYTES + findings.peak_bytes <= BUDGET / 2 * 5 / 4,
+        "the messages are all held at once: {findings:?}"
+    );
+}
+
+#[test]
 fn a_tile_that_is_sending_a_large_calls_messages_moves_when_they_have_gone() {
     let model = Heavy { holders: 1, messages: 1_500_000, start_together: true, ..tokens(4096, 1) };
     let settings = Settings { memory: BUDGET / 2, ..Settings::default() };

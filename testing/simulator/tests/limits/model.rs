@@ -29,6 +29,8 @@ pub struct Heavy {
     pub roaming_ppm: u64,
     pub rows: u64,
     pub cell_writes: u64,
+    /// The cells of LP 0, besides the two that each has.
+    pub more_cells: usize,
     /// Events that nobody answers.
     pub messages: u64,
     /// Whether they all go to LP 0.
@@ -70,8 +72,8 @@ impl Model for Heavy {
         Some(self).filter(|_| self.dealt_tiles > 0)
     }
 
-    fn cells(&self, _: &(), _: u32) -> usize {
-        2
+    fn cells(&self, _: &(), lp: LpId) -> usize {
+        if lp == 0 { 2 + self.more_cells } else { 2 }
     }
 
     fn start(&self, lp: &mut Context<Self>) {

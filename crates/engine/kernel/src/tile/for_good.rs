@@ -18,6 +18,8 @@ use crate::stint::Stint;
 const PORTION_BYTES: usize = 1 << 20;
 /// The rest of what a call may take is left for those of its messages that stay with this worker.
 const BACKLOGS_IN_AN_ALLOWANCE: usize = 3;
+/// While a call is run again, one copy of its LP is in use, and one is kept for the next time.
+const COPIES_OF_AN_LP: usize = 2;
 
 /// Gives the rows to the clock if there are enough, and says whether it did.
 pub fn offer_rows(rows: &mut [Vec<u64>], clock: &mut dyn Clock) -> bool {
@@ -85,7 +87,7 @@ pub(super) struct Backlog<M: Model> {
     made: usize,
     kept: usize,
     room: usize,
-    /// As it was before the call.
+    /// As it was before the call. If that has no room, every message is kept.
     lp: Option<LpCopy<M>>,
     compressor: Compressor,
 }
@@ -94,6 +96,20 @@ struct LpCopy<M: Model> {
     state: M::State,
     cells: Vec<M::Cell>,
     queues: Vec<VecDeque<M::Item>>,
+}
+
+impl<M: Model> LpCopy<M> {
+    fn of(lp: &Memory<M>) -> Self {
+        Self { state: *lp.state, cells: lp.cells.to_vec(), queues: lp.queues.clone() }
+    }
+
+    fn bytes(lp: &Memory<M>) -> usize {
+        let items: usize = lp.queues.iter().map(VecDeque::len).sum();
+        size_of::<M::State>()
+            + size_of_val(lp.cells)
+            + size_of_val(&**lp.queues)
+            + items * size_of::<M::Item>()
+    }
 }
 
 impl<M: Model> Backlog<M> {
@@ -109,7 +125,8 @@ impl<M: Model> Backlog<M> {
     }
 
     fn begin_run(&mut self, stint: &Stint) {
-        (self.made, self.room) = (0, (stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE).max(1));
+        let room = if self.lp.is_some() { stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE } else { usize::MAX };
+        (self.made, self.room) = (0, room.max(1));
     }
 
     fn offer_messages(&mut self, effects: &mut Effects<M>) {
@@ -177,7 +194,7 @@ impl<M: Model> Tile<M> {
         let &Stored { time, lp, fingerprint, .. } = self.pending.get(slot);
         stint.clock.note_lp(lp);
         std::mem::swap(&mut scratch.final_rows, &mut scratch.effects.rows);
-        let is_large = !self.run_if_small(slot, scratch);
+        let is_large = !self.run_if_small(slot, KEPT_BYTES, scratch);
         let gives_way =
             is_large && scratch.turns.give_way(self.id, lp, &mut scratch.effects.rows, &scratch.spec.tables);
         if is_large && !gives_way {
@@ -207,12 +224,12 @@ impl<M: Model> Tile<M> {
     }
 
     /// Only a call that proves to be large is worth a copy of its LP. It leaves no trace here.
-    fn run_if_small(&mut self, slot: Slot, scratch: &mut Scratch<M>) -> bool {
+    fn run_if_small(&mut self, slot: Slot, most_bytes: usize, scratch: &mut Scratch<M>) -> bool {
         let Scratch { model, effects, spare_journal: journal, .. } = scratch;
         let (event, row_words) = (self.pending.get(slot), Vec::from_iter(effects.rows.iter().map(Vec::len)));
         let memory = self.lps.memory(event.lp, &self.constants);
         let state_before = *memory.state;
-        effects.most_bytes = KEPT_BYTES;
+        effects.most_bytes = most_bytes;
         memory
             .run(Phase::Event, event.time, journal, effects, |context| model.handle(context, &event.payload));
         let is_large = std::mem::take(&mut effects.is_broken_off);
@@ -227,11 +244,16 @@ impl<M: Model> Tile<M> {
     }
 
     fn run_large(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let lp_bytes = LpCopy::bytes(&self.lps.memory(self.pending.get(slot).lp, &self.constants));
+        let may_copy = COPIES_OF_AN_LP * lp_bytes <= stint.call_bytes;
+        // The copy would take longer than a call that makes less.
+        if may_copy && lp_bytes > KEPT_BYTES && self.run_if_small(slot, lp_bytes, scratch) {
+            return;
+        }
         let Scratch { model, effects, spare_journal, backlog, .. } = scratch;
         let event = self.pending.get(slot);
         let memory = self.lps.memory(event.lp, &self.constants);
-        backlog.lp =
-            Some(LpCopy { state: *memory.state, cells: memory.cells.into(), queues: memory.queues.clone() });
+        backlog.lp = may_copy.then(|| LpCopy::of(&memory));
         backlog.begin_run(stint);
         let take = |effects: &mut Effects<M>| {
             offer_rows(&mut effects.rows, stint.clock);
