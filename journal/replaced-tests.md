@@ -606,3 +606,14 @@ These are their author's verdicts.
 | The reproducer `decoded-plans-escape-the-budget`, removed | No | As strict. `the_plans_that_a_worker_reads_keep_it_to_its_budget` has the same study, measure and limit |
 | Three tests in `limits/main.rs` that were expected to fail | No | Stricter. Each keeps its case and must pass. The one with dozens of workers now counts the program too, and the other two have a further case |
 | `workers_may_retreat_while_recomputing`, unchanged | No | It failed while the undoing of tiles that are about to move was not counted as a retreat: 4 of 480 plans reached its marks, where it asks for 5. With that counted, 10 or more of the first 120 do, so most of its retreats are now of that kind |
+
+## Two true stops, the frozen builder and the copies of a part
+
+Someone who had changed none of them replayed both seeds at `442a910`, and read the changes. They ran the two cluster tests six times beside a build and a dozen other busy processes, and both passed each time. They undid no fix.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The checker, on a stop for room (seed 160013422) | Yes. Of six machines one was away and three killed every worker. The state did not fit on the other two, and nothing had been saved for 8 s, with a patience of 3 s | As strict as it rightly can be. It leaves out only a member that has no workers and whose workers would die at that moment. The sound machines must still lack room |
+| The checker, on a stop for missing pieces (seed 160036221) | Yes. Two hosts of three ran the other build, their only checkpoint lacked two pieces, and they waited out the patience. The documents have the other five machines stand aside | **Looser, and rightly.** Whole copies on sound machines no longer make such a stop false. But only while most hosts run the coordinator's unusual build, and its machines have no whole checkpoint |
+| `a_saved_run_does_not_wait_for_a_builder_that_is_frozen` | Yes. It passed if no builder was frozen | Stricter. A builder must be seen stopped and the GVT must rise after that, within the same limit. Only a miss is tried again, never a failure. It looks after 1 s, and a frozen builder is given 3 s |
+| `every_agent_answers_every_question_and_only_with_the_token` | Yes, at `bd93a2d`. It demanded exactly two copies, though a machine that is left out has its parts copied again | Stricter than with `machines_left_out`, and still **looser than at `bd93a2d`**: an agent that says that it is starved excuses a third copy, and so nothing here shows that the default timeout causes none. Otherwise it demands exactly two. Neither can be demanded of a crowded machine |

@@ -21,3 +21,6 @@ and comparisons of the first three. None was refused.
 `follow`, Python's tables and `resume --no-report` do not pay it. If no edition gives a folder's rows, it gets no report, and such a study needs `--recompute`.
 
 **Its limits.** Another scenario that gives every saved row is as good as the folder's own, and is accepted. A `run.json` also names a cluster's run, so `resume` of an unfinished folder fetches the run that it names, and sets the other's files aside.
+
+**Tried against it.** None of 112 sound runs of `bd93a2d`, `79c8876`, `04323e0` and `442a910` was refused: finished, interrupted, killed or salvaged, sequential or on workers, of six scenarios. Nor were 174 studies and comparisons of the first three,
+stopped at several points or finished. But [a damaged part passed for another's scenario](damaged-part-passes-for-anothers-scenario.md).

@@ -9,3 +9,5 @@
 **The test.** `a_disks_first_hang_is_no_relapse` in `crates/engine/protocol/src/agent/health.rs`, and the kept case `cured-disk-waits-for-other-ailments`.
 
 **The cost.** None.
+
+**Tried against it.** 679 variants of its kept case and of [another](first-pass-misses-a-run.md) had up to three more faults of disks, agents and workers. None failed.

@@ -15,3 +15,6 @@ manifest would have to keep them. A run's settings cannot carry that, since a bu
 `agents_recompute_a_run_that_had_earlier_rules_of_the_road`, in `crates/cli/tests/cluster/upgrades.rs`, is expected to fail.
 
 **Tried against it.** Six local runs of `bd93a2d`, with an incident or a sample, were killed. In four, `--recompute` was then interrupted or killed too. All six ended as finished folders that passed `verify`, and no part changed.
+
+**Tried against it.** A city and a sampled town of `bd93a2d` were interrupted, killed or left to finish on workers. Their folders then lost random parts, all parts, tails or the summary, and `resume --recompute` was interrupted or killed three times in each,
+mostly in its sequential part. No saved part changed, and no reader's rows shrank. They ended with that build's own parts, but for one that had [no copy left of a part](lost-part-bars-the-earlier-rules.md).

@@ -9,3 +9,5 @@
 **The test.** The kept case `first-pass-misses-a-run`.
 
 **The cost.** One more pass after read errors, at the usual 4 MB/s.
+
+**Tried against it.** 679 variants of its kept case and of [another](cured-disk-waits-for-other-ailments.md) had up to three more faults of disks, agents and workers. None failed.

@@ -9,3 +9,5 @@
 **The test.** `an_earlier_builds_killed_command_is_given_no_table_that_its_run_lacks` and `an_earlier_builds_killed_sequential_run_is_resumed_though_it_lacks_a_table`, in `crates/cli/tests/end_to_end/editions.rs`.
 
 **The cost.** None.
+
+**Tried against it.** Commands of `bd93a2d`, `79c8876` and `04323e0` were killed in a city and in a sampled town with early trips, each with an incident and `output.delays`, sequentially and on local workers. All were resumed and verified, with a gap and without.

@@ -9,3 +9,6 @@
 **The test.** The kept case `room-is-absent-again-and-again`.
 
 **The cost.** None.
+
+**Tried against it.** 106 variants of its kept case and of two others about room had up to three more faults. Six failed the check of a stop, each for a machine's memory, which the checker does not model. Five were read.
+In three a machine stayed away until the patience ran out, and in two the run was resumed with more workers than fit. One of those three was stopped 19 s after the machine left, with a patience of 30 s, since it had saved nothing since an earlier absence.

@@ -8,3 +8,5 @@ A label that the folder's checksums list must now be there, and `resume` writes 
 
 A listed label must now have its checksum. In a folder with no list, a label must be there if the other two are. The test is `test_nor_with_changed_labels_or_an_earlier_builds_missing_ones`.
 It costs a reading of the label, and `links.csv` can no longer be edited in a results folder. A changed label still passes in a folder with no list.
+
+**Tried against it again.** No sound folder was refused: runs, samples and studies' last loadings of four earlier builds were read as they were, after `resume`, and with no summary.

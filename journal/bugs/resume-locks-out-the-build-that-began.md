@@ -9,3 +9,5 @@
 **The test.** `an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its_scenario`, in `crates/cli/tests/end_to_end/editions.rs`, on a folder that `bd93a2d` made.
 
 **The cost.** None.
+
+**Tried against it.** `bd93a2d` resumed and verified that folder after this build had refused to resume it, and after this build had recomputed it.

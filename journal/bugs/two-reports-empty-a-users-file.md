@@ -9,3 +9,5 @@
 **The test.** `a_file_that_several_commands_replace_at_once_is_kept`, in `crates/cluster/results/src/setting_aside.rs`.
 
 **The cost.** A command that is paused at just that moment holds up another that has something to set aside.
+
+**Tried against it.** Both of the user's files were kept in 40 tries with two or three commands at once.

@@ -10,3 +10,5 @@ So would `cluster-1`. And any file whose name began with `brought-` was removed 
 **The test.** `a_users_file_is_no_mark`, in `crates/cluster/node/src/agent/moved_disk.rs`.
 
 **The cost.** None. No build has spelt a mark otherwise.
+
+**Tried against it.** Real agents had 19 files of a user's on each disk, named nearly like marks, tombstones, pieces and manifests. They were upgraded from `bd93a2d`, deleted a run, changed their hosts and finished another. Every file stayed, and the list of runs was right.

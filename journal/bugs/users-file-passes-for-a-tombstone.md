@@ -9,3 +9,5 @@
 **The test.** `nor_does_a_users_file_pass_for_a_runs`, in `crates/engine/checkpoint`.
 
 **The cost.** None.
+
+**Tried against it.** Real agents had 19 files of a user's on each disk, named nearly like marks, tombstones, pieces and manifests. They were upgraded from `bd93a2d`, deleted a run, changed their hosts and finished another. Every file stayed, and the list of runs was right.

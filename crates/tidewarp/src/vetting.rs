@@ -35,6 +35,14 @@ impl Vetted {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Subject<'a> {
+    /// Every file of these that readers take.
+    Tables(&'a [Table]),
+    /// A damaged file shows nothing of that, and `resume` mends it.
+    Scenario,
+}
+
 pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models) -> anyhow::Result<Vetted> {
     if has_proof(folder, spec, tables)? {
         return Ok(Vetted::Proved);
@@ -43,7 +51,7 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
     // `follow` can read a cluster's run of a model that only another program has.
     if let Ok(model) = models.build(&scenario) {
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
-        return by_the_best_rules(folder, spec, tables, (&scenario, &*model), models);
+        return by_the_best_rules(folder, spec, Subject::Tables(tables), (&scenario, &*model), models);
     }
     for table in tables {
         if let Some((name, good_rows)) = folder.first_misfit(spec, table)? {
@@ -81,8 +89,8 @@ pub fn check_scenario(folder: &Folder, models: &Models) -> anyhow::Result<()> {
                 || models.earlier_models(&scenario).any(|(_, earlier)| gives_rows_of(&summary, &*earlier))
         }
         None => {
-            let vetted = by_the_best_rules(folder, &spec, &spec.tables, (&scenario, &*model), models)?;
-            matches!(vetted, Vetted::Proved)
+            let vetted = by_the_best_rules(folder, &spec, Subject::Scenario, (&scenario, &*model), models)?;
+            vetted.doubt().inspect_err(|flaw| note(format_args!("warning: {flaw}"))).is_ok()
         }
     };
     if is_own { Ok(()) } else { Err(another_scenario(folder, Folder::REQUEST)) }
@@ -97,16 +105,16 @@ pub fn has_proof(folder: &Folder, spec: &ModelSpec, tables: &[Table]) -> anyhow:
 fn by_the_best_rules(
     folder: &Folder,
     spec: &ModelSpec,
-    tables: &[Table],
+    subject: Subject,
     (scenario, model): (&Scenario, &dyn AnyModel),
     models: &Models,
 ) -> anyhow::Result<Vetted> {
-    let mut best = compute_again(folder, model, tables)?;
+    let mut best = compute_again(folder, model, subject)?;
     let mut earlier_models = models.earlier_models_for(folder, spec, scenario)?;
     while let Vetted::Stray { good_rows: most, .. } = best
         && let Some((_, earlier)) = earlier_models.next()
     {
-        match compute_again(folder, &*earlier, tables)? {
+        match compute_again(folder, &*earlier, subject)? {
             Vetted::Stray { good_rows, .. } if good_rows <= most => {}
             better => best = better,
         }
@@ -114,9 +122,12 @@ fn by_the_best_rules(
     Ok(best)
 }
 
-fn compute_again(folder: &Folder, model: &dyn AnyModel, tables: &[Table]) -> anyhow::Result<Vetted> {
+fn compute_again(folder: &Folder, model: &dyn AnyModel, subject: Subject) -> anyhow::Result<Vetted> {
     let spec = model.spec();
-    let mut verifier = Verifier::of_unbroken_files(folder, &spec, tables)?;
+    let mut verifier = match subject {
+        Subject::Tables(tables) => Verifier::of_unbroken_files(folder, &spec, tables)?,
+        Subject::Scenario => Verifier::of_unbroken_files(folder, &spec, &spec.tables)?.short_of_damage(),
+    };
     let mut oracle = model.start_sequential()?;
     loop {
         match verifier.step(&mut *oracle) {

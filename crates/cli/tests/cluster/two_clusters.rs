@@ -616,6 +616,11 @@ fn with_strays_that_kept_their_addresses() -> Cluster {
     fs::write(first.data(2).join("saved/heir-of-0000000000000007"), "").unwrap();
     finish_with(&first, RUN, submission(&[], &on_every_machine()));
     first.kill_together(0..3);
+    give_strays_that_kept_their_addresses(&first);
+    first
+}
+
+fn give_strays_that_kept_their_addresses(first: &Cluster) {
     let mut second = first.beside(2);
     second.api.addresses[..2].clone_from_slice(&first.api.addresses[..2]);
     let mut second = second.booted();
@@ -624,9 +629,8 @@ fn with_strays_that_kept_their_addresses() -> Cluster {
     second.kill_together(0..2);
     for machine in 0..2 {
         as_an_earlier_build_left_it(&second, machine);
-        move_disk((&second, machine), (&first, machine));
+        move_disk((&second, machine), (first, machine));
     }
-    first
 }
 
 #[test]
@@ -635,6 +639,24 @@ fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_tha
     cluster.boot(2);
     eventually("the third host", || cluster.api.request(Method::GET, 2, "/health").send().ok());
     (0..2).for_each(|machine| cluster.boot(machine));
+    assert_only_the_other_is_deleted(&cluster);
+}
+
+#[test]
+fn nor_one_that_only_an_unlisted_machine_has() {
+    let mut cluster = Cluster::new(3);
+    [0, 1, 3].into_iter().for_each(|machine| cluster.boot(machine));
+    [0, 1, 3].into_iter().for_each(|machine| cluster.wait_until_healthy(machine));
+    finish_with(&cluster, RUN, submission(&[], &Settings { copies: 3, ..settings() }));
+    cluster.kill_together([0, 1, 3]);
+    give_strays_that_kept_their_addresses(&cluster);
+    [0, 2, 3].into_iter().for_each(|machine| cluster.boot(machine));
+    eventually("the run to be listed", || cluster.api.json(0, RUN));
+    // The third host may have been given a copy by now. This keeps it from counting as at home for that.
+    let mut marks = fs::read_dir(cluster.data(0).join("saved")).unwrap().flatten();
+    let former = marks.find_map(|it| Some(it.file_name().to_str()?.strip_prefix("came-from-")?.to_owned()));
+    fs::write(cluster.data(2).join(format!("saved/once-in-{}", former.unwrap())), "").unwrap();
+    cluster.boot(1);
     assert_only_the_other_is_deleted(&cluster);
 }
 

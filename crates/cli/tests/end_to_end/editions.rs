@@ -206,6 +206,15 @@ fn an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its
 }
 
 #[test]
+fn so_is_one_that_has_no_copy_left_of_a_part() {
+    let rig = Rig::new();
+    copy(&sample_named("first-edition-sample"), &rig.path("out"));
+    rig.ok("resume out --recompute --wait 5s");
+    assert_eq!(rig.summary("out").digest, "203b46a7344eafee");
+    rig.ok("verify out");
+}
+
+#[test]
 fn an_earlier_builds_killed_command_is_given_no_table_that_its_run_lacks() {
     let rig = first_edition_on_workers();
     fs::remove_file(rig.path("out/summary.json")).unwrap();

@@ -204,6 +204,21 @@ fn a_command_that_was_paused_and_is_interrupted_stops_a_run_that_was_resumed_mea
 }
 
 #[test]
+fn an_interrupted_command_does_not_say_that_a_deleted_run_may_be_going_on() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {ENDLESS} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.process().signal(Signal::STOP);
+    rig.ok("cancel out");
+    rig.ok("delete out");
+    run.process().signal(Signal::INT);
+    run.process().signal(Signal::CONT);
+    let said = run.exits_with(3).stderr;
+    assert!(!said.contains("may still be going on"), "{said}");
+}
+
+#[test]
 fn a_follower_of_a_run_that_is_deleted_says_so() {
     let rig = Rig::new();
     let machines = Machines::start(&rig);

@@ -512,6 +512,22 @@ fn a_run_with_no_list_of_checksums_takes_no_other_ones_scenario() {
 }
 
 #[test]
+fn a_damaged_part_does_not_make_a_killed_runs_scenario_anothers() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("run town/scenario.toml --sequential --no-report --out out");
+    rig.ok(&format!("run {SAMPLED} --sequential --no-report --out sample"));
+    let digest = rig.summary("out").digest;
+    strip(&rig, "out");
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    rig.write("out/link_stats/part-000001.parquet", "cut short");
+    rig.write("out/links.csv", "link\n");
+    refuse_anothers(&rig, ["out", "sample"], &["run.json"], &["resume out"]);
+    rig.ok("resume out --no-report");
+    assert_eq!(rig.summary("out").digest, digest);
+}
+
+#[test]
 fn an_earlier_builds_unfinished_study_or_comparison_takes_no_other_ones_scenario() {
     let rig = town_with_study();
     rig.ok("compare study --project town/project.toml --seeds 2 --iterations 1 --keep-iterations --sequential --out pairs");

@@ -1,5 +1,5 @@
 //! A data folder and a results folder from each version, all of one run. `regenerate.sh` makes them. `first-edition` is a
-//! run on two workers in which `bd93a2d` was interrupted.
+//! run on two workers in which `bd93a2d` was interrupted. So is `first-edition-sample`, which has lost a part for good.
 
 use std::collections::BTreeMap;
 use std::fs;

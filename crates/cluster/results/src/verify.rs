@@ -67,6 +67,15 @@ impl<'a> Verifier<'a> {
         Ok(Self { spec, summary: None, tables, complete_before: 0 })
     }
 
+    /// Ends each table before its first damaged file, as if that were missing.
+    pub fn short_of_damage(mut self) -> Self {
+        for table in &mut self.tables {
+            let sound = table.unread.iter().take_while(|name| !table.is_damaged(name)).count();
+            table.unread.truncate(sound);
+        }
+        self
+    }
+
     /// Checks a little more, and says whether to call again.
     pub fn step(&mut self, oracle: &mut dyn Sequential) -> Result<bool, Unverified> {
         let advanced = oracle.advance(EVENTS_IN_A_STEP);
@@ -153,6 +162,15 @@ impl<'a> SavedTable<'a> {
         });
         let (part, words, checked) = Default::default();
         Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
+    }
+
+    /// One with other columns is whole, and another run's.
+    fn is_damaged(&self, name: &Path) -> bool {
+        let Ok(Some(bytes)) = self.folder.read(name) else { return false };
+        match read_words(self.table, bytes.clone().into()) {
+            Ok(words) => !self.folder.is_as_written(self.table, &words, &bytes),
+            Err(error) => matches!(error, RowsError::Parquet(_)),
+        }
     }
 
     fn compare(&mut self, expected: &[u64], complete_before: Time) -> Result<(), Unverified> {

@@ -166,7 +166,11 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
         let ruled = Request { engine: request.engine, scenario };
         let summary =
             distributed::attend(&ruled, &spec, &folder, start, &options.access, &stopwatch, interrupt)?;
-        let differs = summary.reason == Some(StopReason::RecomputationDiffers.to_string());
+        // The reason goes on to name any part that the workers could not make again.
+        let differs = summary
+            .reason
+            .as_ref()
+            .is_some_and(|it| it.starts_with(&StopReason::RecomputationDiffers.to_string()));
         if !(differs && options.recompute && models.has_earlier_rules(&request.scenario)) {
             return Ok(summary);
         }

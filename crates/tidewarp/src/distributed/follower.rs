@@ -222,7 +222,8 @@ impl RunFollower<'_> {
         let has_stopped = tokio::select! {
             cancelled = self.run.cancel(interrupt::REASON) => match cancelled {
                 Err(Error::NotFound(_)) => !has_asked,
-                cancelled => cancelled.is_ok(),
+                Err(refusal) => refusal.to_string().contains("has been deleted"),
+                Ok(()) => true,
             },
             () = self.order.interrupt.raised_for(STOPPING_LIMIT) => false,
         };

@@ -27,6 +27,8 @@ use crate::agent::{ClusterId, FIRST_HOSTS, brought_runs};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// For the holders of a listed run that is about to be destroyed, which is rare.
+const HOLDERS_LIMIT: Duration = Duration::from_secs(10);
 /// The machines that are asked were up a moment ago, so only one that has just failed makes it last this long.
 const LONGEST_INQUIRY: Duration = Duration::from_secs(15);
 const ASKING_INTERVAL: Duration = Duration::from_millis(250);
@@ -138,7 +140,7 @@ impl Api {
             {
                 self.sparing_runs_of_strangers(former, deleted, &past).await
             }
-            () if is_upgrade => self.sparing_later_runs(deleted, &past, &waited_under).await,
+            () if is_upgrade => self.sparing_later_runs(former, deleted, &past, &waited_under).await,
             () => self.sparing_listed_runs(deleted, &past).await,
         };
         self.context.agent.tell(AgentInput::Inherited(deleted.clone())).await;
@@ -218,9 +220,10 @@ impl Api {
     }
 
     /// A record that lists a run which was submitted under it has never deleted that. A cluster that the earlier build ran
-    /// from a copy of the disk has. Nor has the disk's own record deleted a run that a later one took.
+    /// from a copy of the disk has. Nor has the disk's own record deleted a run that a later one took, or that is at home here.
     async fn sparing_later_runs(
         &self,
+        former: ClusterId,
         deleted: Tombstones,
         past: &Past,
         waited_under: &BTreeSet<Lineage>,
@@ -233,7 +236,11 @@ impl Api {
         };
         for tombstone in deleted.iter() {
             let is_spared = match record.entry(tombstone.run) {
-                Some(entry) => is_later(self.submitted_in(entry).await.unwrap_or(entry.decided_in)),
+                Some(entry) => {
+                    is_later(self.submitted_in(entry).await.unwrap_or(entry.decided_in))
+                        || timeout(HOLDERS_LIMIT, self.has_native_holder(entry, former, waited_under)).await
+                            == Ok(true)
+                }
                 None => false,
             };
             if !is_spared {
@@ -254,18 +261,46 @@ impl Api {
 
     /// Whether one of the first hosts was at home here without these disks, and so may have runs that they never knew.
     async fn await_a_native_host(&self, former: ClusterId, waited_under: &BTreeSet<Lineage>) -> bool {
-        let waited_under = Vec::from_iter(waited_under.iter().map(Lineage::to_string)).join(",");
-        let path = format!("/native/{former}?under={waited_under}");
         let identity = &self.context.identity;
         let others = identity.hosts.iter().take(FIRST_HOSTS).filter(|&host| *host != identity.address);
-        let is_native = async |host: &Address| loop {
-            let decode = |body: Bytes| serde_json::from_slice::<bool>(&body).ok();
-            match self.fetch_from_any(vec![host.clone()], &path, decode).await {
+        let is_native = |host| self.ask_if_native(host, former, waited_under);
+        FuturesUnordered::from_iter(others.map(is_native)).any(std::future::ready).await
+    }
+
+    /// The same of the other machines that hold a run. One that an earlier build left under the run's own record has only
+    /// missed the deletion.
+    async fn has_native_holder(
+        &self,
+        entry: &Entry,
+        former: ClusterId,
+        waited_under: &BTreeSet<Lineage>,
+    ) -> bool {
+        let Ok(manifest) = self.manifest(entry.run(), entry.manifest).await else { return false };
+        let mut holders = BTreeSet::from_iter(manifest.pieces().flat_map(|piece| &piece.holders));
+        holders.retain(|&it| !self.context.identity.hosts.iter().take(FIRST_HOSTS).any(|host| host == it));
+        let runs_own = ClusterId::unlabelled(manifest.submitted_in.lineage);
+        let is_native = async |holder| {
+            self.ask_if_native(holder, former, waited_under).await
+                && self.ask_if_native(holder, runs_own, waited_under).await
+        };
+        FuturesUnordered::from_iter(holders.into_iter().map(is_native)).any(std::future::ready).await
+    }
+
+    async fn ask_if_native(
+        &self,
+        machine: &Address,
+        other: ClusterId,
+        waited_under: &BTreeSet<Lineage>,
+    ) -> bool {
+        let waited_under = Vec::from_iter(waited_under.iter().map(Lineage::to_string)).join(",");
+        let path = format!("/native/{other}?under={waited_under}");
+        loop {
+            let decode = |body: Bytes| serde_json::from_slice(&body).ok();
+            match self.fetch_from_any(vec![machine.clone()], &path, decode).await {
                 Some(is_native) => return is_native,
                 None => sleep(ASKING_INTERVAL).await,
             }
-        };
-        FuturesUnordered::from_iter(others.map(is_native)).any(std::future::ready).await
+        }
     }
 
     /// Whether an unlabelled disk last worked for the record that is still in use, which shows that it has not moved.

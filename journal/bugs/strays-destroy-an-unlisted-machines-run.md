@@ -1,0 +1,15 @@
+# An earlier build's strays destroyed a run that only an unlisted machine had
+
+**How it showed.** Two of three hosts got unlabelled disks from a cluster that had had the same addresses, and had deleted an id. The run with that id at home was left on an unlisted machine, which was up and labelled.
+It was destroyed. `442a910` spared it if the third host had taken some run meanwhile, since that [passed for being at home](new-disk-passes-for-one-at-home.md).
+
+**The cause.** Only the first five hosts were asked whether they were at home.
+
+**The fix.** Before a listed run is deleted in what seems an upgrade, its other holders are asked too. One that an earlier build left under the run's own record does not count, since it may only have missed the deletion.
+
+**The test.** `nor_one_that_only_an_unlisted_machine_has`, in `crates/cli/tests/cluster/two_clusters.rs`.
+
+**The cost.** Up to ten seconds for each such run, if one of those holders is down. In a true upgrade, a deleted run that a disk has brought back now also stays if an unlisted holder passes for being at home.
+In two real upgrades with an unlisted holder that had missed the deletion and its record, the deletion held.
+
+**Its limit.** A machine whose runs are not yet listed is as good as down, which is [still open](unlabelled-strays-pass-for-an-upgrade.md).
