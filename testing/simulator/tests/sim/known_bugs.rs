@@ -22,3 +22,15 @@ fn a_build_that_ties_waits_for_the_other_to_get_over_a_fault() {
     let case = Case::parse(include_str!("../../open-cases/tied-build-has-had-its-turn.ron")).unwrap();
     (1..32).for_each(|attempt| _ = case.attempt(attempt, false));
 }
+
+#[test]
+#[should_panic(expected = "failed again and again")]
+fn a_new_fault_that_follows_a_cure_is_given_its_own_tries() {
+    Case::parse(include_str!("../../open-cases/new-fault-follows-a-cure.ron")).unwrap().attempt(0, false);
+}
+
+#[test]
+#[should_panic(expected = "machines, and now has")]
+fn a_run_keeps_a_fit_machine_that_a_filtered_one_failed_to_dial() {
+    Case::parse(include_str!("../../open-cases/other-end-is-shunned-too.ron")).unwrap().attempt(2, false);
+}
