@@ -31,6 +31,6 @@ fn a_new_fault_that_follows_a_cure_is_given_its_own_tries() {
 
 #[test]
 #[should_panic(expected = "machines, and now has")]
-fn a_run_keeps_a_fit_machine_that_a_filtered_one_failed_to_dial() {
-    Case::parse(include_str!("../../open-cases/other-end-is-shunned-too.ron")).unwrap().attempt(2, false);
+fn a_run_keeps_its_fit_machines_while_relays_are_filtered() {
+    Case::parse(include_str!("../../open-cases/fit-machine-is-left-out-too.ron")).unwrap().attempt(2, false);
 }
