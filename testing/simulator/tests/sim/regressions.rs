@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewarp_balance::Metric;
 use tidewarp_protocol::{Message, ToCoordinator};
 use tidewarp_simulator::{
     Fault, Mark, Plan, PlannedFault, Script, Story, Stress, Subject, Unscripted, simulate,
@@ -35,20 +36,54 @@ fn a_coordinator_that_reaches_only_the_register_does_not_stop_the_run() {
 }
 
 /// GVT is held back only at a checkpoint that lies before the end, so the piece must be lost in the midst of the run.
+fn losses() -> [PlannedFault; 3] {
+    [(30_000, true), (600, false), (1500, false)].map(|(milliseconds, may_follow_finish)| {
+        let delay = Duration::from_millis(milliseconds);
+        PlannedFault { after: None, delay, fault: Fault::LostPiece, may_follow_finish }
+    })
+}
+
+fn tight_plans_with_many_cuts() -> impl Iterator<Item = (u64, Plan)> {
+    (0..).zip((1..).map(Plan::draw_plain).filter(|plan| {
+        let has_many_cuts =
+            plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
+        plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
+    }))
+}
+
 #[test]
 fn workers_may_retreat_while_recomputing() {
-    for (milliseconds, may_follow_finish) in [(30_000, true), (600, false), (1500, false)] {
-        let delay = Duration::from_millis(milliseconds);
-        let fault = PlannedFault { after: None, delay, fault: Fault::LostPiece, may_follow_finish };
-        let plans = (1..).map(Plan::draw_plain).filter(|plan| {
-            let has_many_cuts =
-                plan.settings.checkpoint_interval.is_some_and(|it| it <= Duration::from_millis(30));
-            plan.subject.tile_bytes > 0 && has_many_cuts && (4..=6).contains(&plan.cluster.machines)
-        });
-        // As drawn, only about one of these in a hundred has to retreat.
-        let plans =
-            (0..).zip(plans).map(|(count, plan)| if count < 120 { plan } else { hungry(plan, count) });
+    for fault in losses() {
+        // As drawn, few of these have to retreat unless tiles move.
+        let plans = tight_plans_with_many_cuts()
+            .map(|(count, plan)| if count < 120 { plan } else { hungry(plan, count) });
         sweep(plans, fault, &[Mark::Recomputing, Mark::Retreat]);
+    }
+}
+
+/// No tile moves, and a retreat counts only between the loss and a checkpoint of the recomputation. The tiles claim no bytes,
+/// since the operator would resume with room for them all.
+#[test]
+fn workers_that_are_full_retreat_in_the_midst_of_a_recomputation() {
+    struct Path(&'static [Mark]);
+    impl Script for Path {
+        fn reached(&mut self, mark: Mark) {
+            self.0 = self.0.strip_prefix(&[mark]).unwrap_or(self.0);
+        }
+    }
+    for fault in losses() {
+        let hits = tight_plans_with_many_cuts().take(120).map(|(seed, mut plan)| {
+            let subject = Subject::of::<Stress<1>>(&format!(
+                "seed = {seed}\nlps = 16\ntile_bits = 2\nstart = 0\nend = 600\nlongest_delay = 100\necho_rows = 6000\n\
+                 doom = 600\ntile_bytes = 0"
+            ));
+            (plan.settings.step, plan.settings.lead) = (Some(2000), Some(50));
+            (plan.settings.churn, plan.settings.balancer) = (0.0, Metric::None);
+            let mut path = Path(&[Mark::LastCopyLost, Mark::Retreat, Mark::Recomputing]);
+            let story = simulate(Plan { subject, faults: vec![fault], ..plan }, &mut path, false);
+            path.0.is_empty() && !story.marks.contains_key(&Mark::Migration)
+        });
+        assert_eq!(hits.filter(|&hit| hit).take(5).count(), 5, "too few plans retreated after {fault:?}");
     }
 }
 
