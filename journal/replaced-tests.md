@@ -598,7 +598,7 @@ These are their author's verdicts.
 
 ## The budget's last cases
 
-These are their author's verdicts.
+The table has their author's verdicts, and a second reader's follow it.
 
 | test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
@@ -606,6 +606,13 @@ These are their author's verdicts.
 | The reproducer `decoded-plans-escape-the-budget`, removed | No | As strict. `the_plans_that_a_worker_reads_keep_it_to_its_budget` has the same study, measure and limit |
 | Three tests in `limits/main.rs` that were expected to fail | No | Stricter. Each keeps its case and must pass. The one with dozens of workers now counts the program too, and the other two have a further case |
 | `workers_may_retreat_while_recomputing`, unchanged | No | It failed while the undoing of tiles that are about to move was not counted as a retreat: 4 of 480 plans reached its marks, where it asks for 5. With that counted, 10 or more of the first 120 do, so most of its retreats are now of that kind |
+
+The second reader agrees with the first three rows, from reading the tests. The index's test is narrower than its reproducer, as its row says.
+
+The last test was no longer as strict, since undoing before a move could satisfy it alone. Nor had it been as strict as its name: it takes a retreat at any time, and the simulated operator
+resumes with more memory. With moves turned off, one of its first 71 hungry plans retreated at all, and that was before the loss. It stays as it is, and `workers_that_are_full_retreat_in_the_midst_of_a_recomputation`
+is added, by the second reader. For each of the same three losses, that demands five plans in which no tile moves, and a worker retreats after the loss and before a checkpoint of the recomputation.
+The count of retreats is still true: undoing before a move was already counted, and the new kind too undoes work for want of memory. The glossary now says so.
 
 ## Two true stops, the frozen builder and the copies of a part
 

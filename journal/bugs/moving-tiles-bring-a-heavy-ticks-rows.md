@@ -18,3 +18,6 @@ In the simulator, `calls_that_send_in_several_runs_keep_the_promises_through_fau
 
 **Tried against it,** by its author. 99 drawn runs of heavy calls and ticks on real workers, with tiles moving, kills and pauses, all had the sequential results, though [bursts](bursts-overfill-a-small-worker.md) still overfill small workers.
 2,000 fresh seeds kept the promises.
+
+**Tried against it,** by a second reader. In many of the [same drawn runs](one-call-fills-dozens-of-workers.md) tiles moved, in some all of them at every chance. None hung or had a wrong row.
+Reading found no way for a tile that leaves late to be cut twice or missed, or for rows that are sent ahead to come between those of a half-run LP.

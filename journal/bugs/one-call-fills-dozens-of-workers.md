@@ -14,3 +14,7 @@ and keeps the next ones. Its rows and its changes count only the first time. To 
 
 **Tried against it,** by its author. 99 drawn runs of heavy calls and ticks on real workers, with tiles moving, kills and pauses, all had the sequential results, though [bursts](bursts-overfill-a-small-worker.md) still overfill small workers.
 2,000 fresh seeds kept the promises.
+
+**Tried against it,** by a second reader, who found that [large LPs were copied too freely](large-calls-copy-a-large-lp.md). 182 drawn runs on real workers before that was mended, and 351 after, had calls that sent,
+emitted, changed cells and queues, and failed, with moves, kills, pauses and resumptions. All had the sequential results but one, which stopped for lack of room, as it also does at times without this fix.
+87 of them were run without the fix too, and took as long in all. 2,000 more seeds kept the promises.

@@ -21,3 +21,6 @@ of that tick have begun to leave.
 
 **Tried against it,** by its author. 99 drawn runs of heavy calls and ticks on real workers, with tiles moving, kills and pauses, all had the sequential results, though [bursts](bursts-overfill-a-small-worker.md) still overfill small workers.
 2,000 fresh seeds kept the promises.
+
+**Tried against it,** by a second reader. The [same drawn runs](one-call-fills-dozens-of-workers.md) had several large calls in a tick, on one to four workers, some in lock step. None hung or had a wrong row.
+Reading found no way for two workers to wait for each other, or for an LP's rows to be parted when its tile gives way.
