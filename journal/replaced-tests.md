@@ -624,3 +624,13 @@ Someone who had changed none of them replayed both seeds at `442a910`, and read 
 | The checker, on a stop for missing pieces (seed 160036221) | Yes. Two hosts of three ran the other build, their only checkpoint lacked two pieces, and they waited out the patience. The documents have the other five machines stand aside | **Looser, and rightly.** Whole copies on sound machines no longer make such a stop false. But only while most hosts run the coordinator's unusual build, and its machines have no whole checkpoint |
 | `a_saved_run_does_not_wait_for_a_builder_that_is_frozen` | Yes. It passed if no builder was frozen | Stricter. A builder must be seen stopped and the GVT must rise after that, within the same limit. Only a miss is tried again, never a failure. It looks after 1 s, and a frozen builder is given 3 s |
 | `every_agent_answers_every_question_and_only_with_the_token` | Yes, at `bd93a2d`. It demanded exactly two copies, though a machine that is left out has its parts copied again | Stricter than with `machines_left_out`, and still **looser than at `bd93a2d`**: an agent that says that it is starved excuses a third copy, and so nothing here shows that the default timeout causes none. Otherwise it demands exactly two. Neither can be demanded of a crowded machine |
+
+## A second reader on the vast city and on `edit_overrides`
+
+Someone who had written neither read the first two. The last is that reader's own change, and nobody else has checked it.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `a_report_does_not_load_a_vast_city_to_find_them` | Yes, in demanding that a new run's page lack the waits. What it guarded was right: that `run` does not load a vast city again | Stricter. `a_vast_city_records_them_and_is_loaded_again_only_on_request` has the same city and trips, and makes that demand of a run that records nothing. It adds that a new run has the waits, and that `report` finds the same. With ten trips there are hardly any, so their amounts rest on `waits_that_are_recorded_aside_change_no_digest` |
+| `edit_overrides`, in `end_to_end/rig.rs` | No, but it had become incomplete: no earlier build put a fingerprint in a summary | As strict. No assertion changed, and its callers still reach the checks of the rows. `a_run_with_no_list_of_checksums_takes_no_other_ones_scenario` tries a folder both before and after it, so the summary's fingerprint is still tested |
+| The reproducer `study-converges-before-full-ways`, removed | No, and it now passes | `a_study_does_not_converge_too_high_before_ways_that_are_all_full` has the same roads, incident, seed and bound, and a second fork. It also demands the warning. `study-converges-before-two-narrow-ways` shows what is left |

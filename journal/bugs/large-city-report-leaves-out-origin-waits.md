@@ -23,3 +23,9 @@ The third is that of such a run on a machine with under 2 kB of memory for each 
 **Tried against it,** by its author only. The city of 1.6 million trips had the same worst links with and without `output.delays`. A run that records its waits was sent to agents of this build and of `442a910`,
 and had one `digest` in both summaries and both answers of the API. It was salvaged by both builds, and all four folders passed `verify`.
 The main job, run sequentially, kept both digests. It recorded 106,616 waits beside 131 million other rows, and its report came a second later.
+
+**Tried against it again,** by someone else. The new table lost a part or its folder, had one cut short or swapped for another run's, or gained a stray part or tail: sequentially and on workers, with and without checksums.
+`report` and `verify` refused all 28, `follow` stopped or passed over the stray tail, and `resume` mended them. Python refused and mended six such folders.
+Runs that were killed or interrupted, and then lost a part, resumed to both digests, and two were salvaged. A cluster's run was mended, and another recomputed. `report --against` worked both ways with folders of `bd93a2d` and `442a910`.
+The black box's traffic story is over the threshold, and kept every promise; so is the live page's test, which passed. Bad scenarios that were sent to a cluster of either build gave one error, the right one.
+One more cost came out: only `run` submits again, so agents of an earlier build refuse a large study's `final`, and it stops with 2. Once they were upgraded, `resume` gave the usual digest.

@@ -19,3 +19,6 @@ an upgrade of a cluster alone, between two runs, goes unseen.
 
 **Tried against it,** by its author only. `bd93a2d`, `04323e0` and `442a910` were each killed at six places in a sample's comparison, and the last at three more on workers. After `resume`, and after a second one,
 a link that nobody uses saved just 0, `base` and `project` had one digest, and `base` passed `verify`.
+
+**Tried against it again,** by someone else. `bd93a2d`, `79c8876`, `04323e0` and `442a910` were each killed at eleven places, and the first and last at five more on workers, some with `--keep-iterations` and some before `--recompute`.
+A file of the user's was put in `runs`, and in the last run's folders and `project` where those existed. All 54 resumed to a saving of just 0 and kept every such file. A second `resume`, `report`, and `verify` of both cases passed.

@@ -25,3 +25,8 @@ Keeping a queue's repayment through a short gap did not help. Favouring large sa
 Kelheim still converges in 18 iterations with 33,818 hours. A tenth of either Chicago still does not, ends at about the same gap, and has 1.5% fewer hours, which is further under the whole's. A gap that stays over 4% gets no help.
 
 **Tried against it.** By its author: grids at 25% to 90%, two towns, Anaheim at 2% and 10%, and Eastern Massachusetts at 2%, under two or three seeds each. All that had converged still do.
+
+**Tried against it again,** by someone else, with fresh seeds. Of 14 samples of Winnipeg, Barcelona, Anaheim, the town and a grid, 12 converge where `442a910` had 2. The published networks' are within 1.5% of the whole's hours.
+The town's at 2% to 10% are 6% under to 8% over, and at `442a910` 2% under to 8% over. Six comparisons of the town's samples had the verdict of `442a910`, and intervals that cover the whole's saving.
+A study that settles had one digest sequentially, on three workers, and after a kill at four places. One that `442a910` left at those places finished, and passed `verify`.
+One more cost came out: agents of an earlier build refuse `replanning.settles`, so the study stops with 2. Once they were upgraded, `resume` gave the usual digest.

@@ -1,4 +1,4 @@
-# A study misjudges a queue before ways that are all full (open)
+# A study misjudges a queue before ways that are all full (partly open)
 
 **How it showed.** An incident narrows a short link. Another short, narrow way is faster than the detour even when it is full, so a queue before the fork belongs to the equilibrium. Drivers who each knew the faster way would take 202 vehicle-hours,
 and the study converges at 312. It converged at 278 before [the last fix](study-converges-beside-a-third-way.md). Seven of 405 forks converge 25% to 55% too high, and all are of this kind.
@@ -19,4 +19,20 @@ And [a way round that is full](study-stays-at-two-short-bottlenecks.md) frees no
 
 The last trades a wrong verdict for a worse figure, so it was not kept. Bins of five minutes cannot show the order of the drivers, which a cure would need.
 
-**Test.** `testing/known-bugs/traffic/study-converges-before-full-ways` and `study-swings-among-three-bottlenecks` are expected to fail.
+**It needs no incident.** Of 150 fresh forks, most with two or three narrow ways and no incident, these converged over 25% too high: 31 at `bd93a2d`, none at `04323e0`, 9 at `442a910`, and 8 after the last fix.
+So the wrong verdict came back with the rule that a full way round frees nobody.
+
+**Fix, of the verdict only.** The time that such a way round would stand for is summed apart, as `hemmed_in_ms`. It moves nobody, but over the limits of held time the iteration has not converged, and the study or comparison says why.
+
+| | converged | of those, over 25% too high | all that ended that high |
+|---|---|---|---|
+| Those 150, before and after | 49, 34 | 8, 0 | 11, 10 |
+| Another 150, drawn afterwards | 51, 33 | 7, 1 | 14, 14 |
+
+The first case now ends at 286, and says that it did not converge. The hours are hardly better, so that part is open. So is the one fork that still converges, at 193 for 146: it has just two ways, and only 1% of its time is hemmed in.
+
+**Cost.** Nineteen of the 300 had converged within 25%, and now take all 60 iterations and say that they did not converge. A replanning has one more total, which counts as 0 where an earlier build left none.
+Anaheim, Winnipeg, Barcelona, Eastern Massachusetts, Gold Coast, Kelheim, Lima, `equil` and samples of five networks still converge, with 0.3% hemmed in at most, against the limit of 2%. Only its author has tried it.
+
+**Test.** `a_study_does_not_converge_too_high_before_ways_that_are_all_full`, in `crates/cli/tests/end_to_end/closures.rs`.
+`testing/known-bugs/traffic/study-converges-before-two-narrow-ways` and `study-swings-among-three-bottlenecks` are expected to fail.

@@ -27,3 +27,7 @@ Two that had swung at twice the measure now converge a quarter and a third over 
 The whole of Anaheim, Barcelona, Winnipeg, Eastern Massachusetts, Gold Coast, `equil`, Sioux Falls, both Chicagos and Lima at three times its demand never have more than 54% of the held time that is allowed, so their studies are as they were.
 
 **Tried against it.** Only those forks, by its author.
+
+**Tried against it again,** by someone else. Of 150 fresh forks, 11 ended over a quarter too high where `442a910` had 15, and 8 converged there where it had 9. One went from 106 to 125 for 85, but under eight more seeds
+it was no worse: 97 to 119, against 99 to 135. [Most of the eight had no incident](study-converges-before-full-ways.md). One fork with three narrow ways swings at 520 to 1,070 for 384, as at `442a910`, where `bd93a2d` converged at 430 to 470.
+Anaheim, Eastern Massachusetts and `equil` have the digests of `442a910`, and they and Lima have the iterations and hours of `bd93a2d`.

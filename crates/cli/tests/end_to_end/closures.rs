@@ -147,6 +147,25 @@ fn they_stay_if_one_of_the_two_is_faster_than_the_detour_even_then() {
     assert!((hours(&study) / 843.0 - 1.0).abs() < 0.1, "{}", hours(&study));
 }
 
+/// Drivers who knew the faster way would take 202 hours with the incident, and 179 without. The gap falls under 1% far above those.
+#[test]
+fn a_study_does_not_converge_too_high_before_ways_that_are_all_full() {
+    let with_incident = narrow_fork([40, 1800], [1630, 1000], 1500);
+    add_links(&with_incident, &["p1,2,7,41,900", "p2,7,3,20,1800"]);
+    let without = narrow_fork([92, 620], [800, 600], 1500);
+    add_links(&without, &["p1,2,7,64,702", "p2,7,3,10,1800"]);
+    let narrowed = incident("links=['main']", "07:10", "07:50", 5.0 / 36.0);
+    for (rig, options, each_takes_the_faster) in [(with_incident, &narrowed[..], 202.0), (without, "", 179.0)]
+    {
+        rig.write("files/node.csv", "node_id\n1\n2\n3\n4\n5\n6\n7\n");
+        rig.import("--accept demand");
+        let study = rig.assign(&format!("{options} --set seed=95"), "study");
+        let owns_up =
+            study["converged"] == false && study["warnings"].to_string().contains("did not converge");
+        assert!(owns_up || hours(&study) < 1.25 * each_takes_the_faster, "{}", hours(&study));
+    }
+}
+
 /// `main` and `p1` block the fork by turns, so neither has half of a full link's delay. The detour is faster than either when full.
 #[test]
 fn drivers_learn_to_go_round_an_incident_and_a_third_way_that_fill_by_turns() {

@@ -69,9 +69,13 @@ pub struct Iteration {
 
 impl Iteration {
     /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough. Nor is it behind a
-    /// link that holds up drivers who could go round it.
+    /// link that holds up drivers who could go round it, or before ways that are all full.
     pub fn has_converged(&self, goal: f64) -> bool {
-        self.gap < goal && !self.has_extra_storage() && !self.is_locked_up() && !self.has_needless_queues()
+        self.gap < goal
+            && !self.has_extra_storage()
+            && !self.is_locked_up()
+            && !self.has_needless_queues()
+            && !self.is_hemmed_in()
     }
 
     pub fn has_needless_queues(&self) -> bool {
@@ -81,13 +85,26 @@ impl Iteration {
     /// A queue that blocks a fork holds up both its ways alike. What each driver could save there is then too small a share
     /// of the trip for the gap to show, or for the usual rule to move anyone.
     pub(crate) fn has_stalled(&self) -> bool {
-        self.held() > MOST_HELD.max(MOST_HELD_GAPS * self.gap)
+        self.hides_from_the_gap(self.held())
     }
 
-    /// The share of the sample's time that such queues take.
+    /// The length of a queue before ways that are all full depends on the order of its drivers, which the gap cannot see.
+    pub fn is_hemmed_in(&self) -> bool {
+        self.hides_from_the_gap(self.share_of_sample("hemmed_in_ms"))
+    }
+
+    fn hides_from_the_gap(&self, share: f64) -> bool {
+        share > MOST_HELD.max(MOST_HELD_GAPS * self.gap)
+    }
+
+    /// The share of the sample's time in queues that drivers could go round.
     pub(crate) fn held(&self) -> f64 {
-        let [held_ms, own_ms] = ["held_ms", "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0));
-        held_ms as f64 / own_ms.max(1) as f64
+        self.share_of_sample("held_ms")
+    }
+
+    fn share_of_sample(&self, total: &str) -> f64 {
+        let [part_ms, own_ms] = [total, "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0));
+        part_ms as f64 / own_ms.max(1) as f64
     }
 
     /// The trips that queued for an incident, although there was a faster way round.

@@ -74,11 +74,13 @@ pub struct Tally {
     diverted: u64,
     /// Over the sample: the time in queues for full links that drivers could go round.
     held_ms: u64,
+    /// The same, where the way round is full too.
+    hemmed_in_ms: u64,
 }
 
 impl Tally {
-    const NAMES: [&str; 7] =
-        ["own_ms", "best_ms", "expected_ms", "switched", "cut_off", "diverted", "held_ms"];
+    const NAMES: [&str; 8] =
+        ["own_ms", "best_ms", "expected_ms", "switched", "cut_off", "diverted", "held_ms", "hemmed_in_ms"];
 }
 
 impl<N: BaseNetwork> Model for Replanning<N> {
@@ -210,12 +212,16 @@ impl<N: BaseNetwork> Replanning<N> {
             let [own_ms, best_ms] = [own_ms, best_ms.unwrap_or(own_ms)].map(u64::from);
             lp.state.own_ms += own_ms;
             lp.state.best_ms += best_ms;
-            lp.state.held_ms += round_full_link.as_ref().map_or(0, |way| way.held_ms.into());
+            match &round_full_link {
+                Some(way) if way.is_full => lp.state.hemmed_in_ms += u64::from(way.held_ms),
+                Some(way) => lp.state.held_ms += u64::from(way.held_ms),
+                None => {}
+            }
             lp.emit(GAP_SAMPLE, &[trip, plan.time, own_ms, best_ms]);
         }
-        let is_freed = |WayRound { saving_ms, held_ms, .. }: &WayRound| {
+        let is_freed = |WayRound { saving_ms, held_ms, is_full, .. }: &WayRound| {
             let left_ms = own_ms.unwrap_or(0).saturating_sub(saving_ms.saturating_add(*held_ms));
-            self.frees_the_held && left_ms < to_beat_at(HELD_STEPS * self.step)
+            self.frees_the_held && !is_full && left_ms < to_beat_at(HELD_STEPS * self.step)
         };
         let faster = round_full_link.filter(is_freed).map(|way| way.route).or(faster);
         let way_round = (!blockages.is_empty()).then(|| {

@@ -27,6 +27,8 @@ pub struct WayRound {
     pub saving_ms: u32,
     /// The time in that queue, the driver's own or others', that the driver's keeping to the full link stands for.
     pub held_ms: u32,
+    /// Whether it has a full link too, and so frees nobody.
+    pub is_full: bool,
 }
 
 /// A drive down a link, by the loading's times.
@@ -69,9 +71,11 @@ pub fn way_round(
         return None;
     }
     // A way that never fills is best. Failing that, one that fills by turns may still have more room than the driver's own.
-    [Full::OrByTurns, Full::Alone]
-        .into_iter()
-        .find_map(|full| way_past(&full_links, full, driver, router, landmarks, search))
+    let mut way = |full| way_past(&full_links, full, driver, router, landmarks, search);
+    match way(Full::OrByTurns) {
+        Some(first) if !first.is_full => Some(first),
+        first => way(Full::Alone).or(first),
+    }
 }
 
 /// `full` is for the links off the driver's route.
@@ -106,15 +110,15 @@ fn way_past(
     let turns_off =
         |link: &&FullLink| route.contains(&own[link.position - 1]) && !route.contains(&own[link.position]);
     let link = full_links.iter().filter(turns_off).max_by_key(|link| link.queued_ms)?;
-    // A way round that is as congested, and hardly faster, could take little of the queue, and one that is full none.
+    // A way round that is as congested, and hardly faster, could take little of the queue. One that is full has no room at all.
     let other_links = passages(router, depart, &route, full).filter(|passage| !own.contains(&passage.arc));
-    let delay_ms: u32 = other_links
-        .map(|passage| passage.extra_ms.is_none().then_some(passage.delay_ms))
-        .sum::<Option<_>>()?;
-    let room = (1.0 - f64::from(delay_ms) / f64::from(link.passage.delay_ms)).max(0.0);
+    let delay_ms: Option<u32> =
+        other_links.map(|passage| passage.extra_ms.is_none().then_some(passage.delay_ms)).sum();
+    let room = delay_ms
+        .map_or(0.0, |delay_ms| (1.0 - f64::from(delay_ms) / f64::from(link.passage.delay_ms)).max(0.0));
     let share = (room + f64::from(saving_ms) / f64::from(link.passage.travel_ms)).min(1.0);
     let held_ms = Time::from(link.queued_ms).max(left_behind_ms(router, depart, &own[..link.position]));
-    Some(WayRound { route, saving_ms, held_ms: (share * held_ms as f64) as u32 })
+    Some(WayRound { route, saving_ms, held_ms: (share * held_ms as f64) as u32, is_full: delay_ms.is_none() })
 }
 
 impl Passage {

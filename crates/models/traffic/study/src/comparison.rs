@@ -16,7 +16,7 @@ use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
 use crate::pair::Pair;
 use crate::project::Project;
 use crate::runner::ChainRunner;
-use crate::study::{State, StudyRecord, expanded, percent, unfinished_warning};
+use crate::study::{HEMMED_IN, State, StudyRecord, expanded, percent, unfinished_warning};
 use crate::{outputs, page};
 
 /// The cases, which also name the results folders of their last loadings under the first seed.
@@ -211,6 +211,8 @@ fn case_warning<'a>(
         "In iterations that were averaged, drivers queued for a link that they could go round, and held up everyone \
          behind them. Give more --iterations."
             .into()
+    } else if averaged().any(Iteration::is_hemmed_in) {
+        HEMMED_IN.into()
     } else if gap > TOLERATED_GAP * goal {
         format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap))
     } else {

@@ -17,6 +17,9 @@ pub const FINAL: &str = "final";
 pub(crate) const OTHER_TRAFFIC: &str = "the last loading does not come out as it did under the build that ran it; \
                                         `tidewarp resume --recompute` makes every run again";
 
+pub(crate) const HEMMED_IN: &str = "Drivers queue at a fork whose ways are all full. The gap cannot show whether they have \
+                                    found the faster one, so the hours may be well too high.";
+
 /// What the user asked for.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Study {
@@ -218,7 +221,12 @@ impl Study {
             "The study did not converge: drivers still queue for a link that they could go round, and hold up everyone \
              behind them. More --iterations may move them.".into()
         });
-        unconverged.into_iter().chain(blocked).chain(unfinished_warning(last, expansion)).collect()
+        let hemmed_in = last.is_hemmed_in().then(|| format!("The study did not converge. {HEMMED_IN}"));
+        unconverged
+            .into_iter()
+            .chain(blocked.or(hemmed_in))
+            .chain(unfinished_warning(last, expansion))
+            .collect()
     }
 }
 
