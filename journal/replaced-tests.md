@@ -634,3 +634,14 @@ Someone who had written neither read the first two. The last is that reader's ow
 | `a_report_does_not_load_a_vast_city_to_find_them` | Yes, in demanding that a new run's page lack the waits. What it guarded was right: that `run` does not load a vast city again | Stricter. `a_vast_city_records_them_and_is_loaded_again_only_on_request` has the same city and trips, and makes that demand of a run that records nothing. It adds that a new run has the waits, and that `report` finds the same. With ten trips there are hardly any, so their amounts rest on `waits_that_are_recorded_aside_change_no_digest` |
 | `edit_overrides`, in `end_to_end/rig.rs` | No, but it had become incomplete: no earlier build put a fingerprint in a summary | As strict. No assertion changed, and its callers still reach the checks of the rows. `a_run_with_no_list_of_checksums_takes_no_other_ones_scenario` tries a folder both before and after it, so the summary's fingerprint is still tested |
 | The reproducer `study-converges-before-full-ways`, removed | No, and it now passes | `a_study_does_not_converge_too_high_before_ways_that_are_all_full` has the same roads, incident, seed and bound, and a second fork. It also demands the warning. `study-converges-before-two-narrow-ways` shows what is left |
+
+## Three false alarms, and a planted bug that is caught twice
+
+Someone who had changed none of them replayed the three seeds at `442a910`, and read [the changes](bugs/checker-raises-three-false-alarms.md). At `7397866` all three finish. They also built the planted bug and ran its check.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The fake disk, when an old one brings back decay (seed 161018408) | Yes. The disk was swapped 1.6 ms before the manifest was published, and 50 ms after it was sent. No coordinator could have known | As strict as it rightly can be. The copy is excused just as one that decays in place is. When the agent starts again the loss is dated, so no later epoch may count on it |
+| The checker, on a cancel that outdoes a resumption (seed 161025804) | Yes. The second record knew only the first of two cancels, took the resumption, and was lost 0.1 s later. The guarantees say that the cancel then wins | **Looser, rightly, and by a little more than the guarantees.** It still demands another record and a cancel in force. But it asks only the resumption's own manifest, so it would also excuse a record that heard of the cancel afterwards, and it trusts that manifest's account. Asking every manifest of that record would be stricter, and was not tried |
+| The checker, on a checkpoint that is passed over (seed 161043365), unchanged | It was misled. The run was catching up and named no GVT, and the state that was passed over was another build's | As strict. The manifest now names the build that chose, which is what the checker meant. By reading, no choice of the coordinator's depends on the build of a manifest with no state |
+| The planted bug `start-from-the-latest-epoch`, with `--most-failures 5` for 1 | Yes. Seeds 18, 71 and 84 now catch it first with "rows were taken back". Those are true catches: the first 142 seeds all pass without the bug | Looser only in that the expected words may come from any of five failures. The seeds and the words are the same, so that check must still fire. It does in the fourth and fifth, seeds 91 and 139, with 4 threads and with 16, and in 14 of the first 20 |

@@ -9,3 +9,5 @@
 **The test.** `so_is_one_that_has_no_copy_left_of_a_part`, in `crates/cli/tests/end_to_end/editions.rs`, on a folder that `bd93a2d` made.
 
 **The cost.** None. The part is still sought for all of `--wait` first.
+
+**Tried against it.** At `480b695`, a sample's run of `bd93a2d` on two workers lost every copy of each table's first part, of three parts of one table, and of all 27 parts. Each time `resume --recompute` gave that build's sequential parts, byte for byte.

@@ -14,3 +14,4 @@
 **Tried against it.** On three real agents, `run` was paused in ten ways while its run was cancelled, resumed, finished or deleted, or its coordinator was killed, and continued with Ctrl-C or without. Nine ended rightly.
 If the run had been cancelled and deleted, Ctrl-C said that it might still be going on, since the cancel was refused. That refusal now counts as the run's end, at no cost.
 The test is `an_interrupted_command_does_not_say_that_a_deleted_run_may_be_going_on`, in `stopping.rs`.
+Someone else has since read that change and found no fault, but ran nothing against it.

@@ -13,3 +13,8 @@ It was destroyed. `442a910` spared it if the third host had taken some run meanw
 In two real upgrades with an unlisted holder that had missed the deletion and its record, the deletion held.
 
 **Its limit.** A machine whose runs are not yet listed is as good as down, which is [still open](unlabelled-strays-pass-for-an-upgrade.md).
+
+**Tried against it.** At `480b695`, real agents played the test's story with strays of `bd93a2d`. The run was spared though its holder was paused for 7 s as the last stray came. `442a910` destroyed it with no pause.
+But if `bd93a2d` had made the home run, and its cluster had since been upgraded, **it was destroyed though its holder was up and labelled**, as it is at `442a910`. That is the holder that the fix does not count.
+These had the test's mark on the third host. Without it that host had a copy by then, and the run was spared in both stories.
+In a true upgrade with a late host and a new unlisted machine, the deletion held, and that machine was never given a copy.
