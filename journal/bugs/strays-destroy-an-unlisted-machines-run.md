@@ -18,3 +18,6 @@ In two real upgrades with an unlisted holder that had missed the deletion and it
 But if `bd93a2d` had made the home run, and its cluster had since been upgraded, **it was destroyed though its holder was up and labelled**, as it is at `442a910`. That is the holder that the fix does not count.
 These had the test's mark on the third host. Without it that host had a copy by then, and the run was spared in both stories.
 In a true upgrade with a late host and a new unlisted machine, the deletion held, and that machine was never given a copy.
+
+**What was mended next.** Such a holder now counts if it also has a run of another record, from before those disks came. The story that had destroyed the run now spares it, and three true upgrades with an unlisted machine keep their deletion.
+The test is `nor_if_that_machine_was_upgraded_with_the_run_on_it`. Nobody else has tried this change. A holder with no such run has the files of one that missed the deletion, and that stays open.

@@ -642,13 +642,32 @@ fn an_earlier_builds_disks_that_kept_their_addresses_delete_no_run_of_a_host_tha
     assert_only_the_other_is_deleted(&cluster);
 }
 
+/// Under a record of its own, on two hosts and an unlisted machine.
+fn finish_with_a_guest(cluster: &mut Cluster, run: &str) {
+    [0, 1, 3].into_iter().for_each(|machine| cluster.boot(machine));
+    [0, 1, 3].into_iter().for_each(|machine| cluster.wait_until_healthy(machine));
+    finish_with(cluster, run, submission(&[], &Settings { copies: 3, ..settings() }));
+    cluster.kill_together([0, 1, 3]);
+}
+
 #[test]
 fn nor_one_that_only_an_unlisted_machine_has() {
     let mut cluster = Cluster::new(3);
-    [0, 1, 3].into_iter().for_each(|machine| cluster.boot(machine));
-    [0, 1, 3].into_iter().for_each(|machine| cluster.wait_until_healthy(machine));
-    finish_with(&cluster, RUN, submission(&[], &Settings { copies: 3, ..settings() }));
-    cluster.kill_together([0, 1, 3]);
+    finish_with_a_guest(&mut cluster, RUN);
+    assert_strays_spare_the_guests_run(cluster);
+}
+
+#[test]
+fn nor_if_that_machine_was_upgraded_with_the_run_on_it() {
+    let mut cluster = Cluster::new(3);
+    finish_with_a_guest(&mut cluster, RUN);
+    let lineage = PieceStore(&RealDisk::inside(cluster.data(3))).contents().unwrap().epoch.lineage;
+    finish_with_a_guest(&mut cluster, "/runs/00000000000000dd");
+    fs::write(cluster.data(3).join(format!("saved/heir-of-00000000{lineage}")), "").unwrap();
+    assert_strays_spare_the_guests_run(cluster);
+}
+
+fn assert_strays_spare_the_guests_run(mut cluster: Cluster) {
     give_strays_that_kept_their_addresses(&cluster);
     [0, 2, 3].into_iter().for_each(|machine| cluster.boot(machine));
     eventually("the run to be listed", || cluster.api.json(0, RUN));

@@ -267,8 +267,8 @@ impl Api {
         FuturesUnordered::from_iter(others.map(is_native)).any(std::future::ready).await
     }
 
-    /// The same of the other machines that hold a run. One that an earlier build left under the run's own record has only
-    /// missed the deletion.
+    /// The same of the other machines that hold a run. One that an earlier build left under the run's own record may only
+    /// have missed the deletion, so it needs a run of another record to show.
     async fn has_native_holder(
         &self,
         entry: &Entry,
@@ -279,9 +279,11 @@ impl Api {
         let mut holders = BTreeSet::from_iter(manifest.pieces().flat_map(|piece| &piece.holders));
         holders.retain(|&it| !self.context.identity.hosts.iter().take(FIRST_HOSTS).any(|host| host == it));
         let runs_own = ClusterId::unlabelled(manifest.submitted_in.lineage);
+        let with_its_own = waited_under.iter().copied().chain([manifest.submitted_in.lineage]).collect();
         let is_native = async |holder| {
             self.ask_if_native(holder, former, waited_under).await
-                && self.ask_if_native(holder, runs_own, waited_under).await
+                && (self.ask_if_native(holder, runs_own, waited_under).await
+                    || self.ask_if_native(holder, former, &with_its_own).await)
         };
         FuturesUnordered::from_iter(holders.into_iter().map(is_native)).any(std::future::ready).await
     }
