@@ -20,4 +20,7 @@ These had the test's mark on the third host. Without it that host had a copy by 
 In a true upgrade with a late host and a new unlisted machine, the deletion held, and that machine was never given a copy.
 
 **What was mended next.** Such a holder now counts if it also has a run of another record, from before those disks came. The story that had destroyed the run now spares it, and three true upgrades with an unlisted machine keep their deletion.
-The test is `nor_if_that_machine_was_upgraded_with_the_run_on_it`. Nobody else has tried this change. A holder with no such run has the files of one that missed the deletion, and that stays open.
+The test is `nor_if_that_machine_was_upgraded_with_the_run_on_it`. A holder with no such run has the files of one that missed the deletion, and that stays open.
+
+**Tried against it again.** That story destroyed the run at `dcf5206`, and spared it at `e7cab94`. In four true upgrades an unlisted machine had missed the deletion, had an older run too, and a host was late.
+The deletion held in each, but the run was never listed in them, so they very likely did not reach this change.

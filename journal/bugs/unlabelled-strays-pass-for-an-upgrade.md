@@ -4,6 +4,7 @@ This bug is open. It is what is left of [a stray run that shadows one at home](s
 [copied disks](copied-disks-count-as-one-cluster.md). It needs an id that two clusters have used, and the loss of the record that the home run was submitted under.
 
 **How it shows.** Two of three hosts get disks that an earlier build left in another cluster, which had deleted that id. The run on the third is destroyed.
+If that cluster had kept its run instead, the id gives that one's digest, though the third host keeps its files. That was seen at `dcf5206`, and has no test of its own.
 
 **What was mended.** A disk whose manifests all name other addresses has moved, and is treated like a labelled one. The test is
 `an_earlier_builds_disks_that_served_at_other_addresses_do_not_pass_for_an_upgrade`, in `crates/cli/tests/cluster/two_clusters.rs`. Nor is it an upgrade if one of the first hosts answers
