@@ -34,3 +34,17 @@ fn a_new_fault_that_follows_a_cure_is_given_its_own_tries() {
 fn a_run_keeps_its_fit_machines_while_relays_are_filtered() {
     Case::parse(include_str!("../../open-cases/fit-machine-is-left-out-too.ron")).unwrap().attempt(2, false);
 }
+
+#[test]
+#[should_panic(expected = "a list omits run")]
+fn an_incomplete_list_names_a_guest_that_has_held_office() {
+    Case::parse(include_str!("../../open-cases/list-does-not-name-a-guest.ron")).unwrap().attempt(0, false);
+}
+
+#[test]
+#[should_panic(expected = "waits for a fault to end")]
+fn a_run_goes_on_without_a_coordinator_whose_network_is_slow() {
+    Case::parse(include_str!("../../open-cases/slow-coordinator-stalls-a-run.ron"))
+        .unwrap()
+        .attempt(0, false);
+}

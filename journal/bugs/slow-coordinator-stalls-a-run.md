@@ -1,0 +1,9 @@
+# A coordinator whose network is very slow stalls a run
+
+This bug is open, and no fix has been tried. Seed 164012793 showed it, and `442a910` has it too. It costs only time.
+
+**How it shows.** The coordinator's network is slow for 65 s. Epochs keep beginning on all three machines, and none saves a new checkpoint, though the other two would do.
+
+**The cause** has not been traced. The coordinator is slow enough to end epochs, but nobody takes its office, and it does not leave itself out.
+
+**The test.** `a_run_goes_on_without_a_coordinator_whose_network_is_slow`, in `testing/simulator/tests/sim/known_bugs.rs`, is expected to fail.
