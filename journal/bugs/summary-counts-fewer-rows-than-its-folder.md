@@ -1,10 +1,13 @@
-# A stopped folder's summary counts fewer rows than the folder holds
+# A stopped folder's summary counted fewer rows than the folder held
 
-This bug is open, and no fix has been tried. The last check of the promises found it (C12), and `bd93a2d` has it too. No row is lost or wrong.
+**How it showed.** A command was killed, and the cluster then lost its record and its later checkpoints. `resume` was stopped before the run had caught up with the folder.
+The summary had 8,346 rows and no GVT, where the folder held 19,968 (C12). No row was lost or wrong, and `bd93a2d` has it too.
 
-**How it shows.** A command is killed, and the cluster then loses its record and its later checkpoints. `resume` is stopped before the run has caught up with the folder.
-The summary had 8,346 rows and no GVT, where the folder held 19,968. `follow`, `verify` and Python gave all 19,968, and the next `resume` finished the run.
+**The cause.** `Summary::or_further` keeps an earlier summary that had got further than the cluster has, but a killed command leaves none for the parts that it copied.
 
-**The cause,** by reading. `Summary::or_further` keeps an earlier summary that had got further than the cluster has, but a killed command leaves none for the parts that it copied.
+**The fix.** When a resumed run stops, its rows and digest take in the parts that follow the manifest's, as far as the list of checksums proves them. Its events and totals are still the checkpoint's.
+So a report holds its replay of a run that names no GVT to the saved rows of `link_stats`, and not to those events.
 
-**The test.** `testing/known-bugs/saving/summary-counts-fewer-rows-than-its-folder` is expected to fail.
+**The test.** `a_run_that_stops_behind_its_folder_counts_the_folders_rows`, in `crates/cli/tests/end_to_end/editions.rs`. The reproducer now passes. The change to the report has no test of its own.
+
+**The cost.** Those parts are read once more. Parts that an earlier build copied have no checksums, and are still not counted.

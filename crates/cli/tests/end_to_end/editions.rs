@@ -273,3 +273,17 @@ fn a_comparison_that_an_earlier_build_left_treats_both_cases_alike() {
         assert_eq!(rig.json(&format!("{out}/comparison.json"))["digest"], comparison["digest"]);
     }
 }
+
+#[test]
+fn a_run_that_stops_behind_its_folder_counts_the_folders_rows() {
+    let rig = first_edition_on_workers();
+    rig.ok("resume out --recompute");
+    let whole = rig.summary("out");
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    rig.start("resume out").exits_with(3);
+    let stopped = rig.summary("out");
+    assert_eq!((stopped.rows, stopped.digest), (whole.rows, whole.digest.clone()));
+    rig.ok("verify out");
+    rig.ok("resume out --recompute");
+    assert_eq!(rig.summary("out").event_digest, whole.event_digest);
+}

@@ -13,7 +13,7 @@ use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
 use tokio::time::timeout;
 
 use super::monitor::Monitor;
-use super::summarise;
+use super::summary::{summarise, with_later_parts};
 use crate::exit::from_client;
 use crate::finish::{Stopwatch, complete, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
@@ -161,6 +161,10 @@ impl RunFollower<'_> {
             Arc::make_mut(&mut manifest).statistics.saves = overview.statistics.saves;
         }
         let mut summary = summarise(&manifest, self.order.folder, reason)?;
+        let is_resumed = matches!(self.order.start, Start::Resume { is_replacement: false, .. });
+        if is_resumed && summary.reason.is_some() {
+            summary = with_later_parts(summary, &manifest, self.order.folder)?;
+        }
         if watch.has_lost_the_manifest() {
             summary = self.with_recorded_gvt(summary).await;
         }

@@ -1,7 +1,10 @@
 //! A summary from a manifest.
 
+use std::path::Path;
+
 use tidewarp_checkpoint::Manifest;
 use tidewarp_results::{Folder, State, Summary, hex, named_totals, part_name};
+use tidewarp_rows::{RowDigest, read_words};
 
 /// The run counts as finished if there is no reason to give. Its times are those that the cluster measured.
 pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {
@@ -41,4 +44,24 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         statistics: serde_json::to_value(statistics)?,
         ..Summary::of_rows(tables, &digests)
     })
+}
+
+/// A killed command may have copied parts that the agents have since lost, and have yet to compute again.
+pub fn with_later_parts(summary: Summary, manifest: &Manifest, folder: &Folder) -> anyhow::Result<Summary> {
+    let (tables, mut digests) = (&manifest.spec.tables, manifest.digests());
+    for ((table, parts), digest) in tables.iter().zip(&manifest.parts).zip(&mut digests) {
+        let mut so_far = parts.iter().fold(RowDigest::default(), |all, part| all.then(part.digest));
+        for name in (parts.len()..).map(|index| Path::new(&table.name).join(part_name(index))) {
+            let bytes = if folder.is_proved(&name)? { folder.read(&name)? } else { None };
+            let Some(words) = bytes.and_then(|bytes| read_words(table, bytes.into()).ok()) else { break };
+            so_far = so_far.then(RowDigest::of_rows(table.width(), &words));
+        }
+        if so_far.rows > digest.rows {
+            *digest = so_far;
+        }
+    }
+    let Summary { digest, whole_digest, rows, .. } = Summary::of_rows(tables, &digests);
+    // The manifest shows whose scenario gave its own rows, and no others.
+    let scenario_fingerprint = summary.scenario_fingerprint.clone().filter(|_| rows == summary.rows);
+    Ok(Summary { digest, whole_digest, rows, scenario_fingerprint, ..summary })
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use tidewarp_assign::{BaseNetwork, Loading};
 use tidewarp_import::{Imported, TripCounts, earlier_rules};
 use tidewarp_model::{LpId, Model, ModelSpec, Scenario, Setting, Time};
-use tidewarp_results::{Folder, hex};
+use tidewarp_results::{Folder, Summary, hex};
 use tidewarp_rows::{RowDigest, read_words};
 use tidewarp_sequential::{Oracle, Outcome, Sequential};
 use tidewarp_traffic::{City, Traffic, link_stats_table};
@@ -86,7 +86,10 @@ impl Saved {
     fn in_folder(folder: &Folder, spec: &ModelSpec) -> Option<Self> {
         let link_stats = link_stats_table();
         let table = spec.tables.iter().position(|table| *table == link_stats)?;
-        if let Some(summary) = folder.summary().ok()?.filter(|summary| summary.events_committed > 0) {
+        // A run that stopped while it was catching up may have more rows than its events gave.
+        let has_all_events =
+            |it: &Summary| it.events_committed > 0 && (it.gvt().is_some() || it.is_complete(spec));
+        if let Some(summary) = folder.summary().ok()?.filter(has_all_events) {
             let before = if summary.is_complete(spec) {
                 Time::MAX
             } else {
