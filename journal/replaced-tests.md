@@ -645,3 +645,8 @@ Someone who had changed none of them replayed the three seeds at `442a910`, and 
 | The checker, on a cancel that outdoes a resumption (seed 161025804) | Yes. The second record knew only the first of two cancels, took the resumption, and was lost 0.1 s later. The guarantees say that the cancel then wins | **Looser, rightly, and by a little more than the guarantees.** It still demands another record and a cancel in force. But it asks only the resumption's own manifest, so it would also excuse a record that heard of the cancel afterwards, and it trusts that manifest's account. Asking every manifest of that record would be stricter, and was not tried |
 | The checker, on a checkpoint that is passed over (seed 161043365), unchanged | It was misled. The run was catching up and named no GVT, and the state that was passed over was another build's | As strict. The manifest now names the build that chose, which is what the checker meant. By reading, no choice of the coordinator's depends on the build of a manifest with no state |
 | The planted bug `start-from-the-latest-epoch`, with `--most-failures 5` for 1 | Yes. Seeds 18, 71 and 84 now catch it first with "rows were taken back". Those are true catches: the first 142 seeds all pass without the bug | Looser only in that the expected words may come from any of five failures. The seeds and the words are the same, so that check must still fire. It does in the fourth and fifth, seeds 91 and 139, with 4 threads and with 16, and in 14 of the first 20. The limit is now 20, as this reader advised |
+
+## A second reader on the retreat in a recomputation
+
+Someone who had not written `workers_that_are_full_retreat_in_the_midst_of_a_recomputation` read it, and did not run it. It replaces nothing, and is stricter than the test beside it: no tile may move,
+and the loss, a retreat and a checkpoint of the recomputation must come in that order. It is a little looser than its name, since a retreat that is reported after the loss, but before the recomputation begins, would count too.

@@ -15,3 +15,6 @@ An LP of 12 MiB that sent 400,000 messages took its worker's heap to 41 MiB, wit
 Copying it does not fit either. `a_large_lp_that_fills_dozens_of_workers_keeps_its_own_to_the_budget` is expected to fail.
 
 **Tried against it,** by its author only: the [drawn runs and seeds](one-call-fills-dozens-of-workers.md) that came after it, most of the runs with an LP of 0.4 to 3 MiB.
+
+**Tried against it.** Someone who had not written the fix read it for a wrong row, ran nothing, and found none. A second try that is broken off is undone as the first is.
+A call whose LP is not copied keeps every message, so it is never run again.
