@@ -287,3 +287,17 @@ fn a_run_that_stops_behind_its_folder_counts_the_folders_rows() {
     rig.ok("resume out --recompute");
     assert_eq!(rig.summary("out").event_digest, whole.event_digest);
 }
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "it counts too few")]
+fn a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too() {
+    let rig = first_edition_on_workers();
+    rig.ok("resume out --recompute");
+    let rows = rig.summary("out").rows;
+    for name in [".tidewarp-checksums", "summary.json"] {
+        fs::remove_file(rig.path("out").join(name)).unwrap();
+    }
+    rig.start("resume out").exits_with(3);
+    assert_eq!(rig.summary("out").rows, rows, "it counts too few");
+}
