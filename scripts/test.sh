@@ -3,7 +3,7 @@
 #
 #     scripts/test.sh [STAGE...]
 #
-# The stages, by default all: lint, docs, cargo, networks, s3, example, pages, blackbox, systemd, python, known_bugs.
+# The stages, by default all: lint, scripts, docs, cargo, networks, s3, example, pages, blackbox, systemd, python, known_bugs.
 # A failed stage does not stop the next.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
 set -euo pipefail
@@ -38,6 +38,7 @@ prepare() {
     need kill procps
     need strace strace
     need chromium chromium fonts-inter
+    need npm npm
     need ogrinfo gdal-bin
     need systemd-analyze systemd
     python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
@@ -62,6 +63,15 @@ stage_lint() {
         cargo fmt "${example[@]}" --check &&
         cargo clippy --workspace --all-targets --locked -- "${lints[@]}" &&
         cargo clippy "${example[@]}" --all-targets -- "${lints[@]}"
+}
+
+stage_scripts() {
+    if ! cmp --silent testing/lint/package-lock.json .tools/eslint/installed; then
+        mkdir -p .tools/eslint && cp testing/lint/package{,-lock}.json .tools/eslint/ &&
+            (cd .tools/eslint && npm ci --loglevel error --ignore-scripts --no-audit --no-fund) &&
+            cp testing/lint/package-lock.json .tools/eslint/installed || return
+    fi
+    testing/lint/run.sh
 }
 
 stage_docs() {
@@ -117,7 +127,7 @@ stage_python() (
 # Each reproducer is expected to fail.
 stage_known_bugs() { cargo_test --quiet --no-run && testing/known-bugs/run.py --seconds 300; }
 
-[ $# -gt 0 ] || set -- lint docs cargo networks s3 example pages blackbox systemd python known_bugs
+[ $# -gt 0 ] || set -- lint scripts docs cargo networks s3 example pages blackbox systemd python known_bugs
 for stage; do
     declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
 done
