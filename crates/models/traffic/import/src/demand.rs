@@ -8,6 +8,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Time, format_clock, parse_clock};
+use tidewarp_traffic::rules::ClassId;
 
 use crate::roads::Roads;
 use crate::units::{HOUR, LATEST};
@@ -71,6 +72,7 @@ pub struct Trip {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Journey {
     pub origin: usize,
+    pub class: ClassId,
     pub target: Target,
 }
 

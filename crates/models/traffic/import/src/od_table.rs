@@ -198,7 +198,7 @@ fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile]) -> Demand {
             demand.trips.extend(numbers.map(|number| {
                 let pick = |zone: &Zone, draw: u64| zone.nodes[(draw % zone.nodes.len() as u64) as usize];
                 let target = Target::Node(pick(destination, mix(number)));
-                let journey = Journey { origin: pick(origin, number), target };
+                let journey = Journey { origin: pick(origin, number), class: 0, target };
                 Trip { period: profiles[*profile as usize].part_of(number), journey, route: None, leg: None }
             }));
         } else if !numbers.is_empty() {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use tidewarp_model::Time;
 use tidewarp_traffic::Signal;
+use tidewarp_traffic::rules::Rules;
 
 use crate::crs::{is_in_degrees, look_like_degrees, median, metres_in_a_unit};
 use crate::link_names::{are_one_road, long_name};
@@ -97,6 +98,8 @@ pub struct Roads {
     /// The coordinate system, such as `EPSG:3735`.
     pub crs: Option<String>,
     pub coordinates: Coordinates,
+    /// They name links by their positions in `links`, which [`Self::sort`] keeps right.
+    pub rules: Rules,
     unwanted: Vec<String>,
     /// Those of the links that were left out which cars could use, but for the user.
     barred: Vec<Link>,
@@ -168,6 +171,15 @@ impl Roads {
         nodes.iter().zip(0..).for_each(|((old, _), new)| renumbered[*old] = new);
         self.nodes = nodes.into_iter().map(|(_, node)| node).collect();
         self.node_numbers.values_mut().for_each(|node| *node = renumbered[*node]);
+        let key = |link: usize| {
+            let Link { from, to, id, .. } = &self.links[link];
+            (renumbered[*from], renumbered[*to], id)
+        };
+        let mut order = Vec::from_iter(0..self.links.len());
+        order.sort_by_key(|&link| key(link));
+        let mut positions = vec![0; order.len()];
+        order.into_iter().zip(0..).for_each(|(old, new)| positions[old] = new);
+        self.rules.links_mut().for_each(|link| *link = positions[*link as usize]);
         for links in [&mut self.links, &mut self.left_out, &mut self.barred] {
             links
                 .iter_mut()

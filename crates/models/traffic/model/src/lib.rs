@@ -7,6 +7,7 @@ mod edition;
 mod incident;
 mod network;
 mod queues;
+pub mod rules;
 mod sample;
 mod settings;
 mod synthetic_city;

@@ -208,7 +208,10 @@ mod tests {
         assert!(matches!(Method::cheapest(&roads, 1000, 1), Method::Trees));
         let mut router = OneByOne::new(&roads);
         assert!(matches!(router, OneByOne::Trees(_)));
-        assert_eq!(router.route(Journey { origin: 2, target: Target::Link(305) }), Some(vec![2, 305]));
+        assert_eq!(
+            router.route(Journey { origin: 2, class: 0, target: Target::Link(305) }),
+            Some(vec![2, 305])
+        );
     }
 
     #[test]
@@ -216,7 +219,7 @@ mod tests {
         let roads = random_roads(60, 170);
         let targets = || (0..60).map(Target::Node).chain((0..10).map(Target::Link));
         let journeys = Vec::from_iter(
-            (0..60).flat_map(|origin| targets().map(move |target| Journey { origin, target })),
+            (0..60).flat_map(|origin| targets().map(move |target| Journey { origin, class: 0, target })),
         );
         let seconds = Vec::from_iter(roads.links.iter().map(Link::empty_s));
         let [trees, hierarchy] =

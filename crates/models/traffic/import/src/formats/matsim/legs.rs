@@ -124,7 +124,7 @@ impl<'a> Legs<'a> {
                 planned,
             );
         }
-        let journey = Journey { origin: self.roads.links[first].to, target: Target::Link(last) };
+        let journey = Journey { origin: self.roads.links[first].to, class: 0, target: Target::Link(last) };
         let roads = self.roads;
         let travel = match &given {
             Some(links) => roads.free_flow_ms(links),

@@ -1,0 +1,161 @@
+//! The rules of the road that a network may have: classes, tolls, bans, penalties, variations and signal plans.
+
+mod class;
+
+pub use class::{Class, ClassId, Classes, VehicleKind};
+use serde::{Deserialize, Serialize};
+use tidewarp_model::Time;
+
+const DAY_MS: u32 = 86_400_000;
+
+/// Links are named by number. The order within each list means nothing, but for the classes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rules {
+    pub classes: Vec<Class>,
+    pub tolls: Vec<Toll>,
+    pub bans: Vec<Ban>,
+    pub penalties: Vec<Penalty>,
+    pub variations: Vec<Variation>,
+    pub signal_plans: Vec<SignalPlan>,
+}
+
+/// The moments with `from <= time < to`, in milliseconds since the first midnight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hours {
+    pub from: u32,
+    pub to: u32,
+}
+
+/// It is paid on entering the link. Tolls that overlap add up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Toll {
+    pub link: u32,
+    pub classes: Classes,
+    pub hours: Hours,
+    pub price: f64,
+}
+
+/// These classes may not drive these links one after the other. One link is a road that they may not use, two are a
+/// turn, and more are a turn that takes several links. The hours are those of entering the last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ban {
+    pub links: Vec<u32>,
+    pub classes: Classes,
+    pub hours: Hours,
+}
+
+/// Time that a turn takes, in which the vehicle holds up nobody behind it. Penalties that overlap add up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Penalty {
+    pub links: [u32; 2],
+    pub classes: Classes,
+    pub hours: Hours,
+    pub ms: u32,
+}
+
+/// Factors on a link's usual figures. Those that overlap multiply.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Variation {
+    pub link: u32,
+    pub hours: Hours,
+    /// Over all lanes. Zero closes the link.
+    pub capacity: f64,
+    pub speed: f64,
+    /// It changes only how many vehicles the link holds.
+    pub lanes: f64,
+}
+
+/// A fixed-time plan for one intersection. Cycles begin `offset_ms` after the first midnight, and follow on from there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignalPlan {
+    pub hours: Hours,
+    pub cycle_ms: u32,
+    pub offset_ms: u32,
+    /// A movement that is not listed has no light.
+    pub movements: Vec<Movement>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Movement {
+    pub links: [u32; 2],
+    /// The lanes at the stop line that it may use, turning bays included, if they are known.
+    pub lanes: Option<f64>,
+    pub greens: Vec<Green>,
+}
+
+/// Effective green, counted from the beginning of the cycle. It may run on into the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Green {
+    pub start_ms: u32,
+    pub length_ms: u32,
+}
+
+impl Hours {
+    pub const ALWAYS: Self = Self { from: 0, to: u32::MAX };
+
+    /// Times of day, on a run's first two days. If `to` is not after `from`, they run through midnight.
+    pub fn daily(from: u32, to: u32) -> Vec<Self> {
+        let (from, to) = (from % DAY_MS, to % DAY_MS);
+        if from == to {
+            return vec![Self::ALWAYS];
+        }
+        let to = if to < from { to + DAY_MS } else { to };
+        let on = |day: u32| {
+            let [from, to] = [from, to].map(|time| (time + day * DAY_MS).saturating_sub(DAY_MS));
+            Self { from, to }
+        };
+        (0..3).map(on).filter(|hours| hours.from < hours.to).collect()
+    }
+
+    #[inline]
+    pub fn contains(self, time: Time) -> bool {
+        self.overlaps(time, time)
+    }
+
+    /// Whether it has any moment from `first` to `last`.
+    #[inline]
+    pub fn overlaps(self, first: Time, last: Time) -> bool {
+        self == Self::ALWAYS || (Time::from(self.from) <= last && first < Time::from(self.to))
+    }
+}
+
+impl Variation {
+    /// One that changes nothing.
+    pub fn of(link: u32, hours: Hours) -> Self {
+        Self { link, hours, capacity: 1.0, speed: 1.0, lanes: 1.0 }
+    }
+
+    pub fn closure(link: u32, hours: Hours) -> Self {
+        Self { capacity: 0.0, ..Self::of(link, hours) }
+    }
+}
+
+impl Rules {
+    /// The class of this name, in any case of letters, which is added if it is new. `None` if there is no room for it.
+    pub fn class_named(&mut self, name: &str) -> Option<ClassId> {
+        let known = self.classes.iter().position(|class| class.name.eq_ignore_ascii_case(name));
+        if known.is_none() && self.classes.len() < Classes::MOST {
+            self.classes.push(Class::named(name));
+            return Some(self.classes.len() as ClassId - 1);
+        }
+        known.map(|class| class as ClassId)
+    }
+
+    /// Every class must have been added by now.
+    pub fn classes_where(&self, is_meant: impl Fn(&Class) -> bool) -> Classes {
+        match &self.classes[..] {
+            [] => is_meant(&Class::named("car")).then_some(0).into_iter().collect(),
+            classes => (0..).zip(classes).filter(|(_, class)| is_meant(class)).map(|(id, _)| id).collect(),
+        }
+    }
+
+    /// Every link's number, wherever a rule has one.
+    pub fn links_mut(&mut self) -> impl Iterator<Item = &mut u32> {
+        let movements = self.signal_plans.iter_mut().flat_map(|plan| &mut plan.movements);
+        (self.tolls.iter_mut().map(|toll| &mut toll.link))
+            .chain(self.bans.iter_mut().flat_map(|ban| &mut ban.links))
+            .chain(self.penalties.iter_mut().flat_map(|penalty| &mut penalty.links))
+            .chain(self.variations.iter_mut().map(|variation| &mut variation.link))
+            .chain(movements.flat_map(|movement| &mut movement.links))
+    }
+}
