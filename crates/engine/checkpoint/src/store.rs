@@ -355,8 +355,8 @@ impl PieceStore<'_> {
         let mut names = self.0.list()?;
         names.retain(|name| run_of(name).is_some_and(|run| tombstones.contains(run)) && !is_spared(name));
         let unreadable = self.contents_among(names.clone()).unreadable;
-        for name in names.iter().filter(|name| run_of(name).is_some_and(|run| !unreadable.contains_key(&run)))
-        {
+        names.retain(|name| run_of(name).is_some_and(|run| !unreadable.contains_key(&run)));
+        for name in names.iter().filter(|name| is_stores_name(name)) {
             self.0.delete(name).ok();
         }
         Ok(())

@@ -115,3 +115,13 @@ fn a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_w
     [&own, &copy].into_iter().for_each(|it| PieceStore(&disk).keep_manifest(it).unwrap());
     assert_eq!(PieceStore(&disk).summary(&"a".into()).unwrap().latest, Some(own));
 }
+
+#[test]
+fn deleting_a_run_spares_a_users_files_that_are_named_after_it() {
+    let saved = manifest(2, 50);
+    let (files, run, piece) = (disk_with(&[&saved]), HISTORY.run, saved.scenario.id);
+    let theirs = [format!("{run} my notes.txt"), format!("{piece}.bak"), format!("{run}.parquet")];
+    theirs.iter().for_each(|name| files.put(name, b"mine").unwrap());
+    PieceStore(&files).remove_runs(&[Tombstone { run, copies: 2 }].into_iter().collect()).unwrap();
+    assert_eq!(files.list().unwrap(), theirs);
+}
