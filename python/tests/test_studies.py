@@ -62,6 +62,15 @@ def test_a_project_is_judged_alike_from_a_sample_once_it_is_scaled_up(town, stud
     assert scaled.to_dict() == (2 * simulated[simulated > 0]).to_dict()
 
 
+def test_columns_can_be_subtracted(town, study):
+    bridge = tidewarp.compare(study, project=town.project, out="bridge", seeds=2, sequential=True)
+    base, project = (run.frame("trips").set_index("trip").delay_ms for run in (bridge.base, bridge.project))
+    assert (base - project).mean() == pytest.approx(base.mean() - project.mean())
+    for results in [study, study.final, bridge, bridge.project]:
+        assert all(kind.kind != "u" for name in results.tables for kind in results.frame(name).dtypes)
+    assert "Garden Bridge" in set(bridge.project.links().link_id)
+
+
 def test_the_readme_works_as_it_is_written(capsys):
     code = re.search("```python\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)[1]
     exec(code, {})

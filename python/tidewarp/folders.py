@@ -1,5 +1,6 @@
 """What the commands leave behind. These classes hold only a path, and read their folder when they are asked."""
 
+import contextlib
 import html
 import json
 import os
@@ -121,8 +122,8 @@ class Results:
         return self.dataset(name).to_table(columns=columns)
 
     def frame(self, name: str, columns: list[str] | None = None) -> pd.DataFrame:
-        """The same as `table`, for pandas."""
-        return self.table(name, columns).to_pandas()
+        """The same as `table`, for pandas. Whole numbers are signed, so that they can be subtracted."""
+        return signed(self.table(name, columns)).to_pandas()
 
     def _files(self, name: str) -> list[Path]:
         single = self.path / f"{name}.parquet"
@@ -225,7 +226,7 @@ class Run(Results):
 
     def _with_volumes(self, labels: pd.DataFrame, how: Literal["left", "outer"]) -> pd.DataFrame:
         sums = self.table("link_stats", ["link", "volume"]).group_by("link").aggregate([("volume", "sum")])
-        links = labels.merge(sums.to_pandas(), on="link", how=how)
+        links = labels.merge(signed(sums).to_pandas(), on="link", how=how)
         volumes = (links.pop("volume_sum").fillna(0) * self.expansion).round().astype("int64")
         return links.assign(total_volume=volumes, expansion=self.expansion)
 
@@ -393,6 +394,15 @@ def digest_of_runs(chain: Path) -> str:
         value = (value ^ value >> 27) * 0x94D049BB133111EB % 2**64
         value ^= value >> 31
     return f"{value:016x}"
+
+
+def signed(table: pa.Table) -> pa.Table:
+    """With int64 for each unsigned column, but for one of hashes, which need all their 64 bits."""
+    for index, field in enumerate(table.schema):
+        if pa.types.is_unsigned_integer(field.type):
+            with contextlib.suppress(pa.ArrowInvalid):
+                table = table.set_column(index, field.name, table[index].cast(pa.int64()))
+    return table
 
 
 def read_links(folder: Path) -> pd.DataFrame:

@@ -2,14 +2,13 @@
 
 use tidewarp::report::{ModelReport, Options, Run};
 use tidewarp::{Hooks, Scenario, Summary};
-use tidewarp_import::{Labels, Provenance, TripCounts};
+use tidewarp_import::{Provenance, TripCounts};
 
 pub struct TrafficHooks;
 
 impl Hooks for TrafficHooks {
     fn label_files(&self, scenario: &Scenario) -> anyhow::Result<Vec<(&'static str, Vec<u8>)>> {
-        let files = |labels: Labels| labels.tables().into_iter().chain([labels.provenance.file()]);
-        Ok(Labels::of(scenario)?.into_iter().flat_map(files).collect())
+        tidewarp_report::label_files(scenario)
     }
 
     fn asides(&self, scenario: &Scenario) -> Vec<String> {

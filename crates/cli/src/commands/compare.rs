@@ -24,6 +24,9 @@ pub struct Options {
     /// Keeps the plans and delays of every iteration in DIR/runs
     #[arg(long)]
     keep_iterations: bool,
+    /// The minutes in each period of both cases' skims; 0 writes none. Without this they are as the study's
+    #[arg(long, value_name = "N")]
+    skim_minutes: Option<u32>,
     #[command(flatten)]
     launcher: Launcher,
 }
@@ -33,12 +36,18 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let study = StudyRecord::of_finished(&folder).map_err(Exit::BadInput.mark())?;
     let scenario = Chain::scenario_in(&folder)?;
     // A record that names a place outside the study is refused before anything is written.
-    Chain::purpose_in::<Purpose>(&folder)?.check_scenario(&folder)?;
+    let asked = Chain::purpose_in::<Purpose>(&folder)?;
+    asked.check_scenario(&folder)?;
+    let skim_period_ms = match (options.skim_minutes, asked) {
+        (None, Purpose::Study(study)) => study.skim_period_ms,
+        (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
+    };
     let purpose = Purpose::Comparison(Box::new(Comparison {
         project: Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?,
         seeds: options.seeds,
         iterations: options.iterations.map(|count| count as usize),
         keeps_iterations: options.keep_iterations,
+        skim_period_ms,
         study_folder: folder.path().into(),
         study,
     }));

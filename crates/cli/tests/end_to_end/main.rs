@@ -5,6 +5,7 @@ mod closures;
 mod cluster;
 mod comparing;
 mod critical_path;
+mod described_outputs;
 mod editions;
 mod equality;
 mod file_systems;

@@ -266,6 +266,11 @@ impl<'a> Chain<'a> {
         self.record.position(id).is_ok()
     }
 
+    /// Whether it has let go of this run's tables.
+    pub fn has_discarded(&self, id: &str) -> bool {
+        self.record.position(id).is_ok_and(|at| self.record.runs[at].place == Place::Discarded)
+    }
+
     /// The first that it has carried out.
     pub fn first_run(&self) -> Option<&ChainedRun> {
         self.record.runs.iter().find(|entry| !entry.name.starts_with(ADOPTED)).map(|entry| &entry.run)
@@ -307,6 +312,17 @@ impl<'a> Chain<'a> {
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
         Ok(self.folder.remove_tables(copy_path(&entry.name))?)
+    }
+
+    /// Frees the tables of a run that has been fetched on the agents, and keeps them in the folder.
+    pub fn keep_only_here(&mut self, id: &str) -> anyhow::Result<()> {
+        let position = self.record.position(id)?;
+        if let Place::AgentsAndFolder(hash) = self.record.runs[position].place.clone()
+            && self.cluster()?.delete(id.parse()?, &self.interrupt).is_ok()
+        {
+            self.record.runs[position].place = Place::Folder(hash);
+        }
+        Ok(())
     }
 
     /// Ends a chain whose results are all in its folder: frees what its local agents held, writes its report, and

@@ -1,6 +1,6 @@
 //! Trips, and when they leave.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -12,6 +12,7 @@ use tidewarp_traffic::rules::ClassId;
 
 use crate::roads::Roads;
 use crate::units::{HOUR, LATEST};
+use crate::zoning::Zoning;
 
 /// The time within which a trip leaves. The scenario's seed draws the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -136,8 +137,8 @@ pub struct Demand {
     pub routes: Vec<Vec<usize>>,
     pub legs: Vec<Leg>,
     pub skipped: Vec<Skipped>,
-    /// The zones of an origin-destination table, each with the first of its nodes.
-    pub zones: BTreeMap<String, usize>,
+    /// The zones of an origin-destination table.
+    pub zoning: Zoning,
 }
 
 impl Demand {

@@ -55,7 +55,7 @@ impl Incidents {
         let positions = self.positions.get_or_init(|| {
             file.labels()
                 .into_iter()
-                .flat_map(|labels| labels.intersections)
+                .flat_map(|(labels, _)| labels.intersections)
                 .map(|node| node.position)
                 .collect()
         });

@@ -9,6 +9,7 @@ use crate::demand::Leg;
 use crate::network::{Imported, file_error, open};
 use crate::provenance::Provenance;
 use crate::roads::Point;
+use crate::zoning::Zoning;
 
 pub struct Labels {
     /// The coordinate system, such as `EPSG:3735`, if it is known.
@@ -20,16 +21,9 @@ pub struct Labels {
     /// By `trip`, for trips that came from plans; otherwise empty.
     pub legs: Vec<Leg>,
     /// The zones of an origin-destination table. Empty for trips that came from plans.
-    pub zones: Vec<ZoneLabel>,
+    pub zoning: Zoning,
     pub provenance: Provenance,
     file: Compiled,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct ZoneLabel {
-    pub id: String,
-    /// Where its trips start and end, or the first such place of several.
-    pub intersection: LpId,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +42,21 @@ pub struct LinkLabel {
     pub shape: Vec<Point>,
 }
 
+/// A row of `links.csv`.
+#[derive(Serialize)]
+pub struct LinkRow {
+    pub link: u32,
+    pub link_id: String,
+    pub from_node_id: String,
+    pub to_node_id: String,
+    pub length_m: f32,
+    pub free_flow_ms: u32,
+    pub capacity_per_hour: f32,
+    pub lanes: f32,
+    pub street: String,
+    pub signal: bool,
+}
+
 /// What the compiled file keeps. Straight links have no shape here.
 #[derive(Serialize, Deserialize)]
 pub struct StoredLabels {
@@ -55,7 +64,8 @@ pub struct StoredLabels {
     pub intersections: Vec<IntersectionLabel>,
     pub shapes: Vec<Vec<Point>>,
     pub streets: Vec<String>,
-    pub zones: Vec<ZoneLabel>,
+    /// Each zone with one of its nodes. Empty if a [`Zoning`] follows.
+    pub first_nodes: Vec<(String, LpId)>,
     pub legs: Vec<Leg>,
 }
 
@@ -73,7 +83,7 @@ impl Labels {
     }
 
     pub(crate) fn read(file: Compiled) -> Result<Self, &'static str> {
-        let StoredLabels { crs, intersections, shapes, streets, zones, legs } = file.labels()?;
+        let (StoredLabels { crs, intersections, shapes, streets, legs, .. }, zoning) = file.labels()?;
         let label = |(((id, street), mut shape), number): (((String, String), Vec<Point>), u32)| {
             let LinkRecord { from, to, .. } = file.link(number);
             if shape.len() < 2 {
@@ -83,21 +93,37 @@ impl Labels {
             LinkLabel { id, street, from, to, shape }
         };
         let links = file.link_ids()?.into_iter().zip(streets).zip(shapes).zip(0..).map(label).collect();
-        Ok(Self { crs, intersections, links, legs, zones, provenance: Provenance::default(), file })
+        Ok(Self { crs, intersections, links, legs, zoning, provenance: Provenance::default(), file })
     }
 
     /// The names and contents of `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first
     /// column of each is the number that a run's tables use.
     pub fn tables(&self) -> Vec<(&'static str, Vec<u8>)> {
+        self.tables_with((0..self.links.len() as u32).map(|link| self.link_row(link)))
+    }
+
+    /// A link as it was imported.
+    pub fn link_row(&self, link: u32) -> LinkRow {
+        let (label, record) = (&self.links[link as usize], self.file.link(link));
+        LinkRow {
+            link,
+            link_id: label.id.clone(),
+            from_node_id: self.intersections[label.from as usize].id.clone(),
+            to_node_id: self.intersections[label.to as usize].id.clone(),
+            length_m: record.length_m,
+            free_flow_ms: record.free_flow_ms,
+            capacity_per_hour: record.capacity,
+            lanes: record.lanes,
+            street: label.street.clone(),
+            signal: record.signal().is_some(),
+        }
+    }
+
+    /// The same tables, with these links in place of those that were imported.
+    pub fn tables_with(&self, links: impl Iterator<Item = LinkRow>) -> Vec<(&'static str, Vec<u8>)> {
         let intersections = self.intersections.iter().zip(0_u32..).map(|(intersection, lp)| {
             let (x, y) = intersection.position.map(|[x, y]| (x, y)).unzip();
             (lp, &intersection.id, x, y)
-        });
-        let links = self.links.iter().zip(0..).map(|(link, number)| {
-            let [from, to] = [link.from, link.to].map(|lp| &self.intersections[lp as usize].id);
-            let LinkRecord { length_m, free_flow_ms, capacity, lanes, .. } = self.file.link(number);
-            let signal = self.file.link(number).signal().is_some();
-            (number, &link.id, from, to, length_m, free_flow_ms, capacity, lanes, &link.street, signal)
         });
         let link_headings = "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes,street,signal";
         let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));

@@ -30,15 +30,17 @@ mod routing;
 mod trial;
 mod trip_counts;
 mod units;
+mod zoning;
 
 pub use caveats::{Caveats, Guess, Unit};
 pub use command::{Summary, import};
 pub use demand::{Leg, Reason};
 pub use editions::earlier_rules;
-pub use labels::{IntersectionLabel, Labels, LinkLabel, ZoneLabel};
+pub use labels::{IntersectionLabel, Labels, LinkLabel, LinkRow};
 pub use link_names::{BadName, find_links};
 pub use network::{Imported, ImportedTraffic};
 pub use options::Options;
 pub use problem::{InputError, Place};
 pub use provenance::Provenance;
 pub use trip_counts::TripCounts;
+pub use zoning::{ZoneLabel, Zoning};

@@ -10,6 +10,7 @@ use crate::options::Options;
 use crate::problem::{InputError, Located, Place, Result};
 use crate::profile::Profile;
 use crate::roads::{Roads, id_order};
+use crate::zoning::{ZoneOrder, Zoning};
 
 /// Far beyond any real demand; it turns a wrong column into an error instead of exhausted memory.
 const MOST_TRIPS: f64 = 500e6;
@@ -51,6 +52,7 @@ pub struct OdTable {
     nodes: HashMap<String, u32>,
     /// For each zone, where it first has any trips.
     first_uses: Vec<Option<Place>>,
+    order: ZoneOrder,
     profiles: Vec<Profile>,
     cells: Vec<Cell>,
     /// That of the table being added.
@@ -68,6 +70,13 @@ impl OdTable {
     /// The number for a zone's name.
     pub fn zone(&mut self, id: &str) -> u32 {
         number_for(id, &mut self.zones, &mut self.first_uses)
+    }
+
+    /// Skims get the order of the longest such list, and the name of its lookup.
+    pub fn order_zones(&mut self, ids: &[String], lookup: Option<&str>) {
+        if ids.len() > self.order.ids.len() {
+            self.order = ZoneOrder { ids: ids.into(), lookup: lookup.map(String::from) };
+        }
     }
 
     pub fn node(&mut self, id: &str) -> u32 {
@@ -151,8 +160,7 @@ impl OdTable {
         }
         self.cells.par_sort_unstable();
         let mut demand = whole_trips(&self.cells, &zones, &profiles);
-        let named = positions.iter().flatten().map(|&position| &zones[position as usize]);
-        demand.zones = named.map(|zone| (zone.id.clone(), zone.nodes[0])).collect();
+        demand.zoning = Zoning::of(zones, &positions.into_iter().flatten().collect(), self.order, roads);
         Ok(demand)
     }
 

@@ -104,6 +104,8 @@ pub struct Roads {
     /// Those of the links that were left out which cars could use, but for the user.
     barred: Vec<Link>,
     node_numbers: HashMap<String, usize>,
+    /// By node, its number before they were sorted.
+    node_rows: Vec<usize>,
     /// An id's links. An undirected link is two of them.
     link_numbers: HashMap<String, Vec<usize>>,
 }
@@ -116,6 +118,11 @@ impl Roads {
 
     pub fn node(&self, id: &str) -> Option<usize> {
         self.node_numbers.get(id).copied()
+    }
+
+    /// How many nodes the file had before this one.
+    pub fn row_of(&self, node: usize) -> usize {
+        self.node_rows.get(node).copied().unwrap_or(node)
     }
 
     /// `None` for an unknown id, and an empty list for a link that was left out.
@@ -169,6 +176,7 @@ impl Roads {
         nodes.sort_by(|(_, a), (_, b)| id_order(&a.id).cmp(&id_order(&b.id)));
         let mut renumbered = vec![0; nodes.len()];
         nodes.iter().zip(0..).for_each(|((old, _), new)| renumbered[*old] = new);
+        self.node_rows = nodes.iter().map(|&(old, _)| self.row_of(old)).collect();
         self.nodes = nodes.into_iter().map(|(_, node)| node).collect();
         self.node_numbers.values_mut().for_each(|node| *node = renumbered[*node]);
         let key = |link: usize| {

@@ -5,6 +5,7 @@
 
 mod bottlenecks;
 mod geometry;
+mod label_files;
 mod link_tally;
 mod map;
 mod origin_waits;
@@ -20,6 +21,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+pub use label_files::label_files;
 use origin_waits::OriginWaits;
 pub use replay::asides;
 pub use roads::{LinkName, Roads};

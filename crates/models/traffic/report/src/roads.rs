@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use serde::Serialize;
-use tidewarp_assign::{BaseNetwork, Loading};
+use tidewarp_assign::{BaseNetwork, Changes, Loading};
 use tidewarp_import::{Imported, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
 use tidewarp_traffic::{City, Link, Network, Traffic};
@@ -20,8 +20,8 @@ pub struct Roads {
     network: Box<dyn AnyNetwork>,
     /// Only an imported network has them.
     labels: Option<Labels>,
-    /// The user's ids for the links that a project adds.
-    added: HashMap<u32, String>,
+    /// What a project does to it.
+    pub(crate) changes: Changes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -43,10 +43,8 @@ impl Roads {
     fn on<N: BaseNetwork>(scenario: &Scenario) -> Result<Option<Self>> {
         Ok(if Loading::<N>::accepts(scenario) {
             let loading = Loading::<N>::from_scenario(scenario)?;
-            let changes = loading.network.roads.changes.iter();
-            let added =
-                changes.filter_map(|(&link, change)| Some((link, change.added_as.clone()?))).collect();
-            Some(Self { added, ..Self::new(loading, Labels::of(scenario)?) })
+            let changes = loading.network.roads.changes.clone();
+            Some(Self { changes, ..Self::new(loading, Labels::of(scenario)?) })
         } else if Traffic::<N>::accepts(scenario) {
             Some(Self::new(Traffic::<N>::from_scenario(scenario)?, Labels::of(scenario)?))
         } else {
@@ -62,7 +60,7 @@ impl Roads {
             intersections,
             network: Box::new(network),
             labels,
-            added: HashMap::new(),
+            changes: Changes::new(),
         }
     }
 
@@ -105,7 +103,7 @@ impl Roads {
     /// In the user's coordinates, or metres for a generated city. Empty if the user gave none.
     pub fn shape(&self, link: &Link) -> Vec<Point> {
         match &self.labels {
-            Some(_) if self.added.contains_key(&link.id) => [link.from, link.to]
+            Some(_) if self.added_as(link.id).is_some() => [link.from, link.to]
                 .map(|end| self.position(end))
                 .into_iter()
                 .collect::<Option<_>>()
@@ -128,7 +126,12 @@ impl Roads {
     /// The user's id for a link's number. Both directions of a road may have the same.
     pub fn link_id(&self, link: u32) -> String {
         let imported = || Some(&self.labels.as_ref()?.links.get(link as usize)?.id);
-        self.added.get(&link).or_else(imported).cloned().unwrap_or_else(|| link.to_string())
+        self.added_as(link).or_else(imported).cloned().unwrap_or_else(|| link.to_string())
+    }
+
+    /// The user's id for a link that a project adds.
+    fn added_as(&self, link: u32) -> Option<&String> {
+        self.changes.get(&link)?.added_as.as_ref()
     }
 
     pub fn link_name(&self, link: &Link) -> LinkName {
@@ -150,8 +153,9 @@ impl Roads {
     }
 
     pub fn check_comparable(&self, other: &Self) -> Result<(), Incomparable> {
-        if (&self.span, self.bin_ms) != (&other.span, other.bin_ms) {
-            return Err(Incomparable("they must have the same `start`, `end` and `output.bin`"));
+        let offset_ms = self.span.start.abs_diff(other.span.start);
+        if self.bin_ms != other.bin_ms || !offset_ms.is_multiple_of(self.bin_ms) {
+            return Err(Incomparable("they must have the same `output.bin`, and start whole bins apart"));
         }
         // Generated cities number their intersections alike only if they have as many, in as many columns.
         let last_tile = |roads: &Self| (roads.intersections, roads.network.last_tile_position());

@@ -42,9 +42,14 @@ pub struct Morning {
 impl Tallies {
     /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
     pub fn plan(run: &Run, baseline: Option<&Run>, may_take_long: bool) -> Result<Option<Self>> {
-        let Some(roads) = Roads::of(&run.scenario)? else { return Ok(None) };
-        let other = baseline.map(|baseline| Roads::of(&baseline.scenario)).transpose()?.flatten();
-        other.iter().try_for_each(|other| roads.check_comparable(other))?;
+        let Some(mut roads) = Roads::of(&run.scenario)? else { return Ok(None) };
+        let mut other = baseline.map(|baseline| Roads::of(&baseline.scenario)).transpose()?.flatten();
+        if let Some(other) = &mut other {
+            roads.check_comparable(other)?;
+            // Both are summed over the same periods.
+            roads.span = roads.span.start.min(other.span.start)..roads.span.end.max(other.span.end);
+            other.span = roads.span.clone();
+        }
         let map = Map::of(&std::iter::once(&roads).chain(&other).collect::<Vec<_>>());
         let baseline = baseline.zip(other).map(|(run, roads)| Morning::new(run, roads, &map, may_take_long));
         Ok(Some(Self { subject: Morning::new(run, roads, &map, may_take_long), baseline, map }))

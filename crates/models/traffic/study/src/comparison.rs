@@ -36,6 +36,8 @@ pub struct Comparison {
     /// Of each case and seed, or `None` for as many as the effect needs to settle. The later half are averaged.
     pub iterations: Option<usize>,
     pub keeps_iterations: bool,
+    /// The length of the skims' periods, unless none are wanted.
+    pub skim_period_ms: Option<tidewarp::Time>,
     pub study_folder: PathBuf,
     pub study: StudyRecord,
 }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Int64Type, UInt32Type};
-use arrow_array::{ArrowPrimitiveType, RecordBatch};
 use serde_json::{Value, json};
 use tidewarp::report::{Run, replace};
 use tidewarp::{Exit, Folder, Models};
@@ -70,11 +70,10 @@ fn write(folder: &Folder, traffic: &Summed, runs: &[&Run], mut data: Value) -> R
 fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
     let mut sums = BTreeMap::<i64, [f64; 2]>::new();
     for batch in batches(folder, GAP_SAMPLE)? {
-        let times =
-            numbers::<UInt32Type>(&batch, "own_ms")?.iter().zip(numbers::<UInt32Type>(&batch, "best_ms")?);
-        for (depart, (&own_ms, &best_ms)) in numbers::<Int64Type>(&batch, "depart")?.iter().zip(times) {
+        let times = numbers(&batch, "own_ms")?.into_iter().zip(numbers(&batch, "best_ms")?);
+        for (depart, (own_ms, best_ms)) in numbers(&batch, "depart")?.into_iter().zip(times) {
             let [own, best] = sums.entry(depart - depart % GAP_PERIOD_MS + GAP_PERIOD_MS / 2).or_default();
-            (*own, *best) = (*own + f64::from(own_ms), *best + f64::from(best_ms));
+            (*own, *best) = (*own + own_ms as f64, *best + best_ms as f64);
         }
     }
     Ok(sums.into_iter().map(|(middle, [own, best])| (middle, (own - best) / best.max(1.0))).collect())
@@ -84,10 +83,9 @@ fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
 fn origin_waits(folder: &Folder) -> Result<HashMap<u32, u64>> {
     let mut sums = HashMap::new();
     for batch in batches(folder, ORIGIN_WAITS)? {
-        let times =
-            numbers::<Int64Type>(&batch, "depart")?.iter().zip(numbers::<Int64Type>(&batch, "entered")?);
-        for (&link, (depart, &entered)) in numbers::<UInt32Type>(&batch, "link")?.iter().zip(times) {
-            *sums.entry(link).or_default() += depart.abs_diff(entered);
+        let times = numbers(&batch, "depart")?.into_iter().zip(numbers(&batch, "entered")?);
+        for (link, (depart, entered)) in numbers(&batch, "link")?.into_iter().zip(times) {
+            *sums.entry(link as u32).or_default() += depart.abs_diff(entered);
         }
     }
     Ok(sums)
@@ -111,15 +109,15 @@ fn effects(folder: &Folder, traffic: &Summed, seeds: usize) -> Result<Value> {
         traffic.roads().links().map(|link| (link.id, traffic.mark(&link))).collect();
     let mut changes = vec![vec![0.0; seeds]; traffic.marks()];
     for batch in batches(folder, LINK_VOLUMES)? {
-        let column = |name| numbers::<UInt32Type>(&batch, name);
+        let column = |name| numbers(&batch, name);
         let (seed, link, base, project) =
             (column("seed")?, column("link")?, column("base")?, column("project")?);
         for row in 0..batch.num_rows() {
             let change = marks
-                .get(&link[row])
+                .get(&(link[row] as u32))
                 .and_then(|&mark| changes[mark].get_mut((seed[row] as usize).wrapping_sub(1)));
             *change.context("a volume is of an unknown link or seed")? +=
-                f64::from(project[row]) - f64::from(base[row]);
+                project[row] as f64 - base[row] as f64;
         }
     }
     let (confidence, to_tenths) = (link_confidence(seeds), |number: f64| (10.0 * number).round() / 10.0);
@@ -135,7 +133,10 @@ fn batches(folder: &Folder, name: &str) -> Result<Vec<RecordBatch>> {
     tidewarp_rows::read_batches(bytes.into()).and_then(Iterator::collect).context(name.to_owned())
 }
 
-fn numbers<'a, T: ArrowPrimitiveType>(batch: &'a RecordBatch, name: &str) -> Result<&'a [T::Native]> {
-    let array = batch.column_by_name(name).and_then(|array| array.as_primitive_opt::<T>());
-    Ok(array.with_context(|| format!("there is no column `{name}`"))?.values())
+/// Stored studies may have unsigned columns.
+fn numbers(batch: &RecordBatch, name: &str) -> Result<Vec<i64>> {
+    let array = batch.column_by_name(name);
+    let signed = array.and_then(|array| array.as_primitive_opt::<Int64Type>().cloned());
+    let signed = signed.or_else(|| Some(array?.as_primitive_opt::<UInt32Type>()?.unary(i64::from)));
+    Ok(signed.with_context(|| format!("there is no column `{name}`"))?.values().to_vec())
 }

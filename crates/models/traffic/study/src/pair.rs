@@ -8,6 +8,7 @@ use tidewarp_traffic::link_stats_table;
 use crate::comparison::{BASE, Case, Comparison, PROJECT, Seed};
 use crate::interval::mean;
 use crate::margins::{Difference, later_half};
+use crate::outputs::write_case;
 use crate::runner::ChainRunner;
 use crate::study::describe;
 
@@ -80,9 +81,12 @@ impl<'a> Pair<'a> {
         let loading = runner.as_driven(branch, last, &last_run)?;
         if self.seed == 0 {
             runner.run_into(name, loading.clone(), &last.plans)?;
+            write_case(&mut runner.chain, name, &loading, last, self.comparison.skim_period_ms)?;
         }
         let volumes = volumes(runner, &last_run, branch.in_overtime(loading), &last.plans)?;
-        runner.discard([&last.plans, &last.loading, &last.replanning])?;
+        // `resume` writes the first seed's routes and skims again.
+        let driven = [&last.plans, &last.loading].into_iter().filter(|_| self.seed > 0);
+        runner.discard(driven.chain([&last.replanning]))?;
         let hours =
             Vec::from_iter(iterations.iter().map(|iteration| self.expansion * iteration.vehicle_hours()));
         let expanded = |volume| (self.expansion * f64::from(volume)).round() as u32;

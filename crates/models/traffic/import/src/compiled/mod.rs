@@ -46,7 +46,7 @@ enum Section {
     Routes,
     /// The user's link ids, compressed. Workers read them only to find the links of incidents.
     LinkIds,
-    /// The user's other ids and coordinates, compressed. Workers never read them.
+    /// The user's other ids and coordinates, and then the zoning, compressed. Workers never read them.
     Labels,
 }
 

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytemuck::{Pod, pod_read_unaligned};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::{Departure, MAX_DEGREE};
@@ -16,6 +15,7 @@ use super::{
 };
 use crate::demand::Period;
 use crate::labels::StoredLabels;
+use crate::zoning::Zoning;
 
 /// LZ4 cannot shrink anything by more, so a larger claimed size is a lie.
 const BEST_COMPRESSION: usize = 255;
@@ -187,24 +187,26 @@ impl Compiled {
     }
 
     pub fn link_ids(&self) -> Result<Vec<String>, &'static str> {
-        let fits = |ids: &Vec<String>| ids.len() == self.links() as usize;
-        self.decompress(Section::LinkIds).filter(fits).ok_or(DAMAGED)
+        let ids = postcard::from_bytes::<Vec<String>>(&self.decompress(Section::LinkIds).ok_or(DAMAGED)?);
+        ids.ok().filter(|ids| ids.len() == self.links() as usize).ok_or(DAMAGED)
     }
 
-    pub fn labels(&self) -> Result<StoredLabels, &'static str> {
-        let fits = |labels: &StoredLabels| {
-            labels.intersections.len() == self.intersections() as usize
-                && labels.shapes.len() == self.links() as usize
-                && labels.streets.len() == self.links() as usize
-                && labels.zones.iter().all(|zone| zone.intersection < self.intersections())
+    pub fn labels(&self) -> Result<(StoredLabels, Zoning), &'static str> {
+        let plain = self.decompress(Section::Labels).ok_or(DAMAGED)?;
+        let (mut labels, rest) = postcard::take_from_bytes::<StoredLabels>(&plain).or(Err(DAMAGED))?;
+        let zoning = match rest {
+            [] => Zoning::of_first_nodes(std::mem::take(&mut labels.first_nodes)),
+            rest => postcard::from_bytes(rest).or(Err(DAMAGED))?,
         };
-        self.decompress(Section::Labels).filter(fits).ok_or(DAMAGED)
+        let fits = labels.intersections.len() == self.intersections() as usize
+            && labels.shapes.len() == self.links() as usize
+            && labels.streets.len() == self.links() as usize
+            && zoning.zones.iter().flat_map(|zone| &zone.intersections).all(|&lp| lp < self.intersections());
+        fits.then_some((labels, zoning)).ok_or(DAMAGED)
     }
 
-    fn decompress<Value: DeserializeOwned>(&self, section: Section) -> Option<Value> {
+    fn decompress(&self, section: Section) -> Option<Vec<u8>> {
         let (size, compressed) = lz4_flex::block::uncompressed_size(self.section(section)).ok()?;
-        let plain =
-            (size <= BEST_COMPRESSION * compressed.len()).then(|| lz4_flex::decompress(compressed, size))?;
-        postcard::from_bytes(&plain.ok()?).ok()
+        (size <= BEST_COMPRESSION * compressed.len()).then(|| lz4_flex::decompress(compressed, size))?.ok()
     }
 }

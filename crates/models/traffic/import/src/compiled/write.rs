@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::partition::partition;
 use super::{Header, IntersectionRecord, LinkRecord, MAGIC, SECTIONS, VERSION, put_varint, step_bits};
 use crate::demand::{Demand, Period, Trip};
-use crate::labels::{IntersectionLabel, StoredLabels, ZoneLabel};
+use crate::labels::{IntersectionLabel, StoredLabels};
 use crate::layout::Layout;
 use crate::roads::Roads;
 
@@ -73,11 +73,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         intersections: graph.layout.order.iter().map(label).collect(),
         shapes: in_order().map(|link| link.shape.clone()).collect(),
         streets: in_order().map(|link| link.street.clone()).collect(),
-        zones: demand
-            .zones
-            .iter()
-            .map(|(id, &node)| ZoneLabel { id: id.clone(), intersection: graph.lps[node] })
-            .collect(),
+        first_nodes: Vec::new(),
         legs: trips.iter().filter_map(|trip| Some(demand.legs[trip.leg?].clone())).collect(),
     };
     Ok(seal([
@@ -88,7 +84,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         &streams.departures,
         &streams.routes,
         &compress(&link_ids),
-        &compress(&labels),
+        &compress(&(labels, demand.zoning.renumbered(&graph.lps))),
     ]))
 }
 

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow_array::builder::{ListBuilder, UInt32Builder};
-use tidewarp::{Chain, EarlierRun, LpId, Model, Scenario, Time};
+use arrow_array::builder::{Int64Builder, ListBuilder};
+use tidewarp::{Chain, EarlierRun, LpId, Model, Needs, Scenario, Time};
 use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Plans, Router, TravelTimes, gap_sample_table};
 use tidewarp_import::Imported;
 use tidewarp_report::Roads;
@@ -39,12 +39,28 @@ pub fn write_last_iteration(
 ) -> Result<()> {
     let (plans, replanning) = (chain.fetch(&last.plans.id)?, chain.fetch(&last.replanning.id)?);
     let last_loading = LastLoading::read(loading, &chain.fetch(&last.loading.id)?)?;
-    let folder = chain.folder();
-    last_loading.write_links(folder)?;
-    last_loading.write_times(folder)?;
-    let departures = last_loading.write_routes(folder, &plans)?;
-    write_gap_sample(folder, &replanning)?;
-    skim_period_ms.map_or(Ok(()), |period_ms| write_skims(folder, &last_loading, period_ms, &departures))
+    write_gap_sample(chain.folder(), &replanning)?;
+    last_loading.write(chain.folder(), &plans, skim_period_ms)
+}
+
+/// The same for a comparison's base or project, into the results folder of that name.
+pub fn write_case(
+    chain: &mut Chain,
+    name: &str,
+    loading: &Scenario,
+    last: &Iteration,
+    skim_period_ms: Option<Time>,
+) -> Result<()> {
+    // A release that wrote none of this let go of the runs.
+    if chain.has_discarded(&last.loading.id) {
+        return Ok(());
+    }
+    let plans = chain.fetch(&last.plans.id)?;
+    let last_loading = LastLoading::read(loading, &chain.fetch(&last.loading.id)?)?;
+    [&last.plans, &last.loading].into_iter().try_for_each(|run| chain.keep_only_here(&run.id))?;
+    let mut folder = chain.folder().reopen_within(name)?;
+    folder.reserve(&[], &Needs::default())?;
+    last_loading.write(&folder, &plans, skim_period_ms)
 }
 
 impl LastLoading {
@@ -74,6 +90,13 @@ impl LastLoading {
 
     pub fn arc(&self, link: &Link) -> u32 {
         self.router.graph.arc_id(link.from, link.exit)
+    }
+
+    fn write(&self, folder: &Writer, plans: &EarlierRun, skim_period_ms: Option<Time>) -> Result<()> {
+        self.write_links(folder)?;
+        self.write_times(folder)?;
+        let departures = self.write_routes(folder, plans)?;
+        skim_period_ms.map_or(Ok(()), |period_ms| write_skims(folder, self, period_ms, &departures))
     }
 
     fn write_links(&self, folder: &Writer) -> Result<()> {
@@ -122,7 +145,7 @@ impl LastLoading {
         let (count, mut minutes) = (self.roads.intersections, BTreeSet::new());
         let block =
             |first: LpId| -> Range<LpId> { first..count.min(first.saturating_add(ORIGINS_AT_A_TIME)) };
-        let (mut trips, mut routes, mut parts) = (Vec::new(), ListBuilder::new(UInt32Builder::new()), 0);
+        let (mut trips, mut routes, mut parts) = (Vec::new(), ListBuilder::new(Int64Builder::new()), 0);
         for origins in (0..count).step_by(ORIGINS_AT_A_TIME as usize).map(block) {
             let plans = Plans::read(plans, origins.clone());
             for (origin, plan) in
@@ -131,7 +154,7 @@ impl LastLoading {
                 minutes.insert(plan.time.saturating_sub(self.roads.span.start) / 60_000);
                 trips.push((origin, *plan));
                 routes.append_value(
-                    self.router.graph.follow(origin, plan, &plans).map(|arc| Some(self.link(arc).id)),
+                    self.router.graph.follow(origin, plan, &plans).map(|arc| Some(self.link(arc).id.into())),
                 );
             }
             if trips.len() >= ROUTES_IN_A_PART || origins.end == count {

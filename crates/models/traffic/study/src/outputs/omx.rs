@@ -8,6 +8,7 @@ use tidewarp::Folder;
 use tidewarp_results::Writer;
 
 const VERSION: &[u8] = b"0.2";
+const LOOKUP: &str = "zone";
 
 pub struct OmxFile<'a> {
     folder: &'a Writer,
@@ -18,7 +19,8 @@ pub struct OmxFile<'a> {
 }
 
 impl<'a> OmxFile<'a> {
-    pub fn create(folder: &'a Writer, zones: &[i32]) -> Result<Self> {
+    /// The zones are given under the usual name, and under that of the demand's own lookup.
+    pub fn create(folder: &'a Writer, lookup: Option<&str>, zones: &[i32]) -> Result<Self> {
         let draft = folder.place(format!("{}omx", Folder::DRAFT_PREFIX));
         let file = H5File::create(&draft)?;
         file.set_attr_typed(
@@ -27,11 +29,10 @@ impl<'a> OmxFile<'a> {
             VERSION.into(),
         )?;
         file.set_attr_array_numeric("SHAPE", &[zones.len() as i32; 2])?;
-        file.create_group("lookup")?
-            .new_dataset::<i32>()
-            .shape([zones.len() as u64])
-            .create("zone")?
-            .write_raw(zones)?;
+        let lookups = file.create_group("lookup")?;
+        for name in [LOOKUP].into_iter().chain(lookup.filter(|name| *name != LOOKUP)) {
+            lookups.new_dataset::<i32>().shape([zones.len() as u64]).create(name)?.write_raw(zones)?;
+        }
         Ok(Self { folder, draft, data: file.create_group("data")?, file, zones: zones.len() as u64 })
     }
 

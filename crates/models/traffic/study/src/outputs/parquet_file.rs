@@ -5,9 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow_array::{
-    ArrayRef, BooleanArray, Float32Array, Float64Array, Int64Array, RecordBatch, StringArray, UInt32Array,
-};
+use arrow_array::{ArrayRef, BooleanArray, Float32Array, Float64Array, Int64Array, RecordBatch, StringArray};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
@@ -30,7 +28,14 @@ macro_rules! values {
     )*};
 }
 
-values!(bool => BooleanArray, u32 => UInt32Array, i64 => Int64Array, f64 => Float64Array, Option<f32> => Float32Array, String => StringArray, &str => StringArray);
+values!(bool => BooleanArray, i64 => Int64Array, Option<i64> => Int64Array, Option<String> => StringArray, f64 => Float64Array, Option<f32> => Float32Array, String => StringArray, &str => StringArray);
+
+/// Columns are signed, since pandas and Polars wrap a negative difference of unsigned ones round to billions.
+impl Value for u32 {
+    fn array(values: Vec<Self>) -> ArrayRef {
+        i64::array(values.into_iter().map(i64::from).collect())
+    }
+}
 
 pub fn column<'a, Row, V: Value>(
     name: &'static str,

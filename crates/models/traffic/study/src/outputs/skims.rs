@@ -1,10 +1,11 @@
 //! Skims: the time and distance of the fastest route between every two zones, leaving in the middle of each period.
+//! Trips are spread evenly over the nodes of their zones, so these are means over the pairs of nodes that have a way.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 
 use anyhow::Result;
-use tidewarp::{Folder, Time};
+use tidewarp::{Folder, LpId, Time};
 use tidewarp_assign::Search;
 use tidewarp_results::Writer;
 
@@ -35,15 +36,18 @@ pub fn write_skims(
     let numbers = numbers.filter(|numbers| BTreeSet::from_iter(numbers).len() == zones.len());
     let numbers = numbers.unwrap_or_else(|| (1..=zones.len() as i32).collect());
     let numbered: Vec<_> = zones.iter().zip(&numbers).collect();
+    let first = |zone: &Zone| zone.intersections.first().copied();
     let columns = vec![
         column("zone_id", &zones, |zone| zone.id.clone()),
         column("omx_zone", &numbered, |(_, number)| i64::from(**number)),
-        column("lp", &zones, |zone| zone.intersection),
-        column("node_id", &zones, |zone| loading.roads.intersection_name(zone.intersection)),
+        column("lp", &zones, |zone| first(zone).map(i64::from)),
+        column("node_id", &zones, |zone| first(zone).map(|lp| loading.roads.intersection_name(lp))),
+        column("nodes", &zones, |zone| zone.intersections.len() as i64),
     ];
     write(folder, "zones.parquet", columns)?;
 
-    let (omx, zones) = (OmxFile::create(folder, &numbers)?, &zones);
+    let lookup = loading.roads.labels().and_then(|labels| labels.zoning.lookup.as_deref());
+    let (omx, zones) = (OmxFile::create(folder, lookup, &numbers)?, &zones);
     let matrices = |period: Time| {
         let name = |measure| format!("{measure}_{:02}{:02}", period / 3_600_000, period / 60_000 % 60);
         Ok((period, [omx.add(&name("time_s"))?, omx.add(&name("distance_m"))?]))
@@ -75,18 +79,22 @@ pub fn write_skims(
 /// By origin and destination, found on all cores.
 fn skim(loading: &LastLoading, origins: &[Zone], zones: &[Zone], depart: Time) -> Vec<Vec<Cell>> {
     let row = |search: &mut Search, origin: &Zone| {
-        loading.router.fastest_to_all(search, origin.intersection, depart);
-        let cell = |zone: &Zone| {
-            let time_s = search.elapsed_ms(zone.intersection)? as f32 / 1000.0;
-            Some([
-                time_s,
-                search
-                    .route(zone.intersection)
-                    .into_iter()
-                    .fold(0.0, |sum, arc| sum + loading.link(arc).length_m),
-            ])
+        let mut sums = vec![([0.0; 2], 0_u32); zones.len()];
+        for &from in &origin.intersections {
+            loading.router.fastest_to_all(search, from, depart);
+            for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
+                // Trips within a zone are not driven.
+                let ends = if zone.id == origin.id { &[from][..] } else { &zone.intersections };
+                for way in ends.iter().filter_map(|&to| measure(loading, search, to)) {
+                    sums.iter_mut().zip(way).for_each(|(sum, figure)| *sum += f64::from(figure));
+                    *ways += 1;
+                }
+            }
+        }
+        let mean = |(sums, ways): ([f64; 2], u32)| {
+            (ways > 0).then(|| sums.map(|sum| (sum / f64::from(ways)) as f32))
         };
-        zones.iter().map(cell).collect::<Vec<_>>()
+        sums.into_iter().map(mean).collect::<Vec<_>>()
     };
     let rows = |origins: &[Zone]| {
         let mut search = Search::default();
@@ -100,4 +108,10 @@ fn skim(loading: &LastLoading, origins: &[Zone], zones: &[Zone], depart: Time) -
             .collect();
         shares.into_iter().flat_map(|share| share.join().expect("a search panicked")).collect()
     })
+}
+
+/// The way that a search found to an intersection.
+fn measure(loading: &LastLoading, search: &Search, to: LpId) -> Cell {
+    let time_s = search.elapsed_ms(to)? as f32 / 1000.0;
+    Some([time_s, search.route(to).into_iter().fold(0.0, |sum, arc| sum + loading.link(arc).length_m)])
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
 use tidewarp::LpId;
+pub use tidewarp_import::ZoneLabel as Zone;
 
 use super::last_loading::LastLoading;
 
@@ -12,19 +13,21 @@ use super::last_loading::LastLoading;
 const GRID_SIDE: u32 = 10;
 /// The grid is made coarser until one period's searches reach no more intersections than this.
 const MOST_REACHED: u32 = 20_000_000;
+/// Zones are thinned to the same end, but not below this.
+const FEWEST_NODES: usize = 8;
 
-pub struct Zone {
-    pub id: String,
-    pub intersection: LpId,
-}
-
-/// Those of the demand table, in the order of their numbers; or else a grid.
+/// Those of the demand, in its order; or else a grid. A zone of many nodes keeps only as many as can be searched from.
 pub fn zones(loading: &LastLoading) -> Vec<Zone> {
-    let imported = loading.roads.labels().into_iter().flat_map(|labels| &labels.zones);
-    let imported =
-        Vec::from_iter(imported.map(|zone| Zone { id: zone.id.clone(), intersection: zone.intersection }));
-    let mut zones = if imported.is_empty() { grid(loading) } else { imported };
-    zones.sort_by_key(|zone| zone.id.parse::<i64>().ok());
+    let imported = loading.roads.labels().map(|labels| labels.zoning.zones.clone());
+    let mut zones = imported.filter(|zones| !zones.is_empty()).unwrap_or_else(|| grid(loading));
+    let searches = (MOST_REACHED / loading.roads.intersections) as usize;
+    if zones.iter().map(|zone| zone.intersections.len()).sum::<usize>() > searches {
+        let most = (searches / zones.len()).max(FEWEST_NODES);
+        for all in zones.iter_mut().map(|zone| &mut zone.intersections).filter(|all| all.len() > most) {
+            // Intersections are numbered along a curve that fills the map, so these are spread over the zone.
+            *all = (0..most).map(|share| all[(2 * share + 1) * all.len() / (2 * most)]).collect();
+        }
+    }
     zones
 }
 
@@ -46,7 +49,10 @@ fn grid(loading: &LastLoading) -> Vec<Zone> {
             *best = (offset, lp);
         }
     }
-    nearest.into_iter().map(|(cell, (_, intersection))| Zone { id: cell.to_string(), intersection }).collect()
+    nearest
+        .into_iter()
+        .map(|(cell, (_, lp))| Zone { id: cell.to_string(), intersections: vec![lp] })
+        .collect()
 }
 
 /// The intersections that round trips join to the main network, in order; or all that have a road, if most are not so

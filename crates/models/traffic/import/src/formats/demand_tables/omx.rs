@@ -31,12 +31,13 @@ pub fn read(table: &DemandFile, options: &Options, trips: &mut OdTable, notes: &
         }
     };
 
-    let ids = match member("lookup", table.lookup.as_ref().or(options.lookup.as_ref()), "lookup")? {
+    let lookup = member("lookup", table.lookup.as_ref().or(options.lookup.as_ref()), "lookup")?;
+    let ids = match &lookup {
         Some((name, lookup)) if lookup.shape().map_err(damaged)? != [size] => {
             let problem = format!("the lookup `{name}` does not name the matrix's {size} zones");
             return Err(place.error(problem, "choose another with --lookup"));
         }
-        Some((_, lookup)) => zone_ids(&lookup).map_err(damaged)?,
+        Some((_, lookup)) => zone_ids(lookup).map_err(damaged)?,
         None => {
             notes
                 .guess(format!("{} has no lookup, so its zones are numbered from 1", file_name(&table.path)));
@@ -48,6 +49,7 @@ pub fn read(table: &DemandFile, options: &Options, trips: &mut OdTable, notes: &
         let fix = "choose a lookup that gives each zone its own id (--lookup)";
         return Err(place.error(format!("the lookup names zone {id} twice"), fix));
     }
+    trips.order_zones(&ids, lookup.as_ref().map(|(name, _)| name.as_str()));
     let zones: Vec<u32> = ids.iter().map(|id| trips.zone(id)).collect();
 
     let block_rows = BLOCK_CELLS / size;

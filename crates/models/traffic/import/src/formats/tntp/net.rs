@@ -179,7 +179,12 @@ impl Net {
         for number in numbers {
             let (position, centroid) = (positions.get(&number).copied(), number < first_through);
             roads.add_node(
-                Node { id: number.to_string(), position, centroid, zone: None },
+                Node {
+                    id: number.to_string(),
+                    position,
+                    centroid,
+                    zone: (number <= zones).then(|| number.to_string()),
+                },
                 &self.file,
                 notes,
             )?;

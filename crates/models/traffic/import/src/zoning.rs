@@ -1,0 +1,80 @@
+//! The zones of a demand model, as skims must give them back: all of them, in its order.
+
+use std::collections::{HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+use tidewarp_model::LpId;
+
+use crate::od_table::Zone;
+use crate::roads::{Roads, id_order};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Zoning {
+    pub zones: Vec<ZoneLabel>,
+    /// The name of the OMX lookup that gave their ids.
+    pub lookup: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ZoneLabel {
+    pub id: String,
+    /// Where its trips start and end, in equal shares. None for a matrix's zone that the network lacks.
+    pub intersections: Vec<LpId>,
+}
+
+/// The order in which a matrix or a list gives its zones.
+#[derive(Default)]
+pub struct ZoneOrder {
+    pub ids: Vec<String>,
+    pub lookup: Option<String>,
+}
+
+impl Zoning {
+    /// `named` are the positions of the zones that the tables name. Intersections are numbered as the roads' nodes.
+    pub(crate) fn of(zones: Vec<Zone>, named: &HashSet<u32>, order: ZoneOrder, roads: &Roads) -> Self {
+        let is_node = |zone: &Zone| matches!(zone.nodes[..], [node] if roads.nodes[node].id == zone.id);
+        let is_declared = |zone: &Zone| {
+            let node = &roads.nodes[zone.nodes[0]];
+            node.centroid || node.zone.as_ref() == Some(&zone.id)
+        };
+        let is_wanted = |(zone, at): &(Zone, u32)| named.contains(at) || !is_node(zone) || is_declared(zone);
+        let mut zones = Vec::from_iter(zones.into_iter().zip(0..).filter(is_wanted).map(|(zone, _)| zone));
+        let mut ids = HashSet::<_>::from_iter(zones.iter().map(|zone| zone.id.clone()));
+        if zones.iter().all(is_node) {
+            let centroids = Zone::for_each_node(roads).into_iter().filter(is_declared);
+            zones.extend(centroids.filter(|zone| ids.insert(zone.id.clone())));
+        }
+        // The file of nodes has an order of zones only if it has one row for each.
+        if zones.iter().all(|zone| zone.nodes.len() == 1 && is_declared(zone)) {
+            zones.sort_by_key(|zone| roads.row_of(zone.nodes[0]));
+        } else {
+            zones.sort_by(|one, other| id_order(&one.id).cmp(&id_order(&other.id)));
+        }
+        let absent = order.ids.iter().filter(|id| ids.insert(id.to_string()));
+        zones.extend(absent.map(|id| Zone { id: id.clone(), nodes: Vec::new() }));
+        let ranks = HashMap::<_, _>::from_iter(order.ids.iter().zip(0..));
+        zones.sort_by_key(|zone| ranks.get(&zone.id).copied().unwrap_or(usize::MAX));
+        let label = |Zone { id, nodes }| ZoneLabel {
+            id,
+            intersections: nodes.into_iter().map(|node| node as LpId).collect(),
+        };
+        Self { zones: zones.into_iter().map(label).collect(), lookup: order.lookup }
+    }
+
+    /// The same zones, on the intersections that `lps` gives for each node. Those of a zone are in order.
+    pub(crate) fn renumbered(&self, lps: &[LpId]) -> Self {
+        let mut zones = self.zones.clone();
+        for ZoneLabel { intersections, .. } in &mut zones {
+            intersections.iter_mut().for_each(|node| *node = lps[*node as usize]);
+            intersections.sort_unstable();
+        }
+        Self { zones, lookup: self.lookup.clone() }
+    }
+
+    /// For a compiled file that has one node for each zone, and no order.
+    pub(crate) fn of_first_nodes(mut zones: Vec<(String, LpId)>) -> Self {
+        zones.sort_by_key(|(id, _)| id.parse::<i64>().ok());
+        let label = |(id, intersection)| ZoneLabel { id, intersections: vec![intersection] };
+        Self { zones: zones.into_iter().map(label).collect(), lookup: None }
+    }
+}
