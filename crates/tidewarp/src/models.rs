@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use clap::Parser;
 use tidewarp_kernel::{Catalog, Simulation};
-use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError};
+use tidewarp_model::{Model, ModelSpec, ModelVersion, Scenario, ScenarioError};
 use tidewarp_results::{Folder, Summary};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
@@ -14,7 +14,7 @@ use crate::commands::CommandLine;
 use crate::earlier_runs::{OwnAgent, earlier_runs, with_attached_runs};
 use crate::exit::{self, Exit};
 use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
-use crate::request::Request;
+use crate::request::{Request, another_scenario};
 
 /// A program's models. A scenario goes to the first that accepts it.
 #[derive(Default)]
@@ -25,6 +25,7 @@ pub struct Models {
 struct Known {
     name: &'static str,
     accepts: fn(&Scenario) -> bool,
+    version: fn(&Scenario) -> Result<u32, ScenarioError>,
     build: fn(&Scenario) -> Result<Box<dyn AnyModel>, ScenarioError>,
     hooks: &'static dyn Hooks,
 }
@@ -39,8 +40,11 @@ impl Models {
     /// Adds a model that has label files, warnings or a report of its own.
     #[must_use]
     pub fn with_hooks<M: Model>(mut self, hooks: &'static dyn Hooks) -> Self {
-        let build = |scenario: &Scenario| Ok(Box::new(M::from_scenario(scenario)?) as Box<dyn AnyModel>);
-        self.known.push(Known { name: M::NAME, accepts: M::accepts, build, hooks });
+        let build = |scenario: &Scenario| {
+            M::version(scenario)?;
+            Ok(Box::new(M::from_scenario(scenario)?) as Box<dyn AnyModel>)
+        };
+        self.known.push(Known { name: M::NAME, accepts: M::accepts, version: M::version, build, hooks });
         self
     }
 
@@ -58,12 +62,24 @@ impl Models {
     pub fn open_run(&self, folder: &Folder) -> anyhow::Result<Run> {
         let scenario = Request::load_for(folder, self)?.scenario;
         let spec = self.build(&scenario)?.spec();
+        if folder.summary().is_ok_and(|summary| summary.is_some_and(|it| !has_tables(&it, &spec))) {
+            return Err(another_scenario(folder, Folder::REQUEST));
+        }
         folder.check_rows(&spec)?;
         Ok(Run { spec, folder: folder.clone(), scenario: with_attached_runs(scenario) })
     }
 
     pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {
         self.find(scenario).map_or(&NoHooks, |known| known.hooks)
+    }
+
+    /// Ties the scenario of a new run or chain to the rules that it gets now.
+    pub(crate) fn with_version(&self, mut scenario: Scenario) -> anyhow::Result<Scenario> {
+        if let Some(known) = self.find(&scenario) {
+            scenario.model_version =
+                ModelVersion::Noted((known.version)(&scenario).map_err(Exit::BadInput.mark())?);
+        }
+        Ok(scenario)
     }
 
     /// Checks a scenario, and builds its model.
@@ -88,11 +104,11 @@ impl Models {
         spec: &ModelSpec,
         summary: &Summary,
     ) -> Option<Box<dyn AnyModel>> {
-        let fits = |spec: &ModelSpec| spec.tables.iter().all(|table| summary.rows.contains_key(&table.name));
-        if summary.rows.is_empty() || fits(spec) {
+        if has_tables(summary, spec) {
             return None;
         }
-        let (rules, model) = self.earlier_models(scenario).find(|(_, model)| fits(&model.spec()))?;
+        let (rules, model) =
+            self.earlier_models(scenario).find(|(_, model)| has_tables(summary, &model.spec()))?;
         scenario.overrides.push(rules);
         Some(model)
     }
@@ -161,6 +177,11 @@ impl Models {
             .err()
             .unwrap_or_else(|| setting.error("no model of this name takes such a scenario"))
     }
+}
+
+/// Whether it counts the rows of every table, if of any.
+fn has_tables(summary: &Summary, spec: &ModelSpec) -> bool {
+    summary.rows.is_empty() || spec.tables.iter().all(|table| summary.rows.contains_key(&table.name))
 }
 
 pub(crate) trait AnyModel {

@@ -30,7 +30,7 @@ pub struct Request {
 #[derive(Serialize)]
 struct Saved<'a> {
     engine: &'a Engine,
-    scenario: Scenario,
+    scenario: Map<String, Value>,
     /// For other programs to read while there is no summary.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,
@@ -201,6 +201,9 @@ impl Request {
         if !files.is_empty() {
             folder.write(FILES, &postcard::to_stdvec(&files)?)?;
         }
+        let mut scenario: Map<_, _> = serde_json::from_value(serde_json::to_value(scenario)?)?;
+        // A version that was never noted stays so.
+        scenario.retain(|_, value| !value.is_null());
         Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, warnings })?)
     }
 }

@@ -22,6 +22,27 @@ fn sample() -> Rig {
 /// Those builds did not say which rules they had.
 fn forget_edition(rig: &Rig, request: &str) {
     rig.edit_overrides(request, |all| all.retain(|it| !it.as_str().unwrap().starts_with("queues.edition")));
+    rig.edit(request, |request| drop(request["scenario"].as_object_mut().unwrap().remove("model_version")));
+}
+
+#[test]
+fn a_run_and_a_study_note_their_rules_and_later_ones_are_refused() {
+    let rig = sample();
+    rig.ok("run roads/scenario.toml --set queues.edition=3 --sequential --out out");
+    assert_eq!(rig.json("out/run.json")["scenario"]["model_version"], 3);
+    rig.edit_overrides("out/run.json", Vec::clear);
+    assert!(!rig.ok("verify out").contains("earlier build"));
+    rig.edit("out/run.json", |request| request["scenario"]["model_version"] = 4.into());
+    rig.start("verify out").exits_with(4);
+    rig.edit("out/run.json", |request| request["scenario"]["model_version"] = 77.into());
+    for command in ["verify", "report", "resume"] {
+        rig.start(&format!("{command} out")).exits_with(2).says("version 77 of its model");
+    }
+
+    rig.assign("", "study");
+    for request in ["study/chain.json", "study/final/run.json"] {
+        assert!((4..77).contains(&rig.json(request)["scenario"]["model_version"].as_u64().unwrap()));
+    }
 }
 
 /// The digests are those that `bd93a2d`, `79c8876` and `04323e0` give.

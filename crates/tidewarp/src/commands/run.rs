@@ -85,6 +85,7 @@ impl Launcher {
         outputs: Needs,
         models: &'a Models,
     ) -> anyhow::Result<Chain<'a>> {
+        let scenario = models.with_version(scenario)?;
         let request = Request { engine: self.engine(&*models.build(&scenario)?)?, scenario };
         let (purpose, Self { access, report, .. }) = (serde_json::to_value(purpose)?, self.clone());
         Chain::create(out, outputs, request, purpose, access, report, models).map_err(Exit::stop_if_full)
@@ -92,30 +93,13 @@ impl Launcher {
 
     fn run_timed(
         &self,
-        scenario: Scenario,
+        mut scenario: Scenario,
         out: &Path,
         models: &Models,
         stopwatch: &Stopwatch,
     ) -> anyhow::Result<()> {
-        let mut with_asides = scenario.clone();
-        with_asides.overrides.extend(models.hooks(&scenario).asides(&scenario));
-        let may_be_refused_for_them = !self.access.cluster.is_empty() && with_asides != scenario;
-        match self.run_as_it_is(with_asides, out, models, stopwatch) {
-            // Agents of an earlier build do not know those overrides.
-            Err(error) if may_be_refused_for_them && Exit::of(&error) == Some(Exit::BadInput) => {
-                self.run_as_it_is(scenario, out, models, stopwatch)
-            }
-            outcome => outcome,
-        }
-    }
-
-    fn run_as_it_is(
-        &self,
-        scenario: Scenario,
-        out: &Path,
-        models: &Models,
-        stopwatch: &Stopwatch,
-    ) -> anyhow::Result<()> {
+        scenario.overrides.extend(models.hooks(&scenario).asides(&scenario));
+        let scenario = models.with_version(scenario)?;
         let model = models.build(&scenario)?;
         let spec = model.spec();
         let request = Request { engine: self.engine(&*model)?, scenario };

@@ -204,7 +204,7 @@ fn spawn() -> io::Result<(tokio::process::Child, UnixStream)> {
 
 async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -> io::Result<Built> {
     let start = |outline| framing::encode(&Order { limits, budget_bytes: order.budget_bytes, outline });
-    let Scenario { model, file, text, overrides, files, .. } = match &order.scenario {
+    let Scenario { model, model_version, file, text, overrides, files, .. } = match &order.scenario {
         HeldScenario::Submitted(scenario) => scenario,
         HeldScenario::Saved(_, piece) => {
             socket.write_all(&start(None)).await?;
@@ -214,6 +214,7 @@ async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -
     };
     let outline = Scenario {
         model: model.clone(),
+        model_version: *model_version,
         file: file.clone(),
         overrides: overrides.clone(),
         files: files.keys().map(|key| (key.clone(), Bytes::new())).collect(),

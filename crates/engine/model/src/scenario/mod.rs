@@ -6,6 +6,7 @@ mod earlier_run;
 mod setting;
 mod text;
 mod tree;
+mod version;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,11 +19,15 @@ pub use clock::{format_clock, parse_clock, parse_duration};
 pub use earlier_run::{EarlierRun, EarlierRuns, RowKeys, RowSource};
 pub use setting::Setting;
 use text::Text;
+pub use version::ModelVersion;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Scenario {
     /// The value of the `model` key.
     pub model: String,
+    /// Which of that model's rules it is run by.
+    #[serde(default = "ModelVersion::unnoted")]
+    pub model_version: ModelVersion,
     /// The file's name, for messages.
     pub file: String,
     pub text: Text,

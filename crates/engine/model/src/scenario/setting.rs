@@ -27,6 +27,11 @@ impl<'a> Setting<'a> {
         Self { scenario, key: String::new(), node: Some(node), parent: None }
     }
 
+    /// That of the scenario which it is in.
+    pub fn model_version(&self) -> super::ModelVersion {
+        self.scenario.model_version
+    }
+
     /// A key of this table. Asking for a key is what allows it, and an absent table acts as an empty one.
     pub fn get(&self, name: &str) -> Self {
         if let Some(mut asked) = self.node.as_ref().map(|node| node.asked.borrow_mut())

@@ -37,6 +37,10 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
         is_study_run::<N>(scenario, "first_plans")
     }
 
+    fn version(scenario: &Scenario) -> Result<u32, ScenarioError> {
+        tidewarp_traffic::Edition::number_for(scenario)
+    }
+
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
             let routes = root

@@ -1,6 +1,6 @@
-//! The rules of the road as earlier builds had them. Their runs do not say which, so whoever must drive one again tries each.
+//! The versions of the rules of the road.
 
-use tidewarp_model::{Scenario, ScenarioError, Setting};
+use tidewarp_model::{ModelVersion, Scenario, ScenarioError, Setting};
 
 /// Each is named for what it added to the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,14 +16,27 @@ pub enum Edition {
 impl Edition {
     const ALL: [Self; 4] = [Self::First, Self::IncidentWaits, Self::PlacesGivenBack, Self::HeadwaysRepaid];
 
-    pub(crate) fn read(setting: Setting) -> Result<Self, ScenarioError> {
-        Ok(Self::ALL[setting.or(Self::ALL.len()).integer(1..=Self::ALL.len())? - 1])
+    /// The last that runs did not note.
+    const LAST_UNNOTED: Self = Self::HeadwaysRepaid;
+
+    /// For [`tidewarp_model::Model::version`].
+    pub fn number_for(scenario: &Scenario) -> Result<u32, ScenarioError> {
+        Ok(Self::read(&scenario.root()?)? as u32)
+    }
+
+    pub(crate) fn read(root: &Setting) -> Result<Self, ScenarioError> {
+        let known = Self::ALL[0] as u32..=Self::ALL[Self::ALL.len() - 1] as u32;
+        let usual = root.model_version().among(known.clone(), Self::LAST_UNNOTED as u32)?;
+        let number = root.get("queues").get("edition").or(usual).integer(known.clone())?;
+        Ok(Self::ALL[(number - known.start()) as usize])
     }
 
     /// The overrides with which a scenario may give other results, as it did under earlier builds. The latest is first.
     /// Whether its network was read otherwise at first is for the network to say.
     pub fn earlier_ones(scenario: &Scenario, was_read_otherwise: bool) -> Vec<String> {
-        let Ok(root) = scenario.root() else { return Vec::new() };
+        let (ModelVersion::Unnoted, Ok(root)) = (scenario.model_version, scenario.root()) else {
+            return Vec::new();
+        };
         let has = |setting: Setting| setting.optional().is_some();
         let is_sample = has(root.get("network").get("sample"));
         let has_incident_waits = has(root.get("incident")) && has(root.get("output").get("delays"));

@@ -53,7 +53,7 @@ impl Settings {
         let delay_tables = output.get("delays").or(false).flag()?.then_some(chosen);
         let aside_waits_table = output.get("aside_waits").or(false).flag()?.then_some(chosen);
         let has_incidents = !root.get("incident").list()?.is_empty();
-        let edition = Edition::read(queues.get("edition"))?;
+        let edition = Edition::read(root)?;
         let has_incident_waits = has_incidents && edition >= Edition::IncidentWaits;
         Ok(Self {
             seed,
