@@ -4,6 +4,7 @@ mod bad_input;
 mod closures;
 mod cluster;
 mod comparing;
+mod counts;
 mod critical_path;
 mod described_outputs;
 mod editions;

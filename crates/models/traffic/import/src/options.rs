@@ -6,6 +6,7 @@ use clap::{Parser, ValueEnum};
 
 use crate::checks::Check;
 use crate::demand::Period;
+use crate::formats::table::DecimalMark;
 use crate::units::{LengthUnit, SpeedUnit, TimeUnit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -106,6 +107,9 @@ pub struct Options {
     /// The column of node.csv that a GMNS demand table's zones refer to
     #[arg(long, value_name = "COLUMN")]
     pub zones: Option<ZoneColumn>,
+    /// Settles numbers such as 1.200 in a table that does not show its decimal mark
+    #[arg(long, value_name = "MARK")]
+    pub decimal_mark: Option<DecimalMark>,
     /// The coordinate system, such as EPSG:31468, if the files do not give it
     #[arg(long)]
     pub crs: Option<String>,

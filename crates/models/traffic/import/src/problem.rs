@@ -4,7 +4,10 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 /// No real coordinate, length or capacity comes near this, and single precision holds it with room to spare.
-const LARGEST_NUMBER: f64 = 1e15;
+pub const LARGEST_NUMBER: f64 = 1e15;
+
+/// Beyond so many errors, the rest are only counted.
+const MOST_LISTED: usize = 40;
 
 pub type Result<T> = std::result::Result<T, InputError>;
 
@@ -25,7 +28,12 @@ impl Place {
     }
 
     pub fn error(self, problem: impl ToString, fix: impl ToString) -> InputError {
-        InputError { place: self, problem: problem.to_string(), fix: fix.to_string() }
+        InputError {
+            place: self,
+            problem: problem.to_string(),
+            fix: fix.to_string(),
+            others: Errors::default(),
+        }
     }
 }
 
@@ -42,15 +50,58 @@ pub struct InputError {
     pub place: Place,
     pub problem: String,
     pub fix: String,
+    /// What else is wrong with the same file.
+    pub others: Errors,
 }
 
 impl fmt::Display for InputError {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{}: {}\n  fix: {}", self.place, self.problem, self.fix)
+        let all = Vec::from_iter(std::iter::once(self).chain(&self.others.listed));
+        let mut lines = Vec::new();
+        for alike in all.chunk_by(|one, other| one.fix == other.fix) {
+            lines.extend(alike.iter().map(|error| format!("{}: {}", error.place, error.problem)));
+            lines.push(format!("  fix: {}", alike[0].fix));
+        }
+        lines.extend((self.others.unlisted > 0).then(|| format!("and {} more", self.others.unlisted)));
+        write!(out, "{}", lines.join("\n"))
     }
 }
 
 impl std::error::Error for InputError {}
+
+/// Errors that are gathered, so that a file can be mended in one go.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Errors {
+    listed: Vec<InputError>,
+    unlisted: u32,
+}
+
+impl Errors {
+    pub fn push(&mut self, mut error: InputError) {
+        let others = std::mem::take(&mut error.others);
+        self.unlisted = self.unlisted.saturating_add(others.unlisted);
+        for error in std::iter::once(error).chain(others.listed) {
+            if self.listed.len() < MOST_LISTED {
+                self.listed.push(error);
+            } else {
+                self.unlisted = self.unlisted.saturating_add(1);
+            }
+        }
+    }
+
+    pub fn keep<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.push(error)).ok()
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        if self.listed.is_empty() {
+            return Ok(());
+        }
+        self.listed.sort_by_key(|error| (error.place.path.clone(), error.place.line));
+        let first = self.listed.remove(0);
+        Err(InputError { others: self, ..first })
+    }
+}
 
 /// Something that is being read, and knows how far it has come.
 pub trait Located {

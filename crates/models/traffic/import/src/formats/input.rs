@@ -1,9 +1,12 @@
 //! Finding input files, and reading them as text whether or not they are gzipped.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
+use encoding_rs::UTF_8;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 
 use crate::notes::{Notes, file_name};
@@ -97,6 +100,31 @@ pub fn plain_name(path: &Path) -> String {
     file_name(path).to_lowercase().trim_end_matches(".gz").into()
 }
 
+pub enum Source {
+    File(PathBuf),
+    /// What a file of this name held.
+    Memory(PathBuf, Bytes),
+}
+
+impl Source {
+    pub fn path(&self) -> &Path {
+        let (Self::File(path) | Self::Memory(path, _)) = self;
+        path
+    }
+
+    pub fn open(&self) -> Result<Input> {
+        match self {
+            Self::File(path) => Input::open(path),
+            Self::Memory(path, bytes) => Input::new(path, Ok(Cursor::new(bytes.clone()))),
+        }
+    }
+
+    /// A pipe cannot.
+    pub fn can_be_read_again(&self) -> bool {
+        matches!(self, Self::Memory(..)) || self.path().is_file()
+    }
+}
+
 /// A text file that yields UTF-8 and buffers one line at a time, so it always knows the line.
 pub struct Input {
     path: PathBuf,
@@ -110,14 +138,24 @@ pub struct Input {
 
 impl Input {
     pub fn open(path: &Path) -> Result<Self> {
-        let open = || -> io::Result<Box<dyn BufRead>> {
-            let mut file = BufReader::new(File::open(path)?);
+        Self::new(path, File::open(path))
+    }
+
+    fn new(path: &Path, bytes: io::Result<impl Read + 'static>) -> Result<Self> {
+        let unpack = || -> io::Result<Box<dyn Read>> {
+            let mut file = BufReader::new(bytes?);
             if file.fill_buf()?.starts_with(&GZIP_MAGIC) {
-                return Ok(Box::new(BufReader::new(MultiGzDecoder::new(file))));
+                return Ok(Box::new(MultiGzDecoder::new(file)));
             }
             Ok(Box::new(file))
         };
-        let source = open().map_err(|error| Place::whole(path).error(error, "check the file's name"))?;
+        let bytes = unpack().map_err(|error| Place::whole(path).error(error, "check the file's name"))?;
+        let text = DecodeReaderBytesBuilder::new()
+            .encoding(Some(UTF_8))
+            .bom_override(true)
+            .strip_bom(true)
+            .build(bytes);
+        let source = Box::new(BufReader::new(text));
         Ok(Self { path: path.into(), source, text: String::new(), consumed: 0, line: 0, held_bytes: 0 })
     }
 
@@ -136,6 +174,11 @@ impl Input {
         self.text.trim()
     }
 
+    /// The line, with its end.
+    pub fn take_line(&mut self) -> String {
+        std::mem::take(&mut self.text)
+    }
+
     pub fn unreadable(&self, error: impl ToString) -> InputError {
         self.error(error, "the file is damaged or cut short: export or copy it again")
     }
@@ -144,20 +187,26 @@ impl Input {
         let mut bytes = std::mem::take(&mut self.text).into_bytes();
         bytes.clear();
         self.consumed = 0;
-        let length =
-            self.source.by_ref().take(MOST_HELD_BYTES - self.held_bytes).read_until(b'\n', &mut bytes)?;
-        self.line += u64::from(length > 0);
-        self.held_bytes += length as u64;
-        if self.held_bytes == MOST_HELD_BYTES {
-            let problem = format!("a line, row or element has not ended after {} MiB", MOST_HELD_BYTES >> 20);
-            return Err(io::Error::other(problem));
+        let mut has_ended = false;
+        while !has_ended {
+            let rest = self.source.fill_buf()?;
+            let length;
+            (length, has_ended) = match memchr::memchr2(b'\n', b'\r', rest) {
+                _ if bytes.ends_with(b"\r") => (usize::from(rest.starts_with(b"\n")), true),
+                Some(end) => (end + 1, rest[end] == b'\n'),
+                None => (rest.len(), rest.is_empty()),
+            };
+            self.line += u64::from(bytes.is_empty() && length > 0);
+            bytes.extend_from_slice(&rest[..length]);
+            self.source.consume(length);
+            self.held_bytes += length as u64;
+            if self.held_bytes >= MOST_HELD_BYTES {
+                let problem =
+                    format!("a line, row or element has not ended after {} MiB", MOST_HELD_BYTES >> 20);
+                return Err(io::Error::other(problem));
+            }
         }
-        // Text that is not UTF-8 is nearly always Latin-1, from an old tool or a spreadsheet.
-        self.text = String::from_utf8(bytes)
-            .unwrap_or_else(|error| error.as_bytes().iter().copied().map(char::from).collect());
-        if self.text.starts_with('\u{feff}') {
-            self.text.remove(0);
-        }
+        self.text = String::from_utf8(bytes).map_err(io::Error::other)?;
         Ok(())
     }
 }

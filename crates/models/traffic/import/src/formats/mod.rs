@@ -5,7 +5,7 @@ mod gmns;
 mod input;
 mod matsim;
 mod osm;
-mod table;
+pub mod table;
 mod tntp;
 mod unused;
 

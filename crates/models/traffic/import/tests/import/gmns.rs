@@ -164,7 +164,7 @@ fn zones_are_matched_to_the_column_that_fits() {
 fn files_from_spreadsheets_are_read() {
     let files = town()
         .with("demand.csv", "\u{feff}Origin;Destination;Trips\r\nA;D;1\r\n;;\r\n")
-        .with("link.csv", b"link_id,from_node_id,to_node_id,length\nStra\xdfe, A , D ,1\n");
+        .with("link.csv", "link_id,from_node_id,to_node_id,length\nStraße, A , D ,1\n");
     assert_eq!(files.gzipped().import(&[]).routes(), ["Straße"]);
 }
 

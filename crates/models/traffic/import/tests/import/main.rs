@@ -17,5 +17,6 @@ mod repeated_ids;
 mod reproducibility;
 mod rig;
 mod scenarios;
+mod tables;
 mod tntp;
 mod zones;

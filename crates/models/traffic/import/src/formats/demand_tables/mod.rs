@@ -88,9 +88,9 @@ pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Resul
         match plain_name(&file.path).rsplit('.').next() {
             _ if file.is_omx() => omx::read(file, options, &mut trips, notes)?,
             Some("tntp") => tntp::read_trips(&file.path, &mut trips, notes)?,
-            Some("csv") => columns::read(&file.path, &mut trips, notes)?,
+            Some("csv") => columns::read(&file.path, options, &mut trips, notes)?,
             _ if options.format == Format::Tntp => tntp::read_trips(&file.path, &mut trips, notes)?,
-            _ => columns::read(&file.path, &mut trips, notes)?,
+            _ => columns::read(&file.path, options, &mut trips, notes)?,
         }
         let repeated = trips.repeated_pairs();
         if repeated > 0 {

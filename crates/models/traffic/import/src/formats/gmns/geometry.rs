@@ -9,15 +9,16 @@ use crate::problem::{Located, Result};
 use crate::roads::Point;
 
 pub fn read_geometry(path: &Path, notes: &mut Notes) -> Result<HashMap<String, Vec<Point>>> {
-    let (mut table, mut shapes) = (Table::open(path)?, HashMap::new());
-    let (id, geometry) = (table.required_column(&["geometry_id"])?, table.required_column(&["geometry"])?);
-    while table.advance()? {
+    let (mut table, mut shapes) = (Table::open(path, &["geometry_id"], None)?, HashMap::new());
+    let [id, geometry] = table.required_columns([&["geometry_id"], &["geometry"]])?;
+    table.each_row(|table| {
         if let Some(text) = table.text(geometry)
-            && shapes.insert(table.required_id(id)?.into(), line_string(text, &table)?).is_some()
+            && shapes.insert(table.required_id(id)?.into(), line_string(text, table)?).is_some()
         {
-            notes.tally(Kind::Remark, "shapes that replace an earlier one with the same geometry_id", &table);
+            notes.tally(Kind::Remark, "shapes that replace an earlier one with the same geometry_id", table);
         }
-    }
+        Ok(())
+    })?;
     Ok(shapes)
 }
 

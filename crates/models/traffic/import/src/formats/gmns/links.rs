@@ -7,12 +7,15 @@ use super::geometry::{line_string, read_geometry};
 use super::units::Units;
 use crate::formats::table::{Column, Table};
 use crate::notes::{Kind, Notes};
-use crate::options::CapacityPer;
+use crate::options::{CapacityPer, Options};
 use crate::problem::{Located, Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Link, Point, Roads, distance_along};
 use crate::units::{LengthUnit, SpeedUnit};
 
 const DEFAULT_METRES_A_SECOND: f64 = 50.0 / 3.6;
+/// A shapefile cuts headings off after ten letters.
+const FROM_NODE: [&str; 3] = ["from_node_id", "from_node", "a_node"];
+const TO_NODE: [&str; 3] = ["to_node_id", "to_node", "b_node"];
 const CAR_USES: [&str; 12] =
     ["all", "auto", "car", "drive", "sov", "hov", "hov2", "hov3+", "motor", "vehicle", "a", "c"];
 
@@ -55,16 +58,23 @@ impl Located for LinkRow {
     }
 }
 
-pub fn read(path: &Path, geometry: Option<&Path>, roads: &Roads, notes: &mut Notes) -> Result<Vec<LinkRow>> {
+pub fn read(
+    path: &Path,
+    geometry: Option<&Path>,
+    options: &Options,
+    roads: &Roads,
+    notes: &mut Notes,
+) -> Result<Vec<LinkRow>> {
     let shapes = geometry.map(|path| read_geometry(path, notes)).transpose()?.unwrap_or_default();
-    let (mut table, mut rows) = (Table::open(path)?, Vec::new());
+    let (mut table, mut rows) = (Table::open(path, &FROM_NODE, options.decimal_mark)?, Vec::new());
     let columns = Columns::find(&mut table)?;
-    while table.advance()? {
-        rows.push(columns.row(&table, &shapes, roads)?);
+    table.each_row(|table| {
+        rows.push(columns.row(table, &shapes, roads)?);
         if table.text(columns.uses).is_some_and(is_for_car_pools) {
-            notes.tally(Kind::Guess, "links for car pools only, opened to every car", &table);
+            notes.tally(Kind::Guess, "links for car pools only, opened to every car", table);
         }
-    }
+        Ok(())
+    })?;
     table.note_unused(notes);
     // Of rows that repeat an id and its ends, the one that is kept must not depend on their order.
     let figures =
@@ -205,10 +215,10 @@ impl Columns {
         Ok(Self {
             id: table.column(&["link_id"]),
             name: table.column(&["name"]),
-            ends: [table.required_column(&["from_node_id"])?, table.required_column(&["to_node_id"])?],
+            ends: table.required_columns([&FROM_NODE, &TO_NODE])?,
             directed: table.column(&["directed"]),
             dir_flag: table.column(&["dir_flag"]),
-            uses: table.column(&["allowed_uses", "allowed_use"]),
+            uses: table.column(&["allowed_uses", "allowed_use", "allowed_us"]),
             length: table.column(&["length"]),
             speed: table.column(&["free_speed"]),
             capacity: table.column(&["capacity", "lane_capacity"]),
@@ -238,7 +248,7 @@ impl Columns {
         let lower = |column| row.id(column).unwrap_or_default().to_lowercase();
         Ok(LinkRow {
             place: row.place(),
-            id: row.id(self.id).unwrap_or_default().into(),
+            id: row.id(self.id).map_or(Ok(""), |_| row.required_id(self.id))?.into(),
             street: row.text(self.name).unwrap_or_default().into(),
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
             direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {

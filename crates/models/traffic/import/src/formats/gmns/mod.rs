@@ -24,12 +24,12 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let settings = Settings::read(folder, notes)?;
     roads.crs = roads.crs.take().or(settings.crs.clone());
     let no_nodes = || Place::whole(&folder.path).error("found no node.csv", "give a folder of GMNS tables");
-    read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, roads, notes)?;
+    read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, options, roads, notes)?;
     roads.sort();
 
     let candidates = Vec::from_iter(table_named(folder, "link"));
     let path = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network", notes)?;
-    let links = links::read(&path, table_named(folder, "geometry").as_deref(), roads, notes)?;
+    let links = links::read(&path, table_named(folder, "geometry").as_deref(), options, roads, notes)?;
 
     let mut trips = demand_tables::read(&demand_files(folder, &settings, options, notes)?, options, notes)?;
     let (mut zones, column) = zones::find(&mut trips, options, roads, notes);
@@ -108,20 +108,20 @@ fn table_named(folder: &Folder, table: &str) -> Option<PathBuf> {
     folder.named(|name| names.iter().any(|wanted| wanted == name)).into_iter().next()
 }
 
-fn read_nodes(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
-    let mut table = Table::open(path)?;
+fn read_nodes(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+    let mut table = Table::open(path, &["node_id"], options.decimal_mark)?;
     notes.mark_read(path);
-    let id = table.required_column(&["node_id"])?;
+    let [id] = table.required_columns([&["node_id"]])?;
     let [x, y, kind, zone] = ["x_coord", "y_coord", "node_type", "zone_id"].map(|name| table.column(&[name]));
-    while table.advance()? {
+    table.each_row(|table| {
         let node = Node {
             id: table.required_id(id)?.into(),
             position: table.number_in(x)?.zip(table.number_in(y)?).map(Into::into),
             centroid: table.text(kind).is_some_and(|kind| kind.to_lowercase().contains("centroid")),
             zone: table.id(zone).map(String::from),
         };
-        roads.add_node(node, &table, notes)?;
-    }
+        roads.add_node(node, table, notes)
+    })?;
     table.note_unused(notes);
     Ok(())
 }

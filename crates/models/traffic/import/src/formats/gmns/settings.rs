@@ -9,16 +9,16 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use clap::ValueEnum;
-use tidewarp_model::{Time, parse_clock};
+use tidewarp_model::Time;
 use yaml_rust2::{Yaml, YamlLoader};
 
 use super::table_named;
 use crate::demand::Period;
 use crate::formats::demand_tables::DemandFile;
 use crate::formats::input::{Folder, Input, plain_name};
-use crate::formats::table::{Table, says_something};
+use crate::formats::table::{Column, Table, parse_span, says_something};
 use crate::notes::{Notes, file_name};
-use crate::problem::{InputError, Located, Place, Result};
+use crate::problem::{InputError, Place, Result};
 use crate::roads::standard_crs;
 use crate::units::{HOUR, LengthUnit, SpeedUnit};
 
@@ -103,26 +103,27 @@ impl Settings {
     }
 
     fn read_config(&mut self, path: &Path, notes: &mut Notes) -> Result<()> {
-        fn unit<Unit: ValueEnum>(table: &mut Table, name: &str, fix: &str) -> Result<Option<Unit>> {
-            let column = table.column(&[name]);
-            let unknown = |text| table.error(format!("{name} is `{text}`"), fix);
-            let parse = |text| Unit::from_str(text, true).map_err(|_| unknown(text));
-            table.text(column).map(parse).transpose()
+        fn unit<Unit: ValueEnum>(row: &Table, column: Column, fix: &str) -> Result<Option<Unit>> {
+            let parse = |text| Unit::from_str(text, true).map_err(|_| row.wrong(column, fix));
+            row.text(column).map(parse).transpose()
         }
-        let mut table = Table::open(path)?;
-        table.advance()?;
-        let lengths = "write meter, kilometer, foot or mile";
-        self.short_length = unit(&mut table, "short_length", lengths)?;
-        let (length, speed) =
-            (unit(&mut table, "long_length", lengths)?, unit(&mut table, "speed", "write kph, mph or m/s")?);
+        let (mut table, mut length, mut speed) = (Table::open(path, &[], None)?, None, None);
+        let [short, long, of_speed, crs] =
+            ["short_length", "long_length", "speed", "crs"].map(|name| table.column(&[name]));
+        table.each_row(|row| {
+            let lengths = "write meter, kilometer, foot or mile";
+            self.short_length = self.short_length.or(unit(row, short, lengths)?);
+            length = length.or(unit(row, long, lengths)?);
+            speed = speed.or(unit(row, of_speed, "write kph, mph or m/s")?);
+            self.crs = self.crs.take().or(row.id(crs).and_then(standard_crs));
+            Ok(())
+        })?;
         if length.zip(self.long_length).is_some_and(|(own, other)| own != other)
             || speed.zip(self.speed).is_some_and(|(own, other)| own != other)
         {
             notes.guess("config.csv is believed, although the settings state other units (--length-unit, --speed-unit)");
         }
         (self.long_length, self.speed) = (length.or(self.long_length), speed.or(self.speed));
-        let crs = table.column(&["crs"]);
-        self.crs = table.id(crs).and_then(standard_crs);
         Ok(())
     }
 }
@@ -188,18 +189,8 @@ impl Record {
 
     fn period(&self) -> Option<Period> {
         let hours = |key| Some((self.get(&[key])?.parse::<f64>().ok()? * HOUR as f64) as Time);
-        let clock = |text: &str| {
-            let text = text.trim();
-            // In `630`, `0630` and `0630:15`, no colon follows the hours.
-            match text.split(':').next()?.len().checked_sub(2)? {
-                0 => parse_clock(text),
-                hours => parse_clock(&format!("{}:{}", text.get(..hours)?, text.get(hours..)?)),
-            }
-        };
         let span = match self.period_name().and(self.get(&["time_period"])) {
-            Some(text) => {
-                text.split_once(['_', '-']).and_then(|(from, to)| Some(clock(from)?..clock(to)?))?
-            }
+            Some(text) => parse_span(text)?,
             None => hours("demand_period_starting_hours")?..hours("demand_period_ending_hours")?,
         };
         // The night runs on into the next day.

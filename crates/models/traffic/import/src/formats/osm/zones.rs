@@ -26,7 +26,7 @@ pub fn place_trips(trips: OdTable, folder: &Folder, roads: &Roads, notes: &mut N
             notes.guess(format!(
                 "each zone's trips start and end at the {NODES_OF_A_ZONE} nodes nearest to its centre"
             ));
-            read(Table::open(path)?, roads)?
+            read(Table::open(path, &["zone_id"], None)?, roads)?
         }
         None => Zone::for_each_node(roads),
     };
@@ -37,11 +37,11 @@ pub fn place_trips(trips: OdTable, folder: &Folder, roads: &Roads, notes: &mut N
 }
 
 fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
-    let id = table.required_column(&["zone_id"])?;
-    let columns = [
-        table.required_column(&["longitude", "lon", "x_coord", "x"])?,
-        table.required_column(&["latitude", "lat", "y_coord", "y"])?,
-    ];
+    let [id, columns @ ..] = table.required_columns([
+        &["zone_id"],
+        &["longitude", "lon", "x_coord", "x"],
+        &["latitude", "lat", "y_coord", "y"],
+    ])?;
     let positions =
         || roads.nodes.iter().zip(0..).filter_map(|(node, number)| Some((node.position?, number)));
     let [east, north] = metres_per_degree(positions().next().map_or(0.0, |([_, latitude], _)| latitude));
@@ -51,7 +51,7 @@ fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
     );
 
     let (mut zones, mut ids) = (Vec::new(), HashSet::new());
-    while table.advance()? {
+    table.each_row(|table| {
         let [x, y] = columns.map(|column| table.number_in(column)?.ok_or_else(|| table.empty(column)));
         let nearest = nodes.nearest_neighbor_iter_with_distance_2(flat([x?, y?])).take(NODES_OF_A_ZONE);
         let nearest = nearest.filter(|(_, squared)| *squared <= FARTHEST_ROAD_M.powi(2));
@@ -65,7 +65,8 @@ fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
             return Err(table.error(format!("zone `{}` appears twice", zone.id), "give each zone one row"));
         }
         zones.push(zone);
-    }
+        Ok(())
+    })?;
     zones.sort_by(|a, b| id_order(&a.id).cmp(&id_order(&b.id)));
     Ok(zones)
 }

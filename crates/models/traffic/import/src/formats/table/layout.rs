@@ -1,0 +1,182 @@
+//! Where a table lies in its file: the separator, the heading, and the rows that hold no data.
+
+use std::io::{Chain, Cursor, Read};
+
+use csv::{Reader, ReaderBuilder, StringRecord};
+
+use crate::formats::input::{Input, Source};
+use crate::problem::{Located, Place, Result};
+
+/// The last of those that fit equally well is taken.
+const SEPARATORS: [u8; 4] = *b"|\t;,";
+/// The heading is sought among so many lines.
+const MOST_TITLE_LINES: usize = 50;
+const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+
+pub struct Heading {
+    pub label: String,
+    pub name: String,
+    pub unit: Option<String>,
+}
+
+impl Heading {
+    fn new(label: &str) -> Self {
+        let lower = label.to_lowercase();
+        let (name, unit) = lower.split_once(['(', '[']).unwrap_or((&lower, ""));
+        let words = name.split(|c: char| !c.is_alphanumeric() && c != '+').filter(|word| !word.is_empty());
+        Self { label: label.trim().into(), name: Vec::from_iter(words).join("_"), unit: plain_unit(unit) }
+    }
+}
+
+fn plain_unit(text: &str) -> Option<String> {
+    Some(text.trim_matches(['(', ')', '[', ']', ' ', '-']).to_lowercase()).filter(|unit| !unit.is_empty())
+}
+
+/// `FromNodeID` is `from_node_id`.
+pub fn same_name(one: &str, other: &str) -> bool {
+    one.bytes().filter(|&byte| byte != b'_').eq(other.bytes().filter(|&byte| byte != b'_'))
+}
+
+pub fn is_total(text: &str) -> bool {
+    TOTALS.iter().any(|word| text.trim_end_matches(':').eq_ignore_ascii_case(word))
+}
+
+pub struct Rows {
+    pub headings: Vec<Heading>,
+    pub heading_line: u64,
+    pub separator: u8,
+    /// The column that names the rows, or else the first.
+    key: usize,
+    has_key: bool,
+    /// The lines that were looked at in search of the heading, and then the rest.
+    reader: Reader<Chain<Cursor<String>, Input>>,
+    /// Where each of the former ends.
+    line_ends: Vec<u64>,
+    row: StringRecord,
+    /// The fields of every row, once the first has been read. Some programs end all but the heading with a separator.
+    width: Option<usize>,
+}
+
+impl Rows {
+    pub fn open(source: &Source, keys: &[&str]) -> Result<Self> {
+        let (mut input, mut lines) = (source.open()?, Vec::new());
+        let key_in = |headings: &[Heading]| {
+            keys.iter().find_map(|key| headings.iter().position(|heading| same_name(&heading.name, key)))
+        };
+        while lines.len() < MOST_TITLE_LINES && input.advance()? {
+            lines.push(input.take_line());
+        }
+        // A title may hold a key too, but has fewer fields. With no key, the heading is the first of the fullest
+        // rows. The first field does not count, since a matrix leaves its corner empty.
+        let fit = |&(line, separator): &(usize, u8)| {
+            let headings = split(&lines[line], separator);
+            (key_in(&headings).is_some(), headings.iter().skip(1).filter(|it| !it.label.is_empty()).count())
+        };
+        let layouts = (0..lines.len()).rev().flat_map(|line| SEPARATORS.map(|separator| (line, separator)));
+        let Some((line, separator)) = layouts.max_by_key(fit) else {
+            return Err(input.error("the file is empty", "export or copy it again"));
+        };
+        let (headings, below) = (split(&lines[line], separator), &lines[line + 1..]);
+        let line_ends = below.iter().scan(0, |end, line| {
+            *end += line.len() as u64;
+            Some(*end)
+        });
+        Ok(Self {
+            key: key_in(&headings).unwrap_or(0),
+            has_key: key_in(&headings).is_some(),
+            headings,
+            heading_line: line as u64 + 1,
+            separator,
+            line_ends: line_ends.collect(),
+            reader: builder(separator).from_reader(Cursor::new(below.concat()).chain(input)),
+            row: StringRecord::new(),
+            width: None,
+        })
+    }
+
+    /// Moves to the next row of data, and says whether there was one.
+    pub fn advance(&mut self) -> Result<bool> {
+        while self.reader.read_record(&mut self.row).map_err(|error| self.input().unreadable(error))? {
+            self.reader.get_mut().get_mut().1.release();
+            if self.width.is_none() && self.gives_units() {
+                for (heading, unit) in self.headings.iter_mut().zip(&self.row) {
+                    heading.unit = plain_unit(unit).or(heading.unit.take());
+                }
+            } else if self.holds_data() {
+                let named = self.headings.iter().rposition(|it| !it.label.is_empty()).map_or(0, |at| at + 1);
+                let width = || {
+                    let ends_blank =
+                        (self.headings.len()..self.row.len()).all(|at| self.field(at).is_empty());
+                    if self.row.len() >= named && ends_blank { self.row.len() } else { self.headings.len() }
+                };
+                self.width = Some(self.width.unwrap_or_else(width));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn field(&self, column: usize) -> &str {
+        self.row.get(column).unwrap_or_default().trim_matches(|c: char| c.is_whitespace() || c == '\0')
+    }
+
+    pub fn check_width(&self) -> Result<()> {
+        let (fields, headings) = (self.row.len(), self.headings.len());
+        let problem = match self.width {
+            Some(width) if width == fields => return Ok(()),
+            Some(width) if width != headings => {
+                format!("this row has {fields} fields, and the first has {width}")
+            }
+            _ => format!("this row has {fields} fields, and the heading has {headings}"),
+        };
+        let fix = "give every row one field for each column, and put text with commas in double quotes";
+        Err(self.error(problem, fix))
+    }
+
+    fn input(&self) -> &Input {
+        self.reader.get_ref().get_ref().1
+    }
+
+    /// Such a row has no numbers, and nothing for the column that names the rows.
+    fn gives_units(&self) -> bool {
+        let key = self.field(self.key);
+        self.has_key
+            && (plain_unit(key).is_none() || key.starts_with(['(', '[']))
+            && !self.row.as_slice().contains(|c: char| c.is_ascii_digit())
+    }
+
+    fn holds_data(&self) -> bool {
+        let mut filled = (0..self.row.len()).filter(|&at| !self.field(at).is_empty());
+        let Some(first) = filled.next() else { return false };
+        let (start, key) = (self.field(first), self.field(self.key));
+        let is_comment = (start.starts_with('#') || start.starts_with("```")) && filled.next().is_none();
+        let is_name = || !key.is_empty() && self.headings.get(first).is_some_and(|it| it.name == "name");
+        let is_heading = || self.headings.iter().enumerate().all(|(at, it)| it.label == self.field(at));
+        !(is_comment || is_total(key) || (is_total(start) && !is_name()) || is_heading())
+    }
+}
+
+impl Located for Rows {
+    fn place(&self) -> Place {
+        let (place, end) = (self.input().place(), self.reader.position().byte());
+        let line = self.line_ends.partition_point(|&line_end| line_end < end);
+        if line == self.line_ends.len() {
+            return place;
+        }
+        Place { line: Some(self.heading_line + 1 + line as u64), ..place }
+    }
+}
+
+fn builder(separator: u8) -> ReaderBuilder {
+    let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(separator);
+    builder
+}
+
+fn split(line: &str, separator: u8) -> Vec<Heading> {
+    if !line.contains('"') {
+        return line.split(char::from(separator)).map(Heading::new).collect();
+    }
+    let row = builder(separator).from_reader(line.as_bytes()).records().flatten().next();
+    row.iter().flatten().map(Heading::new).collect()
+}

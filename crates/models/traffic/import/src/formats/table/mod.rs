@@ -1,0 +1,268 @@
+//! A table as people and spreadsheets save it, whose columns are found by name.
+
+mod layout;
+mod numbers;
+mod times;
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use bytes::Bytes;
+use tidewarp_model::Time;
+
+use crate::formats::input::Source;
+use crate::notes::{Notes, file_name};
+use crate::problem::{Errors, InputError, Located, Place, Result};
+use layout::{Rows, same_name};
+pub use numbers::DecimalMark;
+use numbers::{Evidence, Number};
+pub use times::parse_span;
+use times::parse_time_of_day;
+
+/// Parts of the headings of columns that name, draw or describe, or that hold another program's results.
+const HARMLESS: [&str; 22] = [
+    "name",
+    "geometry",
+    "wkt",
+    "_coord",
+    "osm_",
+    "parent_",
+    "note",
+    "comment",
+    "jurisdiction",
+    "row_width",
+    "bike_",
+    "ped_",
+    "ref_volume",
+    "obs_",
+    "cell_type",
+    "poi_",
+    "is_boundary",
+    "is_link",
+    "from_biway",
+    "intersection_id",
+    "activity_type",
+    "unnamed",
+];
+
+pub struct Table {
+    source: Source,
+    keys: &'static [&'static str],
+    rows: Rows,
+    /// For the numbers that the file leaves in doubt.
+    stated_mark: Option<DecimalMark>,
+    /// What the file shows of each column's decimal mark, once a number has needed it.
+    marks: Vec<OnceCell<Option<DecimalMark>>>,
+    /// The first date that stood before a time.
+    date: OnceCell<String>,
+    /// For each column that no reader has asked for, the rows so far in which it is neither blank nor zero.
+    unread: BTreeMap<usize, u64>,
+}
+
+/// A column's position, if the table has it.
+pub type Column = Option<usize>;
+
+impl Table {
+    /// `keys` are the names of one column that the table must have. They tell its heading from any title above.
+    pub fn open(path: &Path, keys: &'static [&'static str], mark: Option<DecimalMark>) -> Result<Self> {
+        Self::new(Source::File(path.into()), keys, mark)
+    }
+
+    /// The same for a file that has been read already.
+    pub fn of_bytes(name: &Path, bytes: &[u8], keys: &'static [&'static str]) -> Result<Self> {
+        Self::new(Source::Memory(name.into(), Bytes::copy_from_slice(bytes)), keys, None)
+    }
+
+    fn new(source: Source, keys: &'static [&'static str], stated_mark: Option<DecimalMark>) -> Result<Self> {
+        let rows = Rows::open(&source, keys)?;
+        let may_matter = |name: &str| !name.is_empty() && !HARMLESS.iter().any(|part| name.contains(part));
+        let columns = 0..rows.headings.len();
+        let unread = columns.clone().filter(|&at| may_matter(&rows.headings[at].name)).map(|at| (at, 0));
+        let (unread, marks) = (unread.collect(), columns.map(|_| OnceCell::new()).collect());
+        Ok(Self { source, keys, rows, stated_mark, marks, date: OnceCell::new(), unread })
+    }
+
+    /// In lower case, with underscores between their words.
+    pub fn headings(&self) -> impl Iterator<Item = &str> {
+        self.rows.headings.iter().map(|heading| heading.name.as_str())
+    }
+
+    pub fn heading(&self, column: Column) -> &str {
+        column.map_or("a field", |column| &self.rows.headings[column].name)
+    }
+
+    /// A heading as the file spells it.
+    pub fn label(&self, column: usize) -> &str {
+        &self.rows.headings[column].label
+    }
+
+    /// The unit in brackets after a heading, or in a row below it, in lower case.
+    pub fn unit(&self, column: Column) -> Option<&str> {
+        self.rows.headings[column?].unit.as_deref()
+    }
+
+    pub fn heading_place(&self) -> Place {
+        Place::line(self.source.path(), self.rows.heading_line)
+    }
+
+    /// The first of these columns that the table has.
+    pub fn column(&mut self, names: &[&str]) -> Column {
+        let column = names.iter().find_map(|name| self.headings().position(|own| same_name(own, name)))?;
+        self.unread.remove(&column);
+        Some(column)
+    }
+
+    /// A column for each list of names.
+    pub fn required_columns<const N: usize>(&mut self, names: [&[&str]; N]) -> Result<[Column; N]> {
+        let (columns, mut errors) = (names.map(|names| self.column(names)), Errors::default());
+        for (names, _) in names.iter().zip(columns).filter(|(_, column)| column.is_none()) {
+            let fix = format!("add a column headed {}", names[..names.len().min(4)].join(" or "));
+            errors.push(self.heading_place().error(format!("there is no column {}", names[0]), fix));
+        }
+        errors.finish().and(Ok(columns))
+    }
+
+    /// Calls `read` at each row of data, and gathers the errors of them all.
+    pub fn each_row(&mut self, mut read: impl FnMut(&Self) -> Result<()>) -> Result<()> {
+        let mut errors = Errors::default();
+        while self.rows.advance()? {
+            for (&column, rows) in &mut self.unread {
+                *rows += u64::from(says_something(self.rows.field(column)));
+            }
+            errors.keep(self.rows.check_width().and_then(|()| read(self)));
+        }
+        errors.finish()
+    }
+
+    /// Lists the columns that hold something and were never asked for, once every row has been read.
+    pub(crate) fn note_unused(&self, notes: &mut Notes) {
+        let columns = self.unread.iter().map(|(&column, &rows)| (self.heading(Some(column)), rows));
+        note_unused_columns(self.source.path(), columns, notes);
+    }
+
+    pub fn text(&self, column: Column) -> Option<&str> {
+        Some(self.rows.field(column?)).filter(|text| !is_blank(text))
+    }
+
+    pub fn id(&self, column: Column) -> Option<&str> {
+        self.text(column).map(plain_id)
+    }
+
+    /// An id that names the row. Bytes that could not be decoded would make different ids alike.
+    pub fn required_id(&self, column: Column) -> Result<&str> {
+        let id = self.id(column).ok_or_else(|| self.empty(column))?;
+        if !id.is_ascii() && id.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(self.wrong(column, "save the file as UTF-8, which a spreadsheet calls CSV UTF-8"));
+        }
+        Ok(id)
+    }
+
+    pub fn number_in(&self, column: Column) -> Result<Option<f64>> {
+        let (Some(at), Some(text)) = (column, self.text(column)) else { return Ok(None) };
+        let number = match Number::read(text) {
+            Number { with_point: Some(one), with_comma: Some(other) } if one != other => {
+                match self.marks[at].get_or_init(|| self.find_mark(at)).or(self.stated_mark) {
+                    Some(DecimalMark::Point) => Some(one),
+                    Some(DecimalMark::Comma) => Some(other),
+                    None => {
+                        let problem = format!(
+                            "{} is `{text}`, which may be {one} or {other}, and no other number shows the \
+                             decimal mark",
+                            self.heading(column)
+                        );
+                        let fix = "save it with no mark between thousands, and with more or fewer than three \
+                                   decimals; or import it with --decimal-mark point or comma";
+                        return Err(self.error(problem, fix));
+                    }
+                }
+            }
+            Number { with_point, with_comma } => with_point.or(with_comma),
+        };
+        number.map(Some).ok_or_else(|| self.wrong(column, "write a number such as 12.5, under 1e15"))
+    }
+
+    /// A number that is not negative.
+    pub fn amount_in(&self, column: Column) -> Result<Option<f64>> {
+        match self.number_in(column)? {
+            Some(number) if number < 0.0 => Err(self.wrong(column, "write 0 or more")),
+            number => Ok(number),
+        }
+    }
+
+    pub fn flag_in(&self, column: Column) -> Result<Option<bool>> {
+        match self.id(column).unwrap_or_default().to_lowercase().as_str() {
+            "" | "nan" | "none" | "n/a" => Ok(None),
+            "0" | "false" | "f" | "no" | "n" => Ok(Some(false)),
+            "1" | "-1" | "true" | "t" | "yes" | "y" => Ok(Some(true)),
+            _ => Err(self.wrong(column, "write true or false")),
+        }
+    }
+
+    /// A time of day. A date may stand before it, if the whole table is of one date.
+    pub fn time_in(&self, column: Column) -> Result<Option<Time>> {
+        let Some((date, text)) = self.text(column).map(times::split_date) else { return Ok(None) };
+        if date.is_some_and(|date| self.date.get_or_init(|| date.into()) != date) {
+            return Err(self.wrong(column, "give the times of one day; write 25:30 for 01:30 on the next"));
+        }
+        let wrong = || self.wrong(column, "write a time such as 07:30 or 7:30 AM");
+        parse_time_of_day(text).map(Some).ok_or_else(wrong)
+    }
+
+    pub fn empty(&self, column: Column) -> InputError {
+        self.error(format!("{} is empty", self.heading(column)), "fill it in, or delete the row")
+    }
+
+    pub fn wrong(&self, column: Column, fix: impl ToString) -> InputError {
+        self.error(format!("{} is `{}`", self.heading(column), self.text(column).unwrap_or_default()), fix)
+    }
+
+    /// Reads the file again, for as long as it takes to learn whether `1.200` is a thousand times `1,200`.
+    fn find_mark(&self, column: usize) -> Option<DecimalMark> {
+        let mut evidence = vec![Evidence::default(); self.marks.len()];
+        let asked_for = Vec::from_iter((0..evidence.len()).filter(|at| !self.unread.contains_key(at)));
+        if self.source.can_be_read_again() {
+            let mut rows = Rows::open(&self.source, self.keys).ok()?;
+            while !evidence[column].is_proof() && rows.advance().unwrap_or(false) {
+                asked_for.iter().for_each(|&at| evidence[at].add(rows.field(at)));
+            }
+        }
+        Evidence::weigh(&evidence, column, self.rows.separator)
+    }
+}
+
+impl Located for Table {
+    fn place(&self) -> Place {
+        self.rows.place()
+    }
+}
+
+/// Data frames write whole numbers as `7.0` in any column with gaps, so that is the id `7`.
+pub fn plain_id(text: &str) -> &str {
+    let whole = text.strip_suffix('0').and_then(|text| text.trim_end_matches('0').strip_suffix(['.', ',']));
+    whole.filter(|whole| text.len() - whole.len() != 4 && whole.parse::<i64>().is_ok()).unwrap_or(text)
+}
+
+fn is_blank(text: &str) -> bool {
+    ["", "null", "(null)", "na", "<na>"].iter().any(|blank| text.eq_ignore_ascii_case(blank))
+}
+
+/// Whether a field says more than that there is no such thing, as a toll of 0 does.
+pub fn says_something(text: &str) -> bool {
+    let denies = ["none", "no", "false", "nan", "unknown"].iter().any(|word| text.eq_ignore_ascii_case(word));
+    !(is_blank(text) || denies || text.parse() == Ok(0.0))
+}
+
+/// Each column comes with the number of rows in which it says something.
+pub fn note_unused_columns<'a>(
+    file: &Path,
+    columns: impl Iterator<Item = (&'a str, u64)>,
+    notes: &mut Notes,
+) {
+    let describe =
+        |(name, rows): (&str, u64)| format!("`{name}` ({rows} {})", if rows == 1 { "row" } else { "rows" });
+    let columns = Vec::from_iter(columns.filter(|&(_, rows)| rows > 0).map(describe));
+    if !columns.is_empty() {
+        notes.unused(format!("columns of {}: {}", file_name(file), columns.join(", ")));
+    }
+}

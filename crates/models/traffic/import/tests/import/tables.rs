@@ -1,0 +1,95 @@
+//! A table as people save it gives the clean table's result, or a message that names the doubt.
+
+use crate::gmns::town;
+
+fn trips(demand: impl AsRef<[u8]>, arguments: &[&str]) -> usize {
+    town().with("demand.csv", demand).import(arguments).summary.trips
+}
+
+fn refusal(name: &str, contents: impl AsRef<[u8]>) -> String {
+    town().with(name, contents).try_import(&[]).err().expect("this should be refused").to_string()
+}
+
+#[test]
+fn whatever_stands_around_the_rows_is_passed_over() {
+    let clean = "origin,destination,trips\nA,D,1200\nA,B,30\n";
+    for text in [
+        clean.replace(',', ";"),
+        clean.replace(',', "\t"),
+        clean.replace(',', " | "),
+        clean.replace('\n', "\r"),
+        clean.replace('\n', "\n   \n,,\n"),
+        clean.replace("0\n", "0,\n"),
+        clean.replace("origin,destination,trips", "O Zone ID,DZoneId,Volume (veh/h)"),
+        clean.replace("trips\n", "trips\n,,veh\n"),
+        clean.replace("A,B", "origin,destination,trips\nA,B"),
+        format!("sep=;\n{}", clean.replace(',', ";")),
+        format!("Trips by origin, 2030; draft,,\n,,\nOrigin:,survey,\n{clean}"),
+        format!("# Exported today\n```csv\n{clean}```\n"),
+        format!("{clean}Total,,1230\n"),
+        format!("{clean},Grand Total:,1230\n"),
+    ] {
+        assert_eq!(trips(&text, &[]), 1230, "{text}");
+    }
+    let unicode_text = format!("\u{feff}{}", clean.replace(',', "\t"));
+    assert_eq!(trips(Vec::from_iter(unicode_text.encode_utf16().flat_map(u16::to_le_bytes)), &[]), 1230);
+}
+
+#[test]
+fn the_other_numbers_show_what_a_mark_means() {
+    for (separator, volumes, expected) in [
+        (",", ["\"1,200\"", "30"], 1230),
+        (",", ["1.200", "30"], 31),
+        (",", ["\"1,200\"", "\"30,8\""], 32),
+        (";", ["1.200", "30"], 1230),
+        (";", ["1.234", "29,8"], 1264),
+        (";", ["1.234", "29.8"], 31),
+        (";", ["1,234", "0,766"], 2),
+        (";", ["1\u{a0}200,5", "1'000.5"], 2201),
+        ("\t", ["1,200", "30"], 1230),
+    ] {
+        let text = format!("origin;destination;trips\nA;D;{}\nA;B;{}\n", volumes[0], volumes[1]);
+        assert_eq!(trips(text.replace(';', separator), &[]), expected, "{text}");
+    }
+}
+
+#[test]
+fn a_mark_that_nothing_explains_needs_the_option() {
+    let text = "origin;destination;trips\nA;B;30\nA;D;1.234\n";
+    let said = refusal("demand.csv", text);
+    assert!(said.contains("demand.csv:3: trips is `1.234`") && said.contains("--decimal-mark"), "{said}");
+    assert_eq!(trips(text, &["--decimal-mark", "comma"]), 1264);
+    assert_eq!(trips(text, &["--decimal-mark", "point"]), 31);
+}
+
+#[test]
+fn a_total_is_no_node() {
+    assert_eq!(
+        town()
+            .edit("node.csv", "E,3000,0\n", "E,3000,0\nTotal,7000,1000\n")
+            .import(&[])
+            .summary
+            .intersections,
+        5
+    );
+}
+
+#[test]
+fn every_error_of_a_file_is_named_by_its_line() {
+    let rows = format!("A,D,many\r\n{}A,D\r\n,D,1\r\n", "A,D,1\r\n".repeat(60));
+    let said = refusal("demand.csv", format!("Trips\r\n\r\norigin,destination,trips\r\n{rows}"));
+    for error in [":4: trips is `many`", ":65: this row has 2 fields", ":66: origin is empty"] {
+        assert!(said.contains(error), "{said}");
+    }
+    let said = refusal("link.csv", "link_id,tail,head\nx,A,D\n");
+    assert!(said.contains("no column from_node_id") && said.contains("no column to_node_id"), "{said}");
+    assert!(
+        refusal("demand.csv", format!("origin,destination,trips\n{}", "A,D,x\n".repeat(100)))
+            .ends_with("and 60 more")
+    );
+}
+
+#[test]
+fn an_id_that_cannot_be_decoded_is_refused() {
+    assert!(refusal("node.csv", b"node_id\nA\nStra\xdfe\n").contains("UTF-8"));
+}

@@ -1,0 +1,130 @@
+//! The rows of a file of counts, in the user's ids.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::path::Path;
+
+use tidewarp::Time;
+use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_span};
+
+const COUNTS: [&str; 9] =
+    ["count", "counts", "volume", "obs_volume", "observed", "count_volume", "vehicles", "flow", "vol"];
+const LINKS: [&str; 2] = ["link_id", "link"];
+const ENDS: [&[&str]; 2] = [
+    &["from_node_id", "from_node", "start_node_id", "start_node", "a_node", "a", "i_node", "init_node"],
+    &["to_node_id", "to_node", "end_node_id", "end_node", "b_node", "b", "j_node", "term_node"],
+];
+const DIRECTIONS: [&str; 5] = ["direction", "dir", "travel_direction", "travel_dir", "bound"];
+const CLASSES: [&str; 8] =
+    ["class", "vehicle_class", "veh_class", "vehicle_type", "veh_type", "mode", "mode_type", "agent_type"];
+const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
+/// A heading may hold one of the first anywhere, and one of the second only as a word of its own.
+const PARTS_OF_TIME: [&str; 5] = ["time", "period", "hour", "minute", "interval"];
+const WORDS_OF_TIME: [&str; 9] = ["hr", "hh", "hhmm", "tod", "bin", "slot", "peak", "t", "t0"];
+/// These say when a count begins, or beside one of the places, where a link does.
+const BEGINNINGS: [&str; 3] = ["from", "start", "begin"];
+const ENDINGS: [&str; 3] = ["to", "end", "until"];
+const PLACES: [&str; 9] = ["node", "id", "name", "street", "road", "x", "y", "lon", "lat"];
+const DAY: Time = 86_400_000;
+
+pub struct Row {
+    pub place: Place,
+    pub link_id: Option<String>,
+    /// The nodes that the counted vehicles drove from and to.
+    pub ends: [Option<String>; 2],
+    pub direction: Option<String>,
+    pub period: Option<Range<Time>>,
+    pub vehicles: f64,
+    /// What the columns hold that were not read.
+    others: Vec<String>,
+}
+
+/// The rows that can be read. The others add to `errors`, and one whose count is missing is passed over.
+pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, InputError> {
+    let mut table = Table::of_bytes(file, text, &COUNTS)?;
+    let ends = ENDS.map(|names| table.column(names));
+    let [link, count] = match ends {
+        [Some(_), Some(_)] => [table.column(&LINKS), table.required_columns([&COUNTS])?[0]],
+        _ => table.required_columns([&LINKS, &COUNTS])?,
+    };
+    let [direction, class] = [table.column(&DIRECTIONS), table.column(&CLASSES)];
+    let [from, to] = [BEGINNINGS, ENDINGS].map(|words| {
+        let bare = |heading: &str| heading.replace("time", "").replace("period", "").replace('_', "");
+        table.headings().position(|heading| words.contains(&bare(heading).as_str()))
+    });
+    let span = table.column(&["time_period", "period", "interval", "time"]).filter(|_| from.is_none());
+    let known = [link, count, ends[0], ends[1], direction, class, to, span];
+    let others = Vec::from_iter((0..table.headings().count()).filter(|&at| !known.contains(&Some(at))));
+
+    let mut rows = Vec::new();
+    errors.keep(table.each_row(|row| {
+        let is_missing = |text: &str| ["-", "n/a", "nan"].contains(&text.to_lowercase().as_str());
+        let count = count.filter(|_| !row.text(count).is_some_and(is_missing));
+        let Some(vehicles) = row.amount_in(count)? else { return Ok(()) };
+        if row.text(class).is_some_and(|class| !EVERY_CLASS.contains(&class.to_lowercase().as_str())) {
+            let fix = "a count is set against all vehicles, so add up the classes, and leave this column out";
+            return Err(row.wrong(class, fix));
+        }
+        let id = |column| row.id(column).map(String::from);
+        rows.push(Row {
+            place: row.place(),
+            link_id: id(link),
+            ends: ends.map(id),
+            direction: id(direction),
+            period: period(row, [from, to], span)?,
+            vehicles,
+            others: others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),
+        });
+        Ok(())
+    }));
+
+    // A count whose period was passed over would be set against the whole run.
+    let says_when = |&(other, &column): &(usize, &usize)| {
+        names_time(table.heading(Some(column)))
+            || rows.iter().any(|row| is_time_of_day(&row.others[other]))
+            || numbers_a_series(&rows, other)
+    };
+    if let Some((_, &column)) = others.iter().enumerate().find(says_when).filter(|_| from.is_none()) {
+        let problem = format!("the column `{}` seems to say when the counts were made", table.label(column));
+        if rows.iter().any(|row| row.period.is_none()) {
+            return Err(table.heading_place().error(problem, "give that as the columns from and to"));
+        }
+    }
+    Ok(rows)
+}
+
+fn period(row: &Table, [from, to]: [Column; 2], span: Column) -> Result<Option<Range<Time>>, InputError> {
+    if let Some(text) = row.text(span) {
+        let fix = "write a period such as 07:00-08:00, or give the columns from and to";
+        return parse_span(text).map(Some).ok_or_else(|| row.wrong(span, fix));
+    }
+    match (row.time_in(from)?, row.time_in(to)?) {
+        (Some(start), Some(0)) => Ok(Some(start..DAY)),
+        (Some(start), Some(end)) => Ok(Some(start..end)),
+        (None, None) => Ok(None),
+        _ => Err(row.error("only one of from and to is given", "give both, or neither")),
+    }
+}
+
+fn names_time(heading: &str) -> bool {
+    let has = |words: &[&str]| heading.split('_').any(|word| words.contains(&word));
+    if PARTS_OF_TIME.iter().any(|part| heading.contains(part)) {
+        return !has(&["travel", "factor"]);
+    }
+    has(&WORDS_OF_TIME) || (has(&BEGINNINGS) && !has(&PLACES))
+}
+
+/// Whether most links have several rows, which numbers in this column tell apart.
+fn numbers_a_series(rows: &[Row], other: usize) -> bool {
+    let sites = || rows.iter().map(|row| (&row.link_id, &row.ends, &row.direction));
+    let pairs = HashSet::<_>::from_iter(sites().zip(rows.iter().map(|row| &row.others[other])));
+    2 * pairs.len() > 3 * HashSet::<_>::from_iter(sites()).len()
+        && rows.iter().all(|row| row.others[other].parse::<f64>().is_ok())
+}
+
+/// Such as `07:15`, `0700_0715`, `7am` or `PM`.
+fn is_time_of_day(cell: &str) -> bool {
+    let shape = cell.to_lowercase().replace(|c: char| c.is_ascii_digit(), "0");
+    let word = shape.trim_matches(['0', ' ']);
+    shape.contains("0:0") || shape == "0000_0000" || shape == "00h00" || word == "am" || word == "pm"
+}
