@@ -59,6 +59,7 @@ class ImportOptions(TypedDict, total=False):
     speed_unit: str
     time_unit: str | float
     capacity_per: Literal["lane", "link"]
+    decimal_mark: Literal["point", "comma"]
     capacity_scale: float
     centroids: Literal["zones", "none"]
     zones: Literal["node-id", "zone-id"]

@@ -1,4 +1,4 @@
-//! Finding input files, and reading them as text whether or not they are gzipped.
+//! Finding input files, and reading them as text whether or not they are compressed.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Cursor, Read};
@@ -13,6 +13,7 @@ use crate::notes::{Notes, file_name};
 use crate::problem::{InputError, Located, Place, Result};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 /// A small gzipped file can hold a line, or a quotation of many lines, that fills any memory.
 const MOST_HELD_BYTES: u64 = 512 << 20;
 
@@ -95,9 +96,9 @@ pub fn is_same_file(one: &Path, other: &Path) -> bool {
     one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|other| one == other))
 }
 
-/// A file's name in lower case, without `.gz`.
+/// A file's name in lower case, without `.gz` or `.zst`.
 pub fn plain_name(path: &Path) -> String {
-    file_name(path).to_lowercase().trim_end_matches(".gz").into()
+    file_name(path).to_lowercase().trim_end_matches(".gz").trim_end_matches(".zst").into()
 }
 
 pub enum Source {
@@ -146,6 +147,9 @@ impl Input {
             let mut file = BufReader::new(bytes?);
             if file.fill_buf()?.starts_with(&GZIP_MAGIC) {
                 return Ok(Box::new(MultiGzDecoder::new(file)));
+            }
+            if file.fill_buf()?.starts_with(&ZSTD_MAGIC) {
+                return Ok(Box::new(zstd::Decoder::with_buffer(file)?));
             }
             Ok(Box::new(file))
         };

@@ -31,6 +31,7 @@ fn whatever_stands_around_the_rows_is_passed_over() {
     ] {
         assert_eq!(trips(&text, &[]), 1230, "{text}");
     }
+    assert_eq!(trips(zstd::encode_all(clean.as_bytes(), 1).unwrap(), &[]), 1230);
     let unicode_text = format!("\u{feff}{}", clean.replace(',', "\t"));
     assert_eq!(trips(Vec::from_iter(unicode_text.encode_utf16().flat_map(u16::to_le_bytes)), &[]), 1230);
 }
