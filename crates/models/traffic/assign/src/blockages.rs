@@ -12,7 +12,7 @@ use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::incident_waits_table;
 
 use crate::plans::Plans;
-use crate::router::{ArcId, BIN_MS, Landmarks, Router, Search};
+use crate::router::{ArcId, BIN_MS, Landmarks, Router, Search, Start};
 
 /// A smaller saving, or one under this part of the wait, is left to the usual rule. All who are diverted switch at
 /// once, which would never settle if the way round were only just faster.
@@ -40,13 +40,20 @@ struct Blockage {
 
 pub struct Driver<'a> {
     pub trip: u32,
+    pub start: Start,
     pub ends: [LpId; 2],
     pub depart: Time,
     pub route: &'a [ArcId],
 }
 
 impl Blockages {
-    pub fn read(loading: &EarlierRun, plans: &EarlierRun, router: &Router, landmarks: &Landmarks) -> Self {
+    pub fn read(
+        loading: &EarlierRun,
+        plans: &EarlierRun,
+        router: &Router,
+        landmarks: &Landmarks,
+        class_of: impl Fn(u32) -> u8,
+    ) -> Self {
         let (mut seen, mut bins) = (Vec::new(), HashSet::new());
         loading.read(&incident_waits_table(), EarlierRun::ALL_ROWS, |row| {
             let &[since, at, from, from_exit, exit, trip, origin, is_shut, until] = row else {
@@ -75,6 +82,7 @@ impl Blockages {
                 let route = Vec::from_iter(router.graph.follow(origin, plan, &plans));
                 let driver = Driver {
                     trip: plan.trip,
+                    start: Start::new(origin, class_of(plan.trip), plan.time),
                     ends: [origin, plan.route.destination],
                     depart: plan.time,
                     route: &route,
@@ -100,7 +108,7 @@ impl Blockages {
         landmarks: &Landmarks,
         search: &mut Search,
     ) -> Option<Vec<ArcId>> {
-        let &Driver { ends, depart, route, .. } = driver;
+        let &Driver { start, ends, depart, route, .. } = driver;
         let (position, Blockage { since, until, is_shut, .. }) = self.first_met(driver, router)?;
         let (before, link) = (&route[..position], route[position]);
         let wait_ms = |elapsed_ms: u32| {
@@ -121,10 +129,13 @@ impl Blockages {
         let time_of = |arcs: &[ArcId]| arcs.iter().fold(0, |elapsed_ms, &arc| at_the_head(arc, elapsed_ms));
         let part = if is_shut { LEAST_PART_OF_WAIT } else { LEAST_PART_OF_DELAY };
         let clear_saving_ms = LEAST_SAVING_MS.max(wait_ms(time_of(before)) / part);
-        let held_ms = router.route_ms(depart, before.iter().copied())?.saturating_sub(time_of(before));
+        let held_ms = router.reach(start, before.iter().copied())?.elapsed_ms.saturating_sub(time_of(before));
         let least_saving_ms = if held_ms > LONG_HOLD_MS { SLIGHT_MS } else { clear_saving_ms };
-        let (own_ms, journey) = (time_of(route), router.journey(search, ends, depart, route.iter().copied()));
-        let best_ms = router.fastest_for(
+        let (own_ms, journey) = (
+            router.graph.cost_of(start, route.iter().copied(), at_the_head)?.cost_ms,
+            router.journey(search, start, ends[1], route.iter().copied()),
+        );
+        let best_ms = router.graph.cheapest(
             search,
             landmarks,
             journey,

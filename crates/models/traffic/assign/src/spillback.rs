@@ -82,7 +82,7 @@ pub fn way_round(
 fn way_past(
     full_links: &[FullLink],
     full: Full,
-    &Driver { ends, depart, route: own, .. }: &Driver,
+    &Driver { start, ends, depart, route: own, .. }: &Driver,
     router: &Router,
     landmarks: &Landmarks,
     search: &mut Search,
@@ -102,9 +102,9 @@ fn way_past(
             None => after_ms - beside().map_or(0, |link| delay_ms.min(link.turn_ms)),
         }
     };
-    let own_ms = own.iter().fold(0, |elapsed_ms, &arc| at_the_head(arc, elapsed_ms));
-    let journey = router.journey(search, ends, depart, own.iter().copied());
-    let saving_ms = own_ms - router.fastest_for(search, landmarks, journey, own_ms, at_the_head)?;
+    let own_ms = router.graph.cost_of(start, own.iter().copied(), at_the_head)?.cost_ms;
+    let journey = router.journey(search, start, ends[1], own.iter().copied());
+    let saving_ms = own_ms - router.graph.cheapest(search, landmarks, journey, own_ms, at_the_head)?;
     let route = journey.route(search);
 
     let turns_off =
@@ -174,7 +174,7 @@ fn full_links(&Driver { depart, route, .. }: &Driver, router: &Router) -> Vec<Fu
 /// the last of those who caused it has gone, and far more than they waited themselves.
 fn left_behind_ms(router: &Router, depart: Time, approach: &[ArcId]) -> Time {
     let time_ms =
-        |later_ms| router.route_ms(depart + later_ms, approach.iter().copied()).map_or(0, Time::from);
+        |later_ms| Time::from(approach.iter().fold(0, |ms, &arc| router.after(arc, depart + later_ms, ms)));
     let own_ms = time_ms(0);
     let bins = (1..).take_while(|bins| time_ms(bins * BIN_MS) > own_ms).count() as Time;
     time_ms(MOMENT_MS).saturating_sub(own_ms) * bins * (BIN_MS / MOMENT_MS)

@@ -8,7 +8,7 @@ use std::ops::Range;
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::delay_tables;
 
-use super::graph::{ArcId, Graph, NEVER};
+use super::{ArcId, Graph, NEVER};
 
 /// The bins in which loadings report delays. At 15 minutes the gap stalls twice as high.
 pub const BIN_MS: Time = 300_000;

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tidewarp_assign::{Equilibrium, Graph, Landmarks, Loading, Plans, Router, Rule, Search, TravelTimes};
+use tidewarp_assign::{
+    Equilibrium, Graph, Journey, Landmarks, Loading, Plans, Router, Rule, Search, Start, TravelTimes,
+};
 use tidewarp_model::{LpId, Time};
 use tidewarp_traffic::City;
 
@@ -56,22 +58,28 @@ fn the_router_finds_dijkstras_routes_and_a_limit_hides_only_slower_ones() {
         for plan in plans.from(origin) {
             let (ends, depart) = ([origin, plan.route.destination], plan.time);
             let (arrival, route) = dijkstra(&router, ends, depart);
+            let start = Start::new(origin, 0, depart);
+            let cost_ms = |route: Vec<_>| router.reach(start, route).map(|reach| reach.cost_ms);
             let best_ms = (arrival - depart) as u32;
             for (limit_ms, found) in
                 [(best_ms, None), (best_ms + 1, Some(best_ms)), (u32::MAX, Some(best_ms))]
             {
                 assert_eq!(
-                    router.fastest(&mut search, &landmarks, ends, depart, limit_ms),
+                    router.cheapest(
+                        &mut search,
+                        &landmarks,
+                        Journey { start, goal: ends[1], last: None },
+                        limit_ms
+                    ),
                     found,
                     "trip {}",
                     plan.trip
                 );
                 assert!(found.is_none() || search.route(ends[1]) == route, "trip {}", plan.trip);
             }
-            assert_eq!(router.route_ms(depart, route), Some(best_ms));
+            assert_eq!(cost_ms(route), Some(best_ms));
             trips += 1;
-            faster +=
-                u32::from(router.route_ms(depart, router.graph.follow(origin, plan, &plans)) > Some(best_ms));
+            faster += u32::from(cost_ms(router.graph.follow(origin, plan, &plans).collect()) > Some(best_ms));
         }
     }
     assert!(trips >= 10_000 && faster > trips / 4, "{faster} of {trips}");

@@ -48,6 +48,13 @@ impl Class {
         Self { name: name.into(), kind, size: 1.0, occupancy, value_of_time: None }
     }
 
+    /// The whole places on a link that a trip's vehicle takes. Their mean over all trips is the class's size.
+    #[inline]
+    pub fn places(&self, trip: u32) -> u8 {
+        // Multiples of the golden ratio spread evenly over any run of trips.
+        (self.size + f64::from(trip.wrapping_mul(0x9e37_79b9)) / 4_294_967_296.0) as u8
+    }
+
     pub fn money_an_hour(&self) -> f64 {
         self.value_of_time.unwrap_or(Self::USUAL_VALUE_OF_TIME)
     }

@@ -1,8 +1,10 @@
 //! The rules of the road that a network may have: classes, tolls, bans, penalties, variations and signal plans.
 
 mod class;
+mod rulebook;
 
 pub use class::{Class, ClassId, Classes, VehicleKind};
+pub use rulebook::{Entry, LinkRules, MONEY_PARTS, Rulebook};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
@@ -119,7 +121,16 @@ impl Hours {
     }
 }
 
+impl Ban {
+    /// The one that may not be entered.
+    pub fn link(&self) -> u32 {
+        self.links[self.links.len() - 1]
+    }
+}
+
 impl Variation {
+    pub const LEAST_SPEED: f64 = 1e-6;
+
     /// One that changes nothing.
     pub fn of(link: u32, hours: Hours) -> Self {
         Self { link, hours, capacity: 1.0, speed: 1.0, lanes: 1.0 }
@@ -147,6 +158,42 @@ impl Rules {
             [] => is_meant(&Class::named("car")).then_some(0).into_iter().collect(),
             classes => (0..).zip(classes).filter(|(_, class)| is_meant(class)).map(|(id, _)| id).collect(),
         }
+    }
+
+    /// Whether there are any besides the classes.
+    pub fn bear_on_routes(&self) -> bool {
+        self.tolls.len() + self.bans.len() + self.penalties.len() + self.variations.len() > 0
+    }
+
+    /// Whether a run could differ from one without them.
+    pub fn matter(&self) -> bool {
+        self.bear_on_routes() || self.classes.len() > 1 || self.classes.iter().any(|class| class.size != 1.0)
+    }
+
+    /// The links of every ban and penalty.
+    pub fn turns(&self) -> impl Iterator<Item = &[u32]> {
+        self.bans
+            .iter()
+            .map(|ban| &ban.links[..])
+            .chain(self.penalties.iter().map(|penalty| &penalty.links[..]))
+    }
+
+    /// Whether their figures are in range, and they name only the links of a network that has so many.
+    pub fn are_sound(&self, links: u32) -> bool {
+        let is_amount = |amount: &f64| (0.0..=1e12).contains(amount);
+        let is_class = |class: &Class| {
+            Class::SIZES.contains(&class.size)
+                && Class::OCCUPANCIES.contains(&class.occupancy)
+                && Class::VALUES_OF_TIME.contains(&class.money_an_hour())
+        };
+        let is_variation = |&Variation { link, capacity, speed, lanes, .. }: &Variation| {
+            link < links && [capacity, speed, lanes].iter().all(is_amount)
+        };
+        self.classes.len() <= Classes::MOST
+            && self.classes.iter().all(is_class)
+            && self.tolls.iter().all(|toll| toll.link < links && is_amount(&toll.price))
+            && self.turns().all(|turn| turn.iter().max().is_some_and(|&link| link < links))
+            && self.variations.iter().all(is_variation)
     }
 
     /// Every link's number, wherever a rule has one.

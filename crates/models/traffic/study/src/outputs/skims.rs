@@ -6,7 +6,7 @@ use std::fs::File;
 
 use anyhow::Result;
 use tidewarp::{Folder, LpId, Time};
-use tidewarp_assign::Search;
+use tidewarp_assign::{Search, Start};
 use tidewarp_results::Writer;
 
 use super::last_loading::LastLoading;
@@ -81,7 +81,7 @@ fn skim(loading: &LastLoading, origins: &[Zone], zones: &[Zone], depart: Time) -
     let row = |search: &mut Search, origin: &Zone| {
         let mut sums = vec![([0.0; 2], 0_u32); zones.len()];
         for &from in &origin.intersections {
-            loading.router.fastest_to_all(search, from, depart);
+            loading.router.cheapest_to_all(search, Start::new(from, 0, depart));
             for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
                 // Trips within a zone are not driven.
                 let ends = if zone.id == origin.id { &[from][..] } else { &zone.intersections };

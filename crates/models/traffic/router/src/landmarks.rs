@@ -1,12 +1,12 @@
 //! Lower bounds on the time between two intersections, by the triangle inequality on empty roads
-//! (Goldberg and Harrelson, 2005). Traffic only adds time, so they hold at every hour.
+//! (Goldberg and Harrelson, 2005). Traffic and rules only add to a cost, so they hold for every class at every hour.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use tidewarp_model::LpId;
 
-use super::graph::{Graph, NEVER};
+use crate::roadmap::{NEVER, Roadmap};
 
 /// Twice as many settled hardly fewer intersections, and these fill one cache line.
 const LANDMARKS: usize = 8;
@@ -18,11 +18,11 @@ pub struct Landmarks(Vec<Distances>);
 /// An intersection's times to each landmark, and the negatives of its times from each.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-pub struct Distances([i32; 2 * LANDMARKS]);
+struct Distances([i32; 2 * LANDMARKS]);
 
 impl Landmarks {
     /// Each landmark is the intersection furthest from those chosen before it.
-    pub fn new(graph: &Graph) -> Self {
+    pub fn new(graph: &Roadmap) -> Self {
         let (forward, backward) =
             (Adjacency::new(graph, |ends| ends), Adjacency::new(graph, |[from, to]| [to, from]));
         let mut distances = vec![Distances([0; 2 * LANDMARKS]); graph.intersections() as usize];
@@ -40,14 +40,21 @@ impl Landmarks {
         Self(distances)
     }
 
-    pub(super) fn of(&self, intersection: LpId) -> &Distances {
-        &self.0[intersection as usize]
+    /// For searches that are too short to repay any.
+    pub const fn none() -> Self {
+        Self(Vec::new())
+    }
+
+    #[inline]
+    pub(crate) fn bounds_to(&self, goal: LpId) -> impl Fn(LpId) -> u32 {
+        let goal = self.0.get(goal as usize);
+        move |at| goal.map_or(0, |goal| self.0[at as usize].least_ms_to(goal))
     }
 }
 
 impl Distances {
     #[inline]
-    pub(super) fn least_ms_to(&self, goal: &Self) -> u32 {
+    fn least_ms_to(&self, goal: &Self) -> u32 {
         self.0.iter().zip(&goal.0).map(|(here, goal)| here - goal).fold(0, i32::max) as u32
     }
 }
@@ -60,7 +67,7 @@ struct Adjacency {
 }
 
 impl Adjacency {
-    fn new(graph: &Graph, orient: fn([LpId; 2]) -> [LpId; 2]) -> Self {
+    fn new(graph: &Roadmap, orient: fn([LpId; 2]) -> [LpId; 2]) -> Self {
         let open = || {
             let arcs = (0..graph.intersections())
                 .flat_map(|from| graph.leaving(from).map(move |id| (from, graph.arc(id))));

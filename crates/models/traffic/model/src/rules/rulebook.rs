@@ -1,0 +1,180 @@
+//! The rules, indexed by link. The router and the model both ask it, so they cannot disagree on what a rule means.
+
+use tidewarp_model::Time;
+
+use super::{Ban, Class, ClassId, Penalty, Rules, Toll, Variation};
+use crate::Incident;
+
+/// Money is summed in whole parts of the tolls' unit, because sums of fractions depend on their order.
+pub const MONEY_PARTS: f64 = 1e6;
+
+pub struct Rulebook {
+    /// Each list is in the order of the link that is entered. There is at least one class.
+    rules: Rules,
+    /// By link, where its part of each list begins; and then where the last one's ends.
+    starts: Vec<[u32; 4]>,
+}
+
+/// What the rules hold for a vehicle that enters a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Entry {
+    pub is_banned: bool,
+    pub penalty_ms: u32,
+    /// In [`MONEY_PARTS`].
+    pub toll: u64,
+}
+
+/// The rules that apply on entering one link.
+#[derive(Clone, Copy, Default)]
+pub struct LinkRules<'a> {
+    pub tolls: &'a [Toll],
+    pub bans: &'a [Ban],
+    pub penalties: &'a [Penalty],
+    pub variations: &'a [Variation],
+}
+
+impl Rulebook {
+    /// The rules must be [sound](Rules::are_sound).
+    pub fn new(mut rules: Rules) -> Self {
+        fn index<Rule>(rules: &mut [Rule], list: usize, starts: &mut Vec<[u32; 4]>, link: fn(&Rule) -> u32) {
+            rules.sort_by_key(link);
+            for next in rules.iter().map(|rule| link(rule) as usize + 1) {
+                starts.resize(starts.len().max(next + 1), [0; 4]);
+                starts[next][list] += 1;
+            }
+        }
+        let mut starts = Vec::new();
+        index(&mut rules.tolls, 0, &mut starts, |toll| toll.link);
+        index(&mut rules.bans, 1, &mut starts, Ban::link);
+        index(&mut rules.penalties, 2, &mut starts, |penalty| penalty.links[1]);
+        index(&mut rules.variations, 3, &mut starts, |variation| variation.link);
+        for link in 1..starts.len() {
+            starts[link] = std::array::from_fn(|list| starts[link - 1][list] + starts[link][list]);
+        }
+        if rules.classes.is_empty() {
+            rules.classes.push(Class::named("car"));
+        }
+        Self { rules, starts }
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    #[inline]
+    pub fn class(&self, class: ClassId) -> &Class {
+        &self.rules.classes[usize::from(class)]
+    }
+
+    #[inline(always)]
+    pub fn of(&self, link: u32) -> LinkRules<'_> {
+        let ends = self.starts.get(link as usize..link as usize + 2).filter(|ends| ends[0] != ends[1]);
+        let Some(ends) = ends else { return LinkRules::default() };
+        let (part, rules) = (|list: usize| ends[0][list] as usize..ends[1][list] as usize, &self.rules);
+        LinkRules {
+            tolls: &rules.tolls[part(0)],
+            bans: &rules.bans[part(1)],
+            penalties: &rules.penalties[part(2)],
+            variations: &rules.variations[part(3)],
+        }
+    }
+
+    /// For a vehicle that has just driven the links `behind`. A ban counts if it is in force within `caution_ms` of `time`.
+    #[inline]
+    pub fn entry(&self, behind: &[u32], link: u32, class: ClassId, time: Time, caution_ms: u32) -> Entry {
+        let LinkRules { tolls, bans, penalties, .. } = self.of(link);
+        let [soonest, latest] = [time.saturating_sub(caution_ms.into()), time + Time::from(caution_ms)];
+        let is_broken = |ban: &Ban| {
+            let before = &ban.links[..ban.links.len() - 1];
+            ban.classes.has(class)
+                && ban.hours.overlaps(soonest, latest)
+                && before.iter().rev().eq(behind.iter().rev().take(before.len()))
+        };
+        let penalties = penalties.iter().filter(|Penalty { links, classes, hours, .. }| {
+            behind.last() == Some(&links[0]) && classes.has(class) && hours.contains(time)
+        });
+        let tolls = tolls.iter().filter(|toll| toll.classes.has(class) && toll.hours.contains(time));
+        Entry {
+            is_banned: bans.iter().any(is_broken),
+            penalty_ms: penalties.map(|penalty| penalty.ms).fold(0, u32::saturating_add),
+            toll: tolls.map(|toll| (toll.price * MONEY_PARTS + 0.5) as u64).fold(0, u64::saturating_add),
+        }
+    }
+
+    /// The time that a class would give to avoid a toll. It is cut to a day, so that a route's cost fits 32 bits.
+    #[inline]
+    pub fn worth_ms(&self, toll: u64, class: ClassId) -> u32 {
+        if toll == 0 {
+            return 0;
+        }
+        let hours = toll as f64 / MONEY_PARTS / self.class(class).money_an_hour();
+        (hours.min(24.0) * 3_600_000.0 + 0.5) as u32
+    }
+}
+
+impl LinkRules<'_> {
+    /// Its closures and changes of capacity.
+    pub fn incidents(self) -> impl Iterator<Item = Incident> {
+        let changing = self.variations.iter().filter(|variation| variation.capacity != 1.0);
+        changing.map(|&Variation { hours, capacity, .. }| Incident {
+            from: hours.from.into(),
+            to: hours.to.into(),
+            capacity,
+        })
+    }
+
+    /// The product of one kind of factor at `time`, and when it may next change.
+    fn factor_at(self, time: Time, factor: fn(&Variation) -> f64) -> (f64, Time) {
+        self.variations.iter().fold((1.0, Time::MAX), |(product, until), variation| {
+            match [variation.hours.from, variation.hours.to].map(Time::from) {
+                [from, _] if time < from => (product, until.min(from)),
+                [_, to] if time < to => (product * factor(variation), until.min(to)),
+                _ => (product, until),
+            }
+        })
+    }
+
+    pub fn lanes_at(self, time: Time) -> f64 {
+        self.factor_at(time, |variation| variation.lanes).0
+    }
+
+    /// The time to drive the link alone. A change of speed applies at once to all who are on it, so nobody overtakes.
+    /// `free_flow_ms` is its time at the best speed of the day.
+    #[inline]
+    pub fn drive_ms(self, free_flow_ms: u32, entered: Time) -> u32 {
+        if self.variations.iter().all(|variation| variation.speed == 1.0) {
+            return free_flow_ms;
+        }
+        let (mut time, mut left_ms) = (entered, f64::from(free_flow_ms));
+        loop {
+            let (speed, until) = self.factor_at(time, |variation| variation.speed);
+            let speed = speed.clamp(Variation::LEAST_SPEED, 1.0);
+            let covered_ms = speed * (until - time) as f64;
+            if left_ms <= covered_ms {
+                return ((time - entered) as f64 + left_ms / speed + 0.5) as u32;
+            }
+            (time, left_ms) = (until, left_ms - covered_ms);
+        }
+    }
+
+    /// The same for a vehicle that has reached the link's end at `arrived`, to within the rounding of its times.
+    #[inline]
+    pub fn driven_ms(self, free_flow_ms: u32, arrived: Time) -> u32 {
+        if self.variations.iter().all(|variation| variation.speed == 1.0) {
+            return free_flow_ms;
+        }
+        let (mut time, mut left_ms) = (arrived, f64::from(free_flow_ms));
+        loop {
+            let edges =
+                self.variations.iter().flat_map(|variation| [variation.hours.from, variation.hours.to]);
+            let since = edges.map(Time::from).filter(|&edge| edge < time).max().unwrap_or(0);
+            let speed =
+                self.factor_at(since, |variation| variation.speed).0.clamp(Variation::LEAST_SPEED, 1.0);
+            let covered_ms = speed * (time - since) as f64;
+            if left_ms <= covered_ms || since == 0 {
+                return ((arrived - time) as f64 + left_ms / speed + 0.5) as u32;
+            }
+            (time, left_ms) = (since, left_ms - covered_ms);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Cheapest routes, by time-dependent A* with landmarks. Imports, studies and skims all search with it.
+//!
+//! A route's cost is its time, with turn penalties, plus its tolls at its class's value of time. The caller supplies the
+//! links' times as a *clock*: a function from an arc, and the time since the departure on entering it, to that on
+//! leaving it. A clock never gives less than the empty arc would, and gives [`NEVER`] for an arc that is not to be used.
+
+mod histories;
+mod landmarks;
+mod roadmap;
+mod search;
+
+pub use landmarks::Landmarks;
+pub use roadmap::{Arc, ArcId, NEVER, Road, Roadmap};
+pub use search::{Journey, Reach, Search, Start, Ties};

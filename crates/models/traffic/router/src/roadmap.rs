@@ -1,0 +1,105 @@
+//! The whole network in the form that searches want.
+
+use std::ops::Range;
+use std::sync;
+
+use tidewarp_model::LpId;
+use tidewarp_traffic::rules::Rulebook;
+
+use crate::histories::Histories;
+
+/// A link's place in the roadmap: its exit, counted on from those of the intersections before.
+pub type ArcId = u32;
+
+/// The time of a closed link, and of a route that uses one.
+pub const NEVER: u32 = u32::MAX;
+
+pub struct Roadmap {
+    /// Where each intersection's arcs begin, and then where the last one's end.
+    starts: Vec<ArcId>,
+    arcs: Vec<Arc>,
+    pub(crate) ruled: Option<Ruled>,
+}
+
+/// What a roadmap has only if some rule bears on routes.
+pub(crate) struct Ruled {
+    pub rulebook: sync::Arc<Rulebook>,
+    /// By arc, the number under which the rules know it.
+    pub links: Vec<u32>,
+    pub histories: Histories,
+}
+
+/// A link, as a roadmap is told of it.
+#[derive(Clone, Copy)]
+pub struct Road {
+    pub link: u32,
+    pub from: LpId,
+    pub exit: u16,
+    pub arc: Arc,
+}
+
+#[derive(Clone, Copy)]
+pub struct Arc {
+    pub to: LpId,
+    /// [`NEVER`] if it is closed, or only fills a gap in the numbering of exits.
+    pub empty_ms: u32,
+    /// The exit that bends least after it. Searches have no use for it.
+    pub straight_on: u16,
+    pub enters_centroid: bool,
+}
+
+impl Roadmap {
+    pub fn new(intersections: u32, roads: &[Road], rulebook: Option<&sync::Arc<Rulebook>>) -> Self {
+        let mut starts = vec![0; intersections as usize + 1];
+        for road in roads {
+            let exits = &mut starts[road.from as usize + 1];
+            *exits = (*exits).max(u32::from(road.exit) + 1);
+        }
+        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+        let place = |road: &Road| starts[road.from as usize] as usize + usize::from(road.exit);
+        let gap = Arc { to: 0, empty_ms: NEVER, straight_on: 0, enters_centroid: false };
+        let mut arcs = vec![gap; starts[starts.len() - 1] as usize];
+        roads.iter().for_each(|road| arcs[place(road)] = road.arc);
+        let ruled = rulebook.filter(|rulebook| rulebook.rules().bear_on_routes()).map(|rulebook| {
+            let mut links = vec![u32::MAX; arcs.len()];
+            roads.iter().for_each(|road| links[place(road)] = road.link);
+            let histories = Histories::new(rulebook.rules(), intersections, &arcs, &links);
+            Ruled { rulebook: rulebook.clone(), links, histories }
+        });
+        Self { starts, arcs, ruled }
+    }
+
+    pub fn intersections(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    /// The intersection that an arc leaves.
+    pub fn tail(&self, id: ArcId) -> LpId {
+        self.starts.partition_point(|&start| start <= id) as LpId - 1
+    }
+
+    pub fn arcs(&self) -> usize {
+        self.arcs.len()
+    }
+
+    #[inline]
+    pub fn arc(&self, id: ArcId) -> &Arc {
+        &self.arcs[id as usize]
+    }
+
+    #[inline]
+    pub fn arc_id(&self, from: LpId, exit: u16) -> ArcId {
+        self.starts[from as usize] + u32::from(exit)
+    }
+
+    #[inline]
+    pub fn leaving(&self, from: LpId) -> Range<ArcId> {
+        self.starts[from as usize]..self.starts[from as usize + 1]
+    }
+
+    /// The rules, and the number under which they know an arc, if any bear on routes.
+    #[inline]
+    pub fn rules_for(&self, id: ArcId) -> Option<(&Rulebook, u32)> {
+        self.ruled.as_ref().map(|ruled| (&*ruled.rulebook, ruled.links[id as usize]))
+    }
+}

@@ -1,0 +1,128 @@
+//! The search against one that remembers the last three links of every way, and knows nothing of histories.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+
+use tidewarp_model::hash::mix;
+use tidewarp_router::{Arc, Journey, Landmarks, NEVER, Road, Roadmap, Search, Start};
+use tidewarp_traffic::rules::{Ban, Class, Classes, Hours, Penalty, Rulebook, Rules, Toll};
+
+const INTERSECTIONS: u32 = 12;
+
+/// With loops, parallel links, a centroid, and bans of one to four links that overlap.
+fn tangle(seed: u64) -> (Vec<Road>, Rules) {
+    let mut draws = (0..).map(|draw| mix(seed << 32 | draw));
+    let mut below = |bound: usize| draws.next().unwrap() as usize % bound;
+    let mut roads: Vec<Road> = Vec::new();
+    for link in 0..36 {
+        let [from, to] = [(); 2].map(|()| below(INTERSECTIONS as usize) as u32);
+        let exit = roads.iter().filter(|road| road.from == from).count() as u16;
+        let arc =
+            Arc { to, empty_ms: 1000 * (1 + below(9) as u32), straight_on: 0, enters_centroid: to == 0 };
+        roads.push(Road { link, from, exit, arc });
+    }
+    let class = |value| Class { value_of_time: Some(value), ..Class::named("car") };
+    let mut rules = Rules { classes: vec![class(3600.0), class(1800.0)], ..Rules::default() };
+    for _ in 0..70 {
+        let (mut links, hours) = (vec![below(roads.len()) as u32], Hours::ALWAYS);
+        for _ in 0..[0, 1, 1, 1, 2, 2, 2, 3, 3][below(9)] {
+            let at = roads[links[links.len() - 1] as usize].arc.to;
+            let exits = Vec::from_iter(roads.iter().filter(|road| road.from == at));
+            links.extend(exits.get(below(exits.len().max(1))).map(|road| road.link));
+        }
+        let classes = [Classes::ALL, Classes::from_iter([0]), Classes::from_iter([1])][below(3)];
+        match (&links[..], below(2)) {
+            (&[link], 0) => rules.tolls.push(Toll { link, classes, hours, price: below(9) as f64 }),
+            (&[from, to], 0) => rules.penalties.push(Penalty { links: [from, to], classes, hours, ms: 4000 }),
+            _ => rules.bans.push(Ban { links, classes, hours }),
+        }
+    }
+    (roads, rules)
+}
+
+/// The least cost of every ending that a way can have.
+fn endings(roads: &[Road], rules: &Rules, origin: u32, class: u8) -> HashMap<Vec<u32>, u32> {
+    let (mut settled, mut open) = (HashMap::new(), BinaryHeap::from([Reverse((0, Vec::<u32>::new()))]));
+    while let Some(Reverse((cost, behind))) = open.pop() {
+        let at = behind.last().map_or(origin, |&link| roads[link as usize].arc.to);
+        if settled.contains_key(&behind) {
+            continue;
+        }
+        settled.insert(behind.clone(), cost);
+        for road in roads.iter().filter(|road| road.from == at && (at != 0 || behind.is_empty())) {
+            let way = [&behind[..], &[road.link]].concat();
+            let applies = |links: &[u32], classes: Classes| way.ends_with(links) && classes.has(class);
+            let tolls = rules.tolls.iter().filter(|toll| applies(&[toll.link], toll.classes));
+            let tolls: u32 = tolls.map(|toll| toll.price as u32 * 1000 * (1 + u32::from(class))).sum();
+            let penalties = rules.penalties.iter().filter(|penalty| applies(&penalty.links, penalty.classes));
+            let cost = cost + road.arc.empty_ms + tolls + penalties.map(|penalty| penalty.ms).sum::<u32>();
+            if !rules.bans.iter().any(|ban| applies(&ban.links, ban.classes)) {
+                open.push(Reverse((cost, way[way.len().saturating_sub(3)..].into())));
+            }
+        }
+    }
+    settled
+}
+
+#[test]
+fn routes_are_the_cheapest_that_break_no_ban_with_or_without_landmarks() {
+    let (mut search, mut counts) = (Search::default(), [0; 2]);
+    for seed in 0..100 {
+        let (roads, rules) = tangle(seed);
+        let map = Roadmap::new(INTERSECTIONS, &roads, Some(&Rulebook::new(rules.clone()).into()));
+        let (landmarks, clock) = (Landmarks::new(&map), |arc, ms| ms + map.arc(arc).empty_ms);
+        for (origin, class) in (0..INTERSECTIONS).flat_map(|origin| [(origin, 0), (origin, 1)]) {
+            let (endings, start) = (endings(&roads, &rules, origin, class), Start::new(origin, class, 0));
+            let least = |is_end: &dyn Fn(Option<&Road>) -> bool| {
+                let ending =
+                    endings.iter().filter(|(way, _)| is_end(way.last().map(|&link| &roads[link as usize])));
+                ending.map(|(_, &cost)| cost).min()
+            };
+            let to_intersections = (0..INTERSECTIONS).map(|goal| {
+                (
+                    Journey { start, goal, last: None },
+                    least(&|road| road.map_or(origin, |road| road.arc.to) == goal),
+                )
+            });
+            let to_links = roads.iter().map(|last| {
+                let journey =
+                    Journey { start, goal: last.from, last: Some(map.arc_id(last.from, last.exit)) };
+                (journey, least(&|road| road.is_some_and(|road| road.link == last.link)))
+            });
+            map.cheapest_to_all(&mut search, start, clock);
+            assert!(to_intersections.clone().all(|(journey, cost)| search.cost_ms(journey.goal) == cost));
+            for (journey, cost) in to_intersections.chain(to_links) {
+                let [route, unguided] = [&landmarks, &Landmarks::none()].map(|landmarks| {
+                    assert_eq!(
+                        map.cheapest(&mut search, landmarks, journey, NEVER, clock),
+                        cost,
+                        "{seed} {journey:?}"
+                    );
+                    cost.map(|_| journey.route(&search))
+                });
+                assert_eq!(route, unguided);
+                assert_eq!(route.map(|route| map.cost_of(start, route, clock).unwrap().cost_ms), cost);
+                counts[usize::from(cost.is_some())] += 1;
+            }
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 10_000), "{counts:?}");
+}
+
+#[test]
+fn a_ban_holds_for_its_hours_with_a_margin_and_for_a_driver_under_way() {
+    let road = |link: u32| Road {
+        link,
+        from: link,
+        exit: 0,
+        arc: Arc { to: link + 1, empty_ms: 10_000, straight_on: 0, enters_centroid: false },
+    };
+    let ban = Ban { links: vec![0, 1], classes: Classes::ALL, hours: Hours { from: 100_000, to: 200_000 } };
+    let rulebook = Rulebook::new(Rules { bans: vec![ban], ..Rules::default() }).into();
+    let (map, clock) = (Roadmap::new(3, &[road(0), road(1)], Some(&rulebook)), |_, ms| ms + 10_000);
+    let is_allowed = |depart| map.cost_of(Start::new(0, 0, depart), [0, 1], clock).is_some();
+    assert_eq!([29_999, 30_000, 249_999, 250_000].map(is_allowed), [true, false, false, true]);
+    let is_allowed =
+        |came_by| map.cost_of(Start { came_by, ..Start::new(1, 0, 150_000) }, [1], clock).is_some();
+    assert_eq!([None, Some(0)].map(is_allowed), [true, false]);
+}
