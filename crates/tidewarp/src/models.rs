@@ -62,9 +62,7 @@ impl Models {
     pub fn open_run(&self, folder: &Folder) -> anyhow::Result<Run> {
         let scenario = Request::load_for(folder, self)?.scenario;
         let spec = self.build(&scenario)?.spec();
-        if folder.summary().is_ok_and(|summary| summary.is_some_and(|it| !has_tables(&it, &spec))) {
-            return Err(another_scenario(folder, Folder::REQUEST));
-        }
+        check_tables(folder, folder.summary().ok().flatten().as_ref(), &spec)?;
         folder.check_rows(&spec)?;
         Ok(Run { spec, folder: folder.clone(), scenario: with_attached_runs(scenario) })
     }
@@ -176,6 +174,19 @@ impl Models {
             .choice(&names)
             .err()
             .unwrap_or_else(|| setting.error("no model of this name takes such a scenario"))
+    }
+}
+
+/// Refuses a scenario that gives a table of which the folder's summary knows nothing.
+pub(crate) fn check_tables(
+    folder: &Folder,
+    summary: Option<&Summary>,
+    spec: &ModelSpec,
+) -> anyhow::Result<()> {
+    if summary.is_none_or(|it| has_tables(it, spec)) {
+        Ok(())
+    } else {
+        Err(another_scenario(folder, Folder::REQUEST))
     }
 }
 

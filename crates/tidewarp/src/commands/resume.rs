@@ -13,6 +13,7 @@ use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, finish, tell_of_set_aside};
 use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
+use crate::models::check_tables;
 use crate::options::{Access, EngineOptions};
 use crate::progress::note;
 use crate::request::{Engine, Request};
@@ -65,6 +66,7 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     let mut scenario = request.scenario.clone();
     let model = models.build_for(&mut scenario, earlier.as_ref())?;
     let spec = model.spec();
+    check_tables(&folder, earlier.as_ref(), &spec)?;
     let whole = match earlier.clone().filter(|earlier| earlier.is_complete(&spec)) {
         Some(earlier) if folder.append_finished_parts(&spec.tables, &earlier)? => Some(earlier.finished()),
         _ => None,
