@@ -6,21 +6,27 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::{Buf, Bytes};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use reqwest::Url;
-use tidewarp_checkpoint::{Parcel, Storage};
+use tidewarp_checkpoint::{Parcel, Storage, is_stores_name};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 /// After this a request fails like one to a broken disk, and the cluster carries on without this machine's copy.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// An upload shows no progress until it is answered, so it is given the time that it would take at this rate.
+const LEAST_BYTES_A_SECOND: usize = 10_000;
 
 /// A larger object is sent in parts, which a store wants to be at least this large, and at most so many.
 const PART_BYTES: usize = 5 << 20;
@@ -32,6 +38,8 @@ const UPLOAD_BYTES: usize = 4 * PART_BYTES;
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
+    /// The same store, through a client that does not take a long upload for silence.
+    uploader: Arc<dyn ObjectStore>,
     folder: Path,
     is_on_this_machine: bool,
     runtime: Arc<Runtime>,
@@ -43,21 +51,23 @@ pub struct Bucket {
 impl Bucket {
     /// Takes `s3://BUCKET/FOLDER`, which the `AWS_*` environment variables configure, or `file:///FOLDER`.
     pub fn open(url: &str) -> anyhow::Result<Self> {
+        Self::open_with(url, AmazonS3Builder::from_env())
+    }
+
+    fn open_with(url: &str, s3: AmazonS3Builder) -> anyhow::Result<Self> {
         let url = Url::parse(url).context("not a URL")?;
-        let store: Arc<dyn ObjectStore> = match url.scheme() {
-            "s3" => {
-                // The library's HTTP client takes its ciphers from here.
-                Arc::unwrap_or_clone(tidewarp_credentials::provider()).install_default().ok();
-                let retry = RetryConfig { retry_timeout: LONGEST_RETRY, ..RetryConfig::default() };
-                Arc::new(AmazonS3Builder::from_env().with_url(url.as_str()).with_retry(retry).build()?)
+        let [store, uploader] = match url.scheme() {
+            "s3" => s3_clients(s3.with_url(url.as_str()))?,
+            "file" if url.host().is_none() => {
+                [(); 2].map(|()| Arc::new(LocalFileSystem::new().with_fsync(true)) as _)
             }
-            "file" if url.host().is_none() => Arc::new(LocalFileSystem::new().with_fsync(true)),
             _ => bail!("expected s3://BUCKET/FOLDER or file:///FOLDER"),
         };
         let runtime =
             Builder::new_multi_thread().thread_name("bucket").worker_threads(1).enable_all().build()?;
         Ok(Self {
             store,
+            uploader,
             folder: Path::from_url_path(url.path())?,
             is_on_this_machine: url.scheme() == "file",
             runtime: runtime.into(),
@@ -74,10 +84,15 @@ impl Bucket {
     /// In a folder on this machine, an object is written as `NAME#NUMBER` and then renamed, and no listing shows such a file.
     /// Nothing else may be writing.
     pub(crate) fn remove_half_written(&self) {
-        let is_staged = |name: &str| name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok());
+        let is_staged = |file: &fs::DirEntry| {
+            // Agents also keep empty files under other names. The rest may be a user's.
+            let is_own = |name| is_stores_name(name) || file.metadata().is_ok_and(|it| it.len() == 0);
+            let name = file.file_name().into_string().unwrap_or_default();
+            name.rsplit_once('#').is_some_and(|(name, end)| end.parse::<u64>().is_ok() && is_own(name))
+        };
         let folder = self.is_on_this_machine.then(|| LocalFileSystem::new().path_to_filesystem(&self.folder));
         let files = folder.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
-        for file in files.filter(|file| is_staged(&file.file_name().to_string_lossy())) {
+        for file in files.filter(is_staged) {
             fs::remove_file(file.path()).ok();
         }
     }
@@ -97,9 +112,26 @@ impl Bucket {
         let part_bytes = PART_BYTES.max(length.div_ceil(MOST_PARTS));
         for _ in 0..length.div_ceil(part_bytes) {
             let part = rest.split_to(part_bytes).into_bytes()?;
-            self.wait(async { upload.put_part(part.into()).await })?;
+            self.upload(part.len(), async { upload.put_part(part.into()).await })?;
         }
-        self.wait(upload.complete()).map(drop)
+        self.upload(part_bytes, upload.complete()).map(drop)
+    }
+
+    fn upload<T>(
+        &self,
+        bytes: usize,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let limit = LONGEST_SILENCE + Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
+        let answer = self.runtime.block_on(async { timeout(limit, request).await });
+        Ok(answer
+            .map_err(|_| io::Error::other(format!("the store did not take {bytes} bytes in {limit:?}")))??)
+    }
+
+    fn download(&self, path: &Path, from: u64) -> io::Result<Chunks> {
+        let options =
+            GetOptions { range: (from > 0).then_some(GetRange::Offset(from)), ..GetOptions::default() };
+        self.wait(async { Ok(self.store.get_opts(path, options).await?.into_stream().fuse().boxed()) })
     }
 
     fn checked(&self) -> MutexGuard<'_, BTreeMap<Path, bool>> {
@@ -111,20 +143,52 @@ impl Bucket {
     }
 }
 
+/// One that gives up on a silent store, and one for uploads. The library's own limit is on a request's whole time.
+fn s3_clients(mut s3: AmazonS3Builder) -> anyhow::Result<[Arc<dyn ObjectStore>; 2]> {
+    let endpoint = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| s3.get_config_value(key));
+    let allows_http = s3.get_config_value(&Key::Client(ClientConfigKey::AllowHttp));
+    ensure!(
+        !endpoint.is_some_and(|it| it.to_lowercase().starts_with("http:"))
+            || allows_http.is_some_and(|it| it != "false"),
+        "the store's endpoint is plain HTTP, which anyone on the way can read; set AWS_ALLOW_HTTP=true to use it"
+    );
+    // The library's HTTP client takes its ciphers from here.
+    Arc::unwrap_or_clone(tidewarp_credentials::provider()).install_default().ok();
+    s3 = s3.with_retry(RetryConfig { retry_timeout: LONGEST_RETRY, ..RetryConfig::default() });
+    if std::env::var_os("AWS_TIMEOUT").is_none() {
+        s3 = s3.with_config(Key::Client(ClientConfigKey::Timeout), "1year");
+    }
+    let silence = Key::Client(ClientConfigKey::ReadTimeout);
+    let longest = s3.get_config_value(&silence).unwrap_or(format!("{LONGEST_SILENCE:?}"));
+    Ok([Arc::new(s3.clone().with_config(silence, longest).build()?), Arc::new(s3.build()?)])
+}
+
+type Chunks = BoxStream<'static, object_store::Result<Bytes>>;
+
 struct Download {
     bucket: Bucket,
+    path: Path,
+    received: u64,
     current: Bytes,
     /// `None` once it has failed, which must not pass for its end.
-    rest: Option<BoxStream<'static, object_store::Result<Bytes>>>,
+    rest: Option<Chunks>,
 }
 
 impl Read for Download {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.current.is_empty() {
             let mut rest = self.rest.take().ok_or_else(|| io::Error::other("the download was cut short"))?;
-            let next = self.bucket.wait(rest.try_next())?;
+            let mut next = self.bucket.wait(rest.try_next());
+            // The library goes on from a break only in a request's first seconds. Every file has a hash or a checksum,
+            // which would show if it had been replaced meanwhile.
+            if next.is_err() && self.received > 0 {
+                rest = self.bucket.download(&self.path, self.received)?;
+                next = self.bucket.wait(rest.try_next());
+            }
+            let next = next?;
             self.rest = Some(rest);
             let Some(next) = next else { break };
+            self.received += next.len() as u64;
             self.current = next;
         }
         (&mut self.current).reader().read(buffer)
@@ -133,28 +197,33 @@ impl Read for Download {
 
 impl Storage for Bucket {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.wait(self.store.put(&self.path(name), bytes.to_vec().into())).map(drop)
+        self.upload(bytes.len(), self.uploader.put(&self.path(name), bytes.to_vec().into())).map(drop)
     }
 
     fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
         let _room = self.runtime.block_on(self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32));
         if parcel.len() <= PART_BYTES {
             return self
-                .wait(self.store.put(&self.path(name), parcel.clone().into_bytes()?.into()))
+                .upload(
+                    parcel.len(),
+                    self.uploader.put(&self.path(name), parcel.clone().into_bytes()?.into()),
+                )
                 .map(drop);
         }
-        let mut upload = self.wait(self.store.put_multipart(&self.path(name)))?;
-        self.send_parts(&mut *upload, parcel.clone()).inspect_err(|_| drop(self.wait(upload.abort())))
+        let mut upload = self.upload(0, self.uploader.put_multipart(&self.path(name)))?;
+        self.send_parts(&mut *upload, parcel.clone()).inspect_err(|_| drop(self.upload(0, upload.abort())))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
-        let rest =
-            self.wait(async { Ok(self.store.get(&self.path(name)).await?.into_stream().fuse().boxed()) })?;
-        Ok(Box::new(Download { bucket: self.clone(), current: Bytes::new(), rest: Some(rest) }))
+        let path = self.path(name);
+        let rest = Some(self.download(&path, 0)?);
+        Ok(Box::new(Download { bucket: self.clone(), path, received: 0, current: Bytes::new(), rest }))
     }
 
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.wait(async { self.store.get(&self.path(name)).await?.bytes().await })
+        let mut bytes = Vec::new();
+        self.open_file(name)?.read_to_end(&mut bytes)?;
+        Ok(bytes.into())
     }
 
     fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
@@ -194,9 +263,84 @@ impl Storage for Bucket {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
     use std::os::unix::fs::MetadataExt;
+    use std::thread;
 
     use super::*;
+
+    /// One a second, they take longer than a store may be silent.
+    const STEPS: usize = 35;
+
+    /// An S3 on loopback, which is given each request's head in lower case.
+    fn bucket_served_by(serve: fn(&str, &mut BufReader<TcpStream>)) -> Bucket {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let s3 = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten().map(BufReader::new) {
+                let head = (&mut stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+                serve(&String::from_iter(head).to_lowercase(), &mut stream);
+            }
+        });
+        let s3 = s3.with_access_key_id("test").with_secret_access_key("test");
+        let refusal = Bucket::open_with("s3://bucket/folder", s3.clone()).err();
+        assert!(refusal.is_some_and(|error| error.to_string().contains("AWS_ALLOW_HTTP=true")));
+        Bucket::open_with("s3://bucket/folder", s3.with_allow_http(true)).unwrap()
+    }
+
+    fn begin_answer(stream: &mut BufReader<TcpStream>, status: &str, length: usize) {
+        let headers = "Connection: close\r\nETag: e\r\nLast-Modified: Mon, 04 Jan 2027 00:00:00 GMT";
+        write!(stream.get_mut(), "HTTP/1.1 {status}\r\n{headers}\r\nContent-Length: {length}\r\n\r\n")
+            .unwrap();
+    }
+
+    #[test]
+    fn a_slow_download_comes_to_its_end() {
+        let bucket = bucket_served_by(|_, stream| {
+            begin_answer(stream, "200 OK", STEPS);
+            for _ in 0..STEPS {
+                thread::sleep(Duration::from_secs(1));
+                stream.get_mut().write_all(b"x").unwrap();
+            }
+        });
+        assert_eq!(bucket.get("piece").unwrap(), [b'x'; STEPS][..]);
+    }
+
+    #[test]
+    fn a_slow_upload_comes_to_its_end() {
+        let bucket = bucket_served_by(|_, stream| {
+            for _ in 0..STEPS {
+                thread::sleep(Duration::from_secs(1));
+                stream.read_exact(&mut vec![0; 100_000]).unwrap();
+            }
+            begin_answer(stream, "200 OK", 0);
+        });
+        bucket.put("piece", &vec![7; STEPS * 100_000]).unwrap();
+    }
+
+    #[test]
+    fn a_download_that_is_cut_late_goes_on_from_there() {
+        let bucket = bucket_served_by(|head, stream| {
+            if head.contains("range: bytes=2-") {
+                begin_answer(stream, "206 Partial Content\r\nContent-Range: bytes 2-3/4", 2);
+                return stream.get_mut().write_all(b"cd").unwrap();
+            }
+            begin_answer(stream, "200 OK", 4);
+            stream.get_mut().write_all(b"ab").unwrap();
+            thread::sleep(LONGEST_RETRY + Duration::from_secs(1));
+        });
+        assert_eq!(bucket.get("piece").unwrap(), b"abcd"[..]);
+    }
+
+    #[test]
+    fn only_the_stores_own_half_written_files_are_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = ["tombstones#1", "notes#1"].map(|name| folder.path().join(name));
+        files.iter().for_each(|file| fs::write(file, "text").unwrap());
+        Bucket::open(&format!("file://{}", folder.path().display())).unwrap().remove_half_written();
+        assert_eq!(files.map(|file| file.exists()), [false, true]);
+    }
 
     /// So it needs no room.
     #[test]
