@@ -87,3 +87,25 @@ fn no_checkpoint_is_called_published_or_saved() {
 fn disks_with_no_manifest_give_nothing() {
     Rig::new().start("salvage . --out out").exits_with(3).says("no intact manifest");
 }
+
+/// A folder in a file's place stands for a bad sector or a busy store: the read fails, and says nothing of the contents.
+#[test]
+fn a_read_that_fails_is_named_and_is_not_taken_for_damage_or_absence() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
+    for kind in ["scenario", "manifest", "parquet"] {
+        rig.copy("out/machines/0", kind);
+        let files = fs::read_dir(rig.path(kind).join("saved")).unwrap().map(|file| file.unwrap().path());
+        for file in Vec::from_iter(files.filter(|file| file.extension() == Some(kind.as_ref()))) {
+            fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+        }
+        let ended = rig.start(&format!("salvage {kind} --out from-{kind}")).exits_with(3);
+        ended.says("could not be read").says("Is a directory");
+        for claim in ["damaged", "none of these disks", "Nothing is missing"] {
+            assert!(!format!("{ended:?}").contains(claim), "{ended:?}");
+        }
+        rig.ok(&format!("salvage {kind} out/machines/1 --out beside-{kind}"));
+        rig.ok(&format!("verify beside-{kind}"));
+    }
+    assert_eq!(rig.summary("from-scenario").digest, rig.summary("out").digest);
+}

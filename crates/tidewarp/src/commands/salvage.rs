@@ -43,10 +43,11 @@ pub struct Options {
 
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let disks = Disks::open(&options.data)?;
-    let manifests = disks.manifests(options.run)?;
+    let mut doubts = Doubts::default();
+    let manifests = disks.manifests(options.run, &mut doubts)?;
     let manifest = &manifests[0];
     let spec = &manifest.spec;
-    let scenario = disks.scenario(&manifest.scenario)?;
+    let scenario = disks.scenario(&manifest.scenario, &mut doubts)?;
     let request = scenario.clone().map(|scenario| Request { engine: Engine::Salvaged, scenario });
     let needs = request.as_ref().map(|request| request.needs(models, &AfterRun { no_report: true }));
     let mut needs = needs.transpose()?.unwrap_or_default();
@@ -54,11 +55,9 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Writer::create_for(&options.out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?;
     match request {
         Some(request) => request.save(&folder, models)?,
-        None => {
-            note("The scenario is on none of these disks, so `verify` and `report` cannot use the results.")
-        }
+        None => note("Without the scenario, `verify` and `report` cannot use the results."),
     }
-    let missing = copy_rows(&manifests, &disks, &folder)?;
+    let missing = copy_rows(&manifests, &disks, &folder, &mut doubts)?;
     let reason = if !missing.is_empty() {
         let elsewhere = options.out.join(AFTER_GAPS);
         Some(format!(
@@ -85,18 +84,58 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     folder.write_summary(&summary)?;
     tell_of_moves(&folder);
     say(closing_report(&folder, spec, &summary))?;
-    match summary.reason {
-        Some(reason) if !missing.is_empty() => Err(Exit::Stopped.because(reason)),
-        _ => say(format_args!(
-            "Nothing is missing from the furthest checkpoint of run {} on these disks. \
-                 They cannot show whether it was published.",
-            manifest.run()
-        )),
+    if let Some(reason) = doubts.beside(summary.reason.filter(|_| !missing.is_empty())) {
+        return Err(Exit::Stopped.because(reason));
+    }
+    say(format_args!(
+        "{} is missing from the furthest checkpoint of run {} on these disks. They cannot show whether it was published.",
+        if scenario.is_some() { "Nothing" } else { "Only the scenario" },
+        manifest.run()
+    ))
+}
+
+/// The errors of reads that failed where no other copy would do. Those files may well be intact.
+#[derive(Default)]
+struct Doubts(BTreeMap<String, tidewarp_checkpoint::StoreError>);
+
+impl Doubts {
+    fn first_intact<T>(
+        &mut self,
+        name: impl ToString,
+        copies: impl Iterator<Item = Result<T, tidewarp_checkpoint::StoreError>>,
+    ) -> Option<T> {
+        let mut doubt = None;
+        for copy in copies {
+            match copy {
+                Ok(intact) => return Some(intact),
+                Err(error) if error.leaves_doubt() => doubt = Some((name.to_string(), error)),
+                Err(_) => {}
+            }
+        }
+        self.0.extend(doubt);
+        None
+    }
+
+    /// Adds them to any other reason for failing.
+    fn beside(&self, reason: Option<String>) -> Option<String> {
+        if self.0.is_empty() {
+            return reason;
+        }
+        let lines = String::from_iter(self.0.iter().map(|(name, error)| format!("\n  {name}: {error}")));
+        let reason = reason.map_or(String::new(), |reason| format!("\nUntil then {reason}"));
+        Some(format!(
+            "these files could not be read, and may be intact, so try again with another --out:{lines}{reason}"
+        ))
     }
 }
 
 /// Copies what the first manifest lists, and returns a line for each part or tail that is missing.
-fn copy_rows(manifests: &[Manifest], disks: &Disks, folder: &Writer) -> anyhow::Result<Vec<String>> {
+fn copy_rows(
+    manifests: &[Manifest],
+    disks: &Disks,
+    folder: &Writer,
+    doubts: &mut Doubts,
+) -> anyhow::Result<Vec<String>> {
     let mut missing = Vec::new();
     for (number, table) in manifests[0].spec.tables.iter().enumerate() {
         let mut has_gap = false;
@@ -104,7 +143,7 @@ fn copy_rows(manifests: &[Manifest], disks: &Disks, folder: &Writer) -> anyhow::
             let is_tail = part.piece.id.kind != PieceKind::Part;
             let name =
                 Path::new(&table.name).join(if is_tail { Folder::TAIL.into() } else { part_name(index) });
-            match disks.parquet(table, part)? {
+            match disks.parquet(table, part, doubts)? {
                 Some(file) if has_gap => folder.write(Path::new(AFTER_GAPS).join(name), &file.parquet)?,
                 Some(file) if is_tail => folder.write_tail(&table.name, &file)?,
                 Some(file) => folder.write_part(&table.name, &file)?,
@@ -125,7 +164,7 @@ fn copy_rows(manifests: &[Manifest], disks: &Disks, folder: &Writer) -> anyhow::
             .iter()
             .filter(|it| has_gap && it.parts[number].len() == folder.parts_appended(&table.name));
         let mut tails = before_gap.filter_map(|earlier| earlier.tails[number].as_ref());
-        if let Some(tail) = tails.find_map(|tail| disks.parquet(table, tail).transpose()) {
+        if let Some(tail) = tails.find_map(|tail| disks.parquet(table, tail, doubts).transpose()) {
             folder.write_tail(&table.name, &tail?)?;
         }
     }
@@ -213,7 +252,7 @@ impl Disks {
 
     /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,
     /// and a later epoch may have had to start further back.
-    fn manifests(&self, run: Option<RunId>) -> anyhow::Result<Vec<Manifest>> {
+    fn manifests(&self, run: Option<RunId>, doubts: &mut Doubts) -> anyhow::Result<Vec<Manifest>> {
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
         let listed: BTreeSet<_> = listed.collect();
         let run = if run.is_some() { run } else { self.latest_run(&listed)? };
@@ -227,8 +266,9 @@ impl Disks {
             note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
         }
         let read = |&(id, run): &(_, RunId)| {
-            let manifest = self.manifest(run, id);
-            if manifest.is_none() {
+            let earlier_doubts = doubts.0.len();
+            let manifest = self.manifest(run, id, doubts);
+            if manifest.is_none() && doubts.0.len() == earlier_doubts {
                 note(format_args!(
                     "Every copy of the manifest {}-{} is damaged, so it is passed over.",
                     id.epoch, id.sequence
@@ -241,8 +281,8 @@ impl Disks {
         manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
         let chosen = manifests.iter().find(|manifest| self.is_at_home(manifest)).or(manifests.first());
         let Some(scenario) = chosen.map(|manifest| manifest.scenario.id.hash) else {
-            return Err(Exit::Stopped
-                .because("these folders hold no intact manifest of the run, so nothing can be salvaged"));
+            let none = "these folders hold no intact manifest of the run, so nothing can be salvaged";
+            return Err(Exit::Stopped.because(doubts.beside(None).unwrap_or(none.into())));
         };
         manifests.retain(|manifest| manifest.scenario.id.hash == scenario);
         Ok(manifests)
@@ -255,9 +295,10 @@ impl Disks {
         holders.any(|(disk, _)| has_brought(&**disk, manifest).is_ok_and(|is_brought| !is_brought))
     }
 
-    fn manifest(&self, run: RunId, id: CheckpointId) -> Option<Manifest> {
-        let mut holders = self.0.iter().filter(|(_, contents)| contents.manifests.contains(&(run, id)));
-        holders.find_map(|(disk, _)| PieceStore(&**disk).manifest(run, id).ok())
+    fn manifest(&self, run: RunId, id: CheckpointId, doubts: &mut Doubts) -> Option<Manifest> {
+        let holders = self.0.iter().filter(|(_, contents)| contents.manifests.contains(&(run, id)));
+        let copies = holders.map(|(disk, _)| PieceStore(&**disk).manifest(run, id));
+        doubts.first_intact(tidewarp_checkpoint::FileId::Manifest(run, id), copies)
     }
 
     /// The one that was submitted last. The epoch in a manifest's name does not tell, since a repair takes a new one. It
@@ -273,7 +314,7 @@ impl Disks {
         for &(id, run) in listed {
             first_listed.entry(run).or_insert(id.epoch);
             if !submitted.contains_key(&run)
-                && let Some(manifest) = self.manifest(run, id)
+                && let Some(manifest) = self.manifest(run, id, &mut Doubts::default())
             {
                 submitted.insert(run, manifest.submitted_in);
                 succession.note_run(&manifest.summary());
@@ -290,8 +331,13 @@ impl Disks {
         }
     }
 
-    fn parquet(&self, table: &Table, part: &Part) -> anyhow::Result<Option<tidewarp_rows::Part>> {
-        let Some(bytes) = self.piece(&part.piece) else { return Ok(None) };
+    fn parquet(
+        &self,
+        table: &Table,
+        part: &Part,
+        doubts: &mut Doubts,
+    ) -> anyhow::Result<Option<tidewarp_rows::Part>> {
+        let Some(bytes) = self.piece(&part.piece, doubts) else { return Ok(None) };
         Ok(Some(match part.piece.id.kind {
             PieceKind::Part => tidewarp_rows::Part { parquet: bytes, digest: part.digest },
             _ => Tail::decode(&bytes)?.to_part(table)?,
@@ -312,19 +358,17 @@ impl Disks {
         Ok(())
     }
 
-    fn scenario(&self, piece: &PieceRef) -> anyhow::Result<Option<Scenario>> {
-        let scenario = self.piece(piece).map(|bytes| SCENARIO.decode(&bytes)).transpose();
+    fn scenario(&self, piece: &PieceRef, doubts: &mut Doubts) -> anyhow::Result<Option<Scenario>> {
+        let scenario = self.piece(piece, doubts).map(|bytes| SCENARIO.decode(&bytes)).transpose();
         scenario.map_err(|unreadable| Exit::BadInput.mark()(unreadable.named(piece.id)))
     }
 
     /// Any intact file with the same hash will do, whichever checkpoint it was made for.
-    fn piece(&self, piece: &PieceRef) -> Option<Bytes> {
-        self.0.iter().find_map(|(disk, contents)| {
-            contents
-                .pieces
-                .iter()
-                .filter(|id| id.hash == piece.id.hash)
-                .find_map(|&id| PieceStore(&**disk).piece(id).ok())
-        })
+    fn piece(&self, piece: &PieceRef, doubts: &mut Doubts) -> Option<Bytes> {
+        let copies = self.0.iter().flat_map(|(disk, contents)| {
+            let ids = contents.pieces.iter().filter(|id| id.hash == piece.id.hash);
+            ids.map(|&id| PieceStore(&**disk).piece(id))
+        });
+        doubts.first_intact(piece.id, copies)
     }
 }
