@@ -6,6 +6,7 @@ mod cluster;
 mod comparing;
 mod counts;
 mod critical_path;
+mod deleting;
 mod described_outputs;
 mod editions;
 mod equality;

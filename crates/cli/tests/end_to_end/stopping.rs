@@ -211,7 +211,7 @@ fn an_interrupted_command_does_not_say_that_a_deleted_run_may_be_going_on() {
     rig.wait_for_parts(&mut run, "out", 1);
     run.process().signal(Signal::STOP);
     rig.ok("cancel out");
-    rig.ok("delete out");
+    rig.ok(&format!("delete {} {}", crate::deleting::id_of(&rig, "out"), machines.through(0)));
     run.process().signal(Signal::INT);
     run.process().signal(Signal::CONT);
     let said = run.exits_with(3).stderr;

@@ -1,10 +1,12 @@
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 
-use tidewarp_checkpoint::RunId;
-use tidewarp_client::Run;
-use tidewarp_results::Folder;
+use tidewarp_checkpoint::{Manifest, Outcome, PieceKind, RunId};
+use tidewarp_client::{Error, Run};
+use tidewarp_results::{Folder, State, part_name};
+use tidewarp_rows::{RowDigest, read_words};
 
+use crate::Chain;
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{AgentsOptions, run_in_url};
@@ -13,7 +15,7 @@ use crate::request::{Engine, Request};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A run's id, its URL, or its results folder, which is itself left alone
+    /// A run's id, its URL, or its results folder, which must hold all that was saved, and is itself left alone
     #[arg(value_name = "RUN", required = true)]
     runs: Vec<OsString>,
     #[command(flatten)]
@@ -28,9 +30,15 @@ pub fn delete(options: &Options) -> anyhow::Result<()> {
                 Some(id) => (id, None),
                 None => (run_named_by(name)?, Some(name.as_os_str())),
             };
-            Ok(Run { agents: options.agents.reach(target)?, id })
+            Ok((Run { agents: options.agents.reach(target)?, id }, target.and_then(folder_named)))
         };
-        for run in options.runs.iter().map(reach).collect::<anyhow::Result<Vec<_>>>()? {
+        let runs = options.runs.iter().map(reach).collect::<anyhow::Result<Vec<_>>>()?;
+        for (run, folder) in &runs {
+            if let Some(folder) = folder {
+                check_nothing_is_lost(run, folder).await?;
+            }
+        }
+        for (run, _) in runs {
             run.delete().await.map_err(from_client)?;
             say(format_args!(
                 "Run {} is deleted. Machines that are away will free its space when they return.",
@@ -38,6 +46,66 @@ pub fn delete(options: &Options) -> anyhow::Result<()> {
             ))?;
         }
         Ok(())
+    })
+}
+
+fn folder_named(name: &OsStr) -> Option<Folder> {
+    (!name.to_string_lossy().contains("://")).then(|| Folder::at(name))
+}
+
+/// Whoever names a run by its folder means to keep the results there.
+async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()> {
+    let (id, path, chain) = (run.id, folder.path(), folder.within(".."));
+    let is_in_chain = Chain::is_in(&chain);
+    let is_finished = folder.summary().is_ok_and(|it| it.is_some_and(|it| it.state == State::Finished));
+    let lack = match run.manifest().await {
+        Ok(manifest) if manifest.outcome == Outcome::Running => {
+            return Err(Exit::BadInput.because(format!("run {id} is running or queued; cancel it first")));
+        }
+        Ok(manifest) => match first_lacking_file(&manifest, folder) {
+            Some(name) => format!("{name} is missing or damaged"),
+            None if manifest.outcome == Outcome::Finished && !is_finished => {
+                "the run's totals are missing".into()
+            }
+            None if is_in_chain && !Chain::has_finished_in(&chain)? => {
+                "the chain of runs is unfinished".into()
+            }
+            None => return Ok(()),
+        },
+        Err(Error::Stopped(reason)) if !is_finished => {
+            format!("rows may be missing, and the cluster cannot list them ({reason})")
+        }
+        Err(Error::Stopped(_) | Error::NotFound(_)) => return Ok(()),
+        Err(error) => return Err(from_client(error)),
+    };
+    let parent = path.parent().filter(|it| Chain::is_in(&Folder::at(it)) && *it != Path::new(""));
+    let resumable = if is_in_chain { parent.unwrap_or(chain.path()) } else { path };
+    Err(Exit::BadInput.because(format!(
+        "nothing is deleted, since in {} {lack}. Run `tidewarp resume {}` first, or give up what only the cluster has \
+         with `tidewarp delete {id} --cluster URL`",
+        path.display(),
+        resumable.display()
+    )))
+}
+
+/// Reads every file, since afterwards there is no other copy to mend one from.
+fn first_lacking_file(manifest: &Manifest, folder: &Folder) -> Option<String> {
+    manifest.spec.tables.iter().enumerate().find_map(|(number, table)| {
+        manifest.parts_and_tail(number).enumerate().find_map(|(index, part)| {
+            let mut name = format!("{}/{}", table.name, part_name(index));
+            if part.piece.id.kind != PieceKind::Part && !folder.place(&name).exists() {
+                name = format!("{}/{}", table.name, Folder::TAIL);
+            }
+            // A folder that is further on than its cluster has a tail's rows at the start of a longer file.
+            let begins_with_its_rows = |bytes: Vec<u8>| {
+                let words = read_words(table, bytes.into()).ok()?;
+                let first = words.get(..part.digest.rows as usize * table.width())?;
+                Some(RowDigest::of_rows(table.width(), first) == part.digest)
+            };
+            let is_right =
+                |bytes: Vec<u8>| part.piece.id.matches(&bytes) || begins_with_its_rows(bytes) == Some(true);
+            (!folder.read(&name).is_ok_and(|file| file.is_some_and(is_right))).then_some(name)
+        })
     })
 }
 

@@ -5,7 +5,7 @@ use tidewarp_client::{Error, Run, RunStatus};
 use tidewarp_results::Folder;
 
 use crate::Models;
-use crate::distributed::block_on;
+use crate::distributed::{block_on, missing_files};
 use crate::exit::{Exit, from_client};
 use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target, folder_knows_more};
@@ -40,10 +40,11 @@ pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
 
 async fn of_run(run: &Run, target: &Target, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {
     let offer = run.manifest().await;
-    if let Some(folder) = target.idle_folder_of(run)?
-        && folder_knows_more(&folder, offer.as_ref())?
+    let folder = target.idle_folder_of(run)?;
+    if let Some(folder) = &folder
+        && folder_knows_more(folder, offer.as_ref())?
     {
-        return of_folder(&folder, models);
+        return of_folder(folder, models);
     }
     let manifest = match offer {
         Err(Error::Stopped(_)) => return without_manifest(run.status().await.map_err(from_client)?),
@@ -80,7 +81,17 @@ async fn of_run(run: &Run, target: &Target, models: &Models) -> anyhow::Result<(
         lines.extend(overview.incidents.iter().map(|incident| format!("incident {}", incident.text)));
     }
     let run = run.id.to_string();
-    let json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "catching_up": gvt.is_none(), "rows": rows, "overview": overview});
+    let mut json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "catching_up": gvt.is_none(), "rows": rows, "overview": overview});
+    if let Some(folder) = folder {
+        let (missing, path) = (missing_files(&manifest, &folder), folder.path().display());
+        if let Some(first) = missing.first() {
+            let count = missing.len();
+            note(format_args!(
+                "warning: {path} lacks {count} of the saved files, from {first} on; `tidewarp resume {path}` fetches them"
+            ));
+        }
+        json["missing"] = missing.into();
+    }
     Ok((lines.join("\n  "), json))
 }
 

@@ -16,7 +16,7 @@ pub use cluster_file::ClusterFile;
 pub use follower::{Order, Start, Tables};
 pub use local::LocalCluster;
 pub use local::files as local_files;
-pub use summary::summarise;
+pub use summary::{missing_files, summarise};
 use tidewarp_model::ModelSpec;
 use tidewarp_results::{Summary, Writer};
 

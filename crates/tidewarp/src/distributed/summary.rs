@@ -10,17 +10,6 @@ use tidewarp_rows::{RowDigest, read_words};
 pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {
     let (tables, digests) = (&manifest.spec.tables, manifest.digests());
     let (statistics, counters) = (&manifest.statistics, &manifest.statistics.counters);
-    let mut missing = Vec::new();
-    for ((table, parts), tail) in tables.iter().zip(&manifest.parts).zip(&manifest.tails) {
-        let names = (0..parts.len()).map(|index| format!("{}/{}", table.name, part_name(index)));
-        missing.extend(names.filter(|name| !folder.place(name).exists()));
-        if tail
-            .as_ref()
-            .is_some_and(|tail| !folder.has_rows_after(&table.name, parts.len(), tail.digest.rows))
-        {
-            missing.push(format!("{}/{}", table.name, Folder::TAIL));
-        }
-    }
     Ok(Summary {
         warnings: Vec::new(),
         state: if reason.is_none() { State::Finished } else { State::Stopped },
@@ -29,7 +18,7 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         salvaged_gvt: None,
         scenario_fingerprint: Some(hex(manifest.scenario.id.history.scenario)),
         event_digest: hex(manifest.event_digest),
-        missing,
+        missing: missing_files(manifest, folder),
         events_committed: manifest.events_committed,
         events_executed: counters.events_executed,
         workers: statistics.workers,
@@ -44,6 +33,22 @@ pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -
         statistics: serde_json::to_value(statistics)?,
         ..Summary::of_rows(tables, &digests)
     })
+}
+
+/// The manifest's parts and tails that the folder has no file for.
+pub fn missing_files(manifest: &Manifest, folder: &Folder) -> Vec<String> {
+    let mut missing = Vec::new();
+    for ((table, parts), tail) in manifest.spec.tables.iter().zip(&manifest.parts).zip(&manifest.tails) {
+        let names = (0..parts.len()).map(|index| format!("{}/{}", table.name, part_name(index)));
+        missing.extend(names.filter(|name| !folder.place(name).exists()));
+        if tail
+            .as_ref()
+            .is_some_and(|tail| !folder.has_rows_after(&table.name, parts.len(), tail.digest.rows))
+        {
+            missing.push(format!("{}/{}", table.name, Folder::TAIL));
+        }
+    }
+    missing
 }
 
 /// A killed command may have copied parts that the agents have since lost, and have yet to compute again.

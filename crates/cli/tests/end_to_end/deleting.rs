@@ -1,0 +1,86 @@
+//! `delete FOLDER` destroys nothing that the folder lacks.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::cluster::Machines;
+use crate::rig::{PHOLD, Rig, SLOWLY, poll};
+
+pub fn id_of(rig: &Rig, out: &str) -> String {
+    format!(
+        "{:016x}",
+        rig.json(&format!("{out}/run.json"))["engine"]["cluster"]["job"]["run"].as_u64().unwrap()
+    )
+}
+
+#[test]
+fn a_run_that_finished_without_its_command_is_kept_until_its_folder_has_it() {
+    let rig = Rig::new();
+    let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    drop(run);
+    poll(|| (rig.status("out")["state"] == "finished").then_some(())).unwrap();
+    rig.start("delete out").exits_with(2).says("tidewarp resume out").says(&id_of(&rig, "out"));
+    rig.start("status out").exits_with(0).says("warning").says("tidewarp resume out");
+    assert!(rig.status("out")["missing"].as_array().is_some_and(|missing| !missing.is_empty()));
+
+    rig.ok("resume out");
+    rig.ok("delete out");
+    rig.assert_results("out", &expected);
+    rig.ok("delete out");
+}
+
+#[test]
+fn a_finished_folder_that_has_since_been_harmed_keeps_every_named_run() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    for out in ["whole", "out"] {
+        rig.ok(&format!("run {PHOLD} --workers 2 {} --out {out}", machines.through(0)));
+    }
+    let parts = rig.parts("out", "events");
+    let harms: [&dyn Fn(); 3] =
+        [&|| fs::remove_file(&parts[2]).unwrap(), &|| _ = fs::copy(&parts[0], &parts[1]).unwrap(), &|| {
+            fs::remove_file(rig.path("out/summary.json")).unwrap()
+        }];
+    for harm in harms {
+        harm();
+        rig.start("delete whole out").exits_with(2).says("tidewarp resume out");
+        rig.ok("resume out");
+    }
+    assert_eq!(rig.ok("runs out").matches("finished").count(), 2);
+}
+
+#[test]
+fn the_last_rows_of_a_cancelled_run_are_given_up_only_by_its_id() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let endless = "--set phold.end=1000000000000";
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {endless} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    rig.start("delete out").exits_with(2).says("cancel it first");
+    run.process().signal(Signal::INT);
+    run.exits_with(3);
+    let last = tidewarp_results::Folder::at(rig.path("out")).files("events").unwrap().pop().unwrap();
+    fs::remove_file(&last).unwrap();
+    rig.start("delete out").exits_with(2).says(last.file_name().unwrap().to_str().unwrap());
+    rig.ok(&format!("delete {} {}", id_of(&rig, "out"), machines.through(0)));
+}
+
+#[test]
+fn a_studys_last_run_is_kept_while_the_study_needs_it() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let town = "small.toml --set city.intersections=400 --set demand.trips=1000 --iterations 2";
+    rig.ok(&format!("assign {town} --workers 2 {} --out study", machines.through(0)));
+    rig.start("delete study").exits_with(2);
+    fs::remove_file(&rig.parts("study/final", "trips")[0]).unwrap();
+    rig.start("delete study/final").exits_with(2).says("trips/part-000000.parquet");
+    rig.ok("resume study");
+
+    rig.edit("study/chain-record.json", |record| record["has_finished"] = false.into());
+    rig.start("delete study/final").exits_with(2).says("tidewarp resume study");
+    rig.ok("resume study");
+    rig.ok("delete study/final");
+}
