@@ -7,7 +7,6 @@ use std::{fmt, fs, io};
 use bytes::Bytes;
 use rayon::prelude::*;
 use tidewarp_model::{Time, format_clock};
-use tidewarp_traffic::rules::Rules;
 
 use crate::caveats::Caveats;
 use crate::checks::load::Load;
@@ -22,6 +21,7 @@ use crate::problem::{Place, Result};
 use crate::progress::Progress;
 use crate::provenance::Provenance;
 use crate::routing::assign;
+use crate::rules;
 use crate::trial::Trial;
 use crate::units::{HOUR, LATEST};
 
@@ -60,8 +60,8 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let mut notes = Notes::new(&options.accept);
     progress.begin("Reading the files");
     let Dataset { mut roads, mut demand, factors } = formats::read(options, &mut notes)?;
-    note_rules(&roads.rules, &mut notes);
-    assign(&roads, &mut demand, options.rounds, factors.flow, progress);
+    rules::settle(&mut roads, &Place::whole(&options.path), &mut notes)?;
+    assign(&roads, &mut demand, options.rounds, factors.flow, progress, &mut notes);
     progress.begin("Compiling");
     roads.restore_unwanted();
     let (input, load) = (Place::whole(&options.path), Load::of(&roads, &demand, factors.flow));
@@ -93,23 +93,6 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     write_folder(&options.out, compiled, &demand, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
-}
-
-fn note_rules(rules: &Rules, notes: &mut Notes) {
-    let counts = [
-        (
-            "classes that are not one car in size",
-            rules.classes.iter().filter(|class| class.size != 1.0).count(),
-        ),
-        ("tolls", rules.tolls.len()),
-        ("bans of links and turns", rules.bans.len()),
-        ("turn penalties", rules.penalties.len()),
-        ("changes to links through the day", rules.variations.len()),
-        ("signal plans", rules.signal_plans.len()),
-    ];
-    for (what, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
-        notes.unused(format!("{what}: {count}"));
-    }
 }
 
 fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str) -> io::Result<()> {

@@ -26,10 +26,10 @@ pub fn demand(trips: f64, roads: &Roads, options: &Options, notes: &mut Notes) -
     let (zones, place) = (zones(roads), Place::whole(&options.path));
     let trees = Trees::new(roads, roads.links.iter().map(Link::empty_s));
     let pulls_from = |origin: &Zone| {
-        let tree = trees.grow(origin.nodes[0]);
+        let seconds = trees.seconds_from(origin.nodes[0]);
         let pull = |other: &Zone| {
             let masses = if other.id == origin.id { 0 } else { origin.nodes.len() * other.nodes.len() };
-            masses as f64 * libm::exp(-f64::from(tree.seconds[other.nodes[0]]) / DETERRENCE_S)
+            masses as f64 * libm::exp(-f64::from(seconds(other.nodes[0])) / DETERRENCE_S)
         };
         Vec::from_iter(zones.iter().map(pull))
     };

@@ -27,6 +27,7 @@ mod progress;
 mod provenance;
 mod roads;
 mod routing;
+mod rules;
 mod trial;
 mod trip_counts;
 mod units;

@@ -1,6 +1,9 @@
 //! A compiled network, as the traffic model sees it.
 
+use std::sync::Arc;
+
 use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
+use tidewarp_traffic::rules::{ClassId, Rulebook};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
@@ -25,6 +28,9 @@ pub struct Imported {
     sample: Option<Sample>,
     least_travel_ms: u32,
     incidents: Incidents,
+    /// It may hold only a class, whose value of time a project's toll would need.
+    rulebook: Arc<Rulebook>,
+    rules_matter: bool,
     /// One trip in so many departs. Only a trial run leaves any out.
     thinning: u32,
 }
@@ -55,7 +61,10 @@ impl Network for Imported {
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let (file, network) = (open(root)?, root.get("network"));
         let factor = |key| network.get(key).or(1.0).number(Factors::RANGE);
+        let rules = file.rules().map_err(|problem| file_error(root, problem))?;
         Ok(Self {
+            rules_matter: rules.matter(),
+            rulebook: Rulebook::new(rules).into(),
             seed: settings.seed,
             start: if settings.edition == Edition::First { 0 } else { settings.start },
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
@@ -75,6 +84,16 @@ impl Network for Imported {
     #[inline(always)]
     fn sample(&self) -> Option<Sample> {
         self.sample
+    }
+
+    #[inline(always)]
+    fn rulebook(&self) -> Option<&Arc<Rulebook>> {
+        self.rules_matter.then_some(&self.rulebook)
+    }
+
+    #[inline(always)]
+    fn class_of(&self, trip: u32) -> ClassId {
+        self.file.class_of(trip)
     }
 
     fn intersections(&self) -> u32 {
@@ -105,7 +124,9 @@ impl Network for Imported {
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
-        self.incidents.on(link, &self.file)
+        let mut incidents = self.incidents.on(link, &self.file);
+        incidents.extend(self.rulebook.of(link.id).incidents());
+        incidents
     }
 
     fn guide(&self, lps: &LpSet) -> Timetable {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync;
 
-use tidewarp_model::LpId;
+use tidewarp_model::{LpId, Time};
 use tidewarp_traffic::rules::Rulebook;
 
 use crate::histories::Histories;
@@ -95,6 +95,13 @@ impl Roadmap {
     #[inline]
     pub fn leaving(&self, from: LpId) -> Range<ArcId> {
         self.starts[from as usize]..self.starts[from as usize + 1]
+    }
+
+    /// The time of a vehicle that has the link to itself, at the speed of that hour.
+    #[inline]
+    pub fn alone_ms(&self, id: ArcId, entered: Time) -> u32 {
+        let empty_ms = self.arc(id).empty_ms;
+        self.rules_for(id).map_or(empty_ms, |(rulebook, link)| rulebook.of(link).drive_ms(empty_ms, entered))
     }
 
     /// The rules, and the number under which they know an arc, if any bear on routes.

@@ -23,9 +23,9 @@ pub type Route = [u32; 2];
 const MAGIC: [u8; 7] = *b"TWROADS";
 /// Of the layout and of the rules of the road, so that no run is begun under one set and resumed under another.
 /// It is a digit, and follows the magic in every version.
-const VERSION: u8 = b'8';
-/// It differs only in that no link is barred.
-const EARLIER_VERSION: u8 = b'7';
+const VERSION: u8 = b'9';
+/// Before 9 no file has rules, and before 8 no link is barred. They differ in nothing else.
+const EARLIEST_VERSION: u8 = b'7';
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -48,8 +48,13 @@ enum Section {
     LinkIds,
     /// The user's other ids and coordinates, and then the zoning, compressed. Workers never read them.
     Labels,
+    /// The rules of the road, compressed. If there are any, they follow the listed sections, after their own length in 8 bytes.
+    Rules,
+    /// A byte for each trip, if there are several classes. It is the rest of the file.
+    Classes,
 }
 
+/// Those whose lengths the header lists.
 const SECTIONS: usize = Section::Labels as usize + 1;
 
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -3,15 +3,16 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, pod_read_unaligned};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
+use tidewarp_traffic::rules::{ClassId, Rules};
 use tidewarp_traffic::{Departure, MAX_DEGREE};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    EARLIER_VERSION, Header, IntersectionRecord, LinkRecord, MAGIC, Route, SECTIONS, Section, VERSION,
-    step_bits, take_varint,
+    EARLIEST_VERSION, Header, IntersectionRecord, LinkRecord, MAGIC, Route, Section, VERSION, step_bits,
+    take_varint,
 };
 use crate::demand::Period;
 use crate::labels::StoredLabels;
@@ -23,13 +24,13 @@ const DAMAGED: &str = "the file is damaged";
 
 #[derive(Clone)]
 pub struct Compiled {
-    sections: [Bytes; SECTIONS],
+    sections: [Bytes; Section::Classes as usize + 1],
 }
 
 impl Compiled {
     pub fn open(file: Bytes) -> Result<Self, String> {
         match file.strip_prefix(&MAGIC) {
-            Some([VERSION | EARLIER_VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
+            Some([EARLIEST_VERSION..=VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
             Some([other, ..]) => Err(format!(
                 "this network was compiled as version {}, and this build reads version {}",
                 other.escape_ascii(),
@@ -45,10 +46,14 @@ impl Compiled {
         }
         let header: Header = pod_read_unaligned(&file.split_to(size_of::<Header>()));
         let declared = header.section_bytes.iter().try_fold(0_u64, |sum, &bytes| sum.checked_add(bytes));
-        if declared != Some(file.len() as u64) || header.checksum != xxh3_64(&file) {
+        if declared? > file.len() as u64 || header.checksum != xxh3_64(&file) {
             return None;
         }
-        let compiled = Self { sections: header.section_bytes.map(|bytes| file.split_to(bytes as usize)) };
+        let mut sections = Vec::from(header.section_bytes.map(|bytes| file.split_to(bytes as usize)));
+        let rules_bytes = if file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
+        sections.push((rules_bytes <= file.len() as u64).then(|| file.split_to(rules_bytes as usize))?);
+        sections.push(file);
+        let compiled = Self { sections: sections.try_into().ok()? };
         compiled.is_whole().then_some(compiled)
     }
 
@@ -184,6 +189,21 @@ impl Compiled {
         let step = (word >> (*position % 8)) % (1 << step_bits(exits));
         *position = position.checked_add(step_bits(exits))?;
         (1..=exits).contains(&step).then(|| step as u16 - 1)
+    }
+
+    pub fn rules(&self) -> Result<Rules, &'static str> {
+        let rules = match self.section(Section::Rules) {
+            [] => Rules::default(),
+            _ => postcard::from_bytes(&self.decompress(Section::Rules).ok_or(DAMAGED)?).or(Err(DAMAGED))?,
+        };
+        let last_class = self.section(Section::Classes).iter().copied().max();
+        let has_classes = last_class.is_none_or(|class| usize::from(class) < rules.classes.len());
+        (has_classes && rules.are_sound(self.links())).then_some(rules).ok_or(DAMAGED)
+    }
+
+    #[inline(always)]
+    pub fn class_of(&self, trip: u32) -> ClassId {
+        self.section(Section::Classes).get(trip as usize).copied().unwrap_or(0)
     }
 
     pub fn link_ids(&self) -> Result<Vec<String>, &'static str> {

@@ -6,6 +6,7 @@ use bytemuck::{bytes_of, cast_slice};
 use rayon::prelude::*;
 use serde::Serialize;
 use tidewarp_traffic::MAX_DEGREE;
+use tidewarp_traffic::rules::Rules;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::partition::partition;
@@ -19,7 +20,7 @@ use crate::roads::Roads;
 pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let graph = Graph::number(roads)?;
     let mut trips: Vec<&Trip> = demand.trips.iter().collect();
-    trips.par_sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.period, trip.journey.target));
+    trips.par_sort_by_key(|trip| (graph.lps[trip.journey.origin], trip.period, trip.journey));
     let encode = |node: &usize| {
         let before = |lp| trips.partition_point(|trip| graph.lps[trip.journey.origin] < lp);
         let own = &trips[before(graph.lps[*node])..before(graph.lps[*node] + 1)];
@@ -76,7 +77,12 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         first_nodes: Vec::new(),
         legs: trips.iter().filter_map(|trip| Some(demand.legs[trip.leg?].clone())).collect(),
     };
-    Ok(seal([
+    let (mut rules, mut numbers) = (roads.rules.clone(), vec![0; links.len()]);
+    graph.link_order.iter().zip(0..).for_each(|(&link, number)| numbers[link] = number);
+    rules.links_mut().for_each(|link| *link = numbers[*link as usize]);
+    let classes =
+        Vec::from_iter(trips.iter().filter(|_| rules.classes.len() > 1).map(|trip| trip.journey.class));
+    let sections = [
         cast_slice(&intersections),
         cast_slice(&links),
         cast_slice(&exits),
@@ -85,7 +91,10 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         &streams.routes,
         &compress(&link_ids),
         &compress(&(labels, demand.zoning.renumbered(&graph.lps))),
-    ]))
+    ];
+    let packed = compress(&rules);
+    let trailer = [&(packed.len() as u64).to_le_bytes()[..], &packed, &classes];
+    Ok(seal(sections, if rules == Rules::default() { &[] } else { &trailer }))
 }
 
 /// The roads under the numbers that the model uses.
@@ -190,8 +199,8 @@ fn compress(value: &impl Serialize) -> Vec<u8> {
     lz4_flex::compress_prepend_size(&postcard::to_stdvec(value).expect("writing to memory cannot fail"))
 }
 
-fn seal(sections: [&[u8]; SECTIONS]) -> Vec<u8> {
-    let body = sections.concat();
+fn seal(sections: [&[u8]; SECTIONS], trailer: &[&[u8]]) -> Vec<u8> {
+    let body = [&sections, trailer].concat().concat();
     let section_bytes = sections.map(|section| section.len() as u64);
     [bytes_of(&Header { magic: MAGIC, version: VERSION, checksum: xxh3_64(&body), section_bytes }), &body]
         .concat()

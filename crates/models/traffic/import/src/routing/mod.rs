@@ -1,17 +1,21 @@
 //! Routes for the trips that came without one.
 
 mod hierarchy;
+mod lawful;
+mod map;
 mod trees;
 
 use std::collections::BTreeMap;
 
 use fast_paths::PathCalculator;
 use hierarchy::Router;
+use lawful::Lawful;
 use rayon::prelude::*;
 use tidewarp_model::hash::mix;
 pub use trees::Trees;
 
-use crate::demand::{Demand, Journey, Reason, Target};
+use crate::demand::{Demand, Journey, Period, Reason, Target, Trip};
+use crate::notes::Notes;
 use crate::progress::Progress;
 use crate::roads::{Curve, Link, Node, Roads};
 
@@ -25,14 +29,18 @@ const MOST_TURNS_TO_CONTRACT: usize = 10_000;
 const ORIGINS_IN_A_ROUND: u64 = 300;
 
 /// How fastest paths are found. That depends only on the input, so that every machine finds the same.
-enum Method {
+enum Method<'a> {
     Trees,
     /// With the order of contraction, which is found once.
     Hierarchy(Vec<usize>),
+    Lawful(Box<Lawful<'a>>),
 }
 
-impl Method {
-    fn cheapest(roads: &Roads, origins: usize, trips: usize) -> Self {
+impl<'a> Method<'a> {
+    fn cheapest(roads: &'a Roads, origins: usize, trips: usize) -> Self {
+        if roads.rules.bear_on_routes() {
+            return Self::Lawful(Lawful::new(roads).into());
+        }
         let links = roads.links.len();
         if origins * links < TREE_LINKS_FOR_A_TRIP * trips + TREE_LINKS_FOR_A_LINK * links || has_hub(roads) {
             return Self::Trees;
@@ -40,26 +48,38 @@ impl Method {
         Self::Hierarchy(Router::free_flow(roads).order())
     }
 
-    /// The journeys are sorted.
-    fn routes(&self, roads: &Roads, seconds: &[f64], journeys: &[Journey]) -> Vec<Option<Vec<usize>>> {
-        let seconds = seconds.iter().copied();
+    /// Trips that have the same can share a route.
+    fn errand(&self, trip: &Trip) -> (Journey, Period) {
+        (trip.journey, if let Self::Lawful(lawful) = self { lawful.period_of(trip) } else { Period::MORNING })
+    }
+
+    /// The errands are sorted.
+    fn routes(
+        &self,
+        roads: &Roads,
+        seconds: &[f64],
+        errands: &[(Journey, Period)],
+    ) -> Vec<Option<Vec<usize>>> {
+        let (times, journeys) =
+            (seconds.iter().copied(), || Vec::from_iter(errands.iter().map(|errand| errand.0)));
         match self {
-            Self::Trees => Trees::new(roads, seconds).routes(journeys),
-            Self::Hierarchy(order) => Router::new(roads, seconds, Some(order)).routes(journeys),
+            Self::Trees => Trees::new(roads, times).routes(&journeys()),
+            Self::Hierarchy(order) => Router::new(roads, times, Some(order)).routes(&journeys()),
+            Self::Lawful(lawful) => lawful.routes(seconds, errands),
         }
     }
 }
 
 /// Fastest paths on empty roads, for journeys that become known one at a time.
 pub enum OneByOne<'a> {
-    Trees(Trees<'a>),
+    Trees(Box<Trees<'a>>),
     Hierarchy(Box<(Router<'a>, PathCalculator)>),
 }
 
 impl<'a> OneByOne<'a> {
     pub fn new(roads: &'a Roads) -> Self {
         if has_hub(roads) {
-            return Self::Trees(Trees::new(roads, roads.links.iter().map(Link::empty_s)));
+            return Self::Trees(Trees::new(roads, roads.links.iter().map(Link::empty_s)).into());
         }
         let router = Router::free_flow(roads);
         let calculator = router.calculator();
@@ -90,13 +110,30 @@ fn has_hub(roads: &Roads) -> bool {
 ///
 /// This is the method of successive averages on whole trips: round `k` finds fastest paths under the
 /// volumes so far, and moves one trip in `k` onto them. Each simulated vehicle stands for `1 / sample`.
-pub fn assign(roads: &Roads, demand: &mut Demand, rounds: u32, sample: f64, progress: &Progress) {
+pub fn assign(
+    roads: &Roads,
+    demand: &mut Demand,
+    rounds: u32,
+    sample: f64,
+    progress: &Progress,
+    notes: &mut Notes,
+) {
+    if roads.rules.bear_on_routes() {
+        let lawful = Lawful::new(roads);
+        lawful.shorten_periods(&mut demand.trips);
+        if let banned @ 1.. = lawful.forget_banned_routes(demand) {
+            notes.guess(format!("routes replaced because they use a banned link or turn: {banned}"));
+        }
+    }
     let mut unrouted: Vec<usize> =
         (0..demand.trips.len()).filter(|&trip| demand.trips[trip].route.is_none()).collect();
     if unrouted.is_empty() {
         return;
     }
-    unrouted.par_sort_by_key(|&trip| demand.trips[trip].journey);
+    unrouted.par_sort_by_key(|&trip| {
+        let Trip { journey, period, .. } = demand.trips[trip];
+        (journey, roads.rules.bear_on_routes().then_some(period))
+    });
     let origin = |trip: &usize| demand.trips[*trip].journey.origin;
     let origins: Vec<&[usize]> = unrouted.chunk_by(|a, b| origin(a) == origin(b)).collect();
     let hourly_share = demand.peak_hour_share() / sample;
@@ -107,7 +144,7 @@ pub fn assign(roads: &Roads, demand: &mut Demand, rounds: u32, sample: f64, prog
         progress.show("Finding routes", (round - 1) as f64 / f64::from(rounds));
         let moving = moving_in(round, &origins);
         let before = volumes_of(roads, demand, moving.par_iter().copied());
-        reroute(demand, &moving, |journeys| method.routes(roads, &seconds, journeys));
+        reroute(roads, demand, &moving, &method, &seconds);
         let after = volumes_of(roads, demand, moving.par_iter().copied());
         for (number, link) in roads.links.iter().enumerate() {
             volumes[number] = volumes[number] + after[number] - before[number];
@@ -129,11 +166,11 @@ fn moving_in(round: u64, origins: &[&[usize]]) -> Vec<usize> {
 }
 
 /// Puts trips, which are sorted by journey, on new routes, and frees the routes that nobody is left on.
-fn reroute(demand: &mut Demand, trips: &[usize], routes: impl Fn(&[Journey]) -> Vec<Option<Vec<usize>>>) {
-    let alike: Vec<&[usize]> =
-        trips.chunk_by(|&a, &b| demand.trips[a].journey == demand.trips[b].journey).collect();
-    let journeys: Vec<Journey> = alike.iter().map(|trips| demand.trips[trips[0]].journey).collect();
-    for (trips, links) in alike.into_iter().zip(routes(&journeys)) {
+fn reroute(roads: &Roads, demand: &mut Demand, trips: &[usize], method: &Method, seconds: &[f64]) {
+    let errand = |trip: &usize| method.errand(&demand.trips[*trip]);
+    let alike: Vec<&[usize]> = trips.chunk_by(|a, b| errand(a) == errand(b)).collect();
+    let errands = Vec::from_iter(alike.iter().map(|trips| errand(&trips[0])));
+    for (trips, links) in alike.into_iter().zip(method.routes(roads, seconds, &errands)) {
         let route = links.map(|links| demand.add_route(links));
         trips.iter().for_each(|&trip| demand.trips[trip].route = route);
     }
@@ -143,19 +180,25 @@ fn reroute(demand: &mut Demand, trips: &[usize], routes: impl Fn(&[Journey]) -> 
     unused.for_each(|(links, _)| *links = Vec::new());
 }
 
-/// The number of trips that use each link.
+/// The trips that use each link, in cars.
 pub fn volumes(roads: &Roads, demand: &Demand) -> Vec<u64> {
     volumes_of(roads, demand, (0..demand.trips.len()).into_par_iter())
 }
 
 fn volumes_of(roads: &Roads, demand: &Demand, trips: impl IndexedParallelIterator<Item = usize>) -> Vec<u64> {
     let none = || vec![0; roads.links.len()];
-    let add_route = |mut volumes: Vec<u64>, route: usize| {
-        demand.routes[route].iter().for_each(|&link| volumes[link] += 1);
+    let add_route = |mut volumes: Vec<u64>, trip: usize| {
+        let Trip { journey, route, .. } = demand.trips[trip];
+        let cars =
+            roads.rules.classes.get(usize::from(journey.class)).map_or(1, |class| class.places(trip as u32));
+        route
+            .iter()
+            .flat_map(|&route| &demand.routes[route])
+            .for_each(|&link| volumes[link] += u64::from(cars));
         volumes
     };
-    let routes = trips.with_min_len(roads.links.len() / 4 + 1).filter_map(|trip| demand.trips[trip].route);
-    routes.fold(none, add_route).reduce(none, |a, b| a.iter().zip(b).map(|(a, b)| a + b).collect())
+    let trips = trips.with_min_len(roads.links.len() / 4 + 1);
+    trips.fold(none, add_route).reduce(none, |a, b| a.iter().zip(b).map(|(a, b)| a + b).collect())
 }
 
 fn congested_seconds(link: &Link, hourly_volume: f64) -> f64 {
@@ -218,9 +261,9 @@ mod tests {
     fn trees_and_the_hierarchy_find_equally_fast_routes() {
         let roads = random_roads(60, 170);
         let targets = || (0..60).map(Target::Node).chain((0..10).map(Target::Link));
-        let journeys = Vec::from_iter(
-            (0..60).flat_map(|origin| targets().map(move |target| Journey { origin, class: 0, target })),
-        );
+        let journeys = Vec::from_iter((0..60).flat_map(|origin| {
+            targets().map(move |target| (Journey { origin, class: 0, target }, Period::MORNING))
+        }));
         let seconds = Vec::from_iter(roads.links.iter().map(Link::empty_s));
         let [trees, hierarchy] =
             [Method::Trees, Method::Hierarchy(Router::free_flow(&roads).order())].map(|method| {

@@ -63,10 +63,10 @@ fn the_same_input_compiles_to_the_same_bytes() {
 #[test]
 fn an_unknown_version_is_refused_by_name() {
     let (mut scenario, mut file) = scenario_and_file();
-    file[7] = b'9';
+    file[7] = b'A';
     scenario.files.insert("network".into(), file.into());
     let error = ImportedTraffic::from_scenario(&scenario).err().unwrap().0;
-    assert!(error.contains("version 9"), "{error}");
+    assert!(error.contains("version A"), "{error}");
 }
 
 #[test]

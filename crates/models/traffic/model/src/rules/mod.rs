@@ -170,6 +170,27 @@ impl Rules {
         self.bear_on_routes() || self.classes.len() > 1 || self.classes.iter().any(|class| class.size != 1.0)
     }
 
+    /// Drops those that change nothing, so that they cost nothing.
+    pub fn drop_idle(&mut self) {
+        let present = self.classes_where(|_| true);
+        let applies =
+            |classes: Classes, hours: Hours| present.without(classes) != present && hours.from < hours.to;
+        self.tolls.retain(|toll| toll.price != 0.0 && applies(toll.classes, toll.hours));
+        self.bans.retain(|ban| applies(ban.classes, ban.hours));
+        self.penalties.retain(|penalty| penalty.ms > 0 && applies(penalty.classes, penalty.hours));
+        self.variations.retain(|&variation @ Variation { link, hours, .. }| {
+            variation != Variation::of(link, hours) && applies(Classes::ALL, hours)
+        });
+    }
+
+    /// Those of every rule that can make a route much dearer.
+    pub fn hours(&self) -> impl Iterator<Item = Hours> {
+        (self.tolls.iter().map(|toll| toll.hours))
+            .chain(self.bans.iter().map(|ban| ban.hours))
+            .chain(self.penalties.iter().map(|penalty| penalty.hours))
+            .chain(self.variations.iter().map(|variation| variation.hours))
+    }
+
     /// The links of every ban and penalty.
     pub fn turns(&self) -> impl Iterator<Item = &[u32]> {
         self.bans

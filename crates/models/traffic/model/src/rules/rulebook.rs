@@ -134,6 +134,18 @@ impl LinkRules<'_> {
         })
     }
 
+    /// The highest factor on its speed at any moment.
+    pub fn best_speed(self) -> f64 {
+        self.changes().map(|time| self.factor_at(time, |variation| variation.speed).0).fold(1.0, f64::max)
+    }
+
+    fn changes(self) -> impl Iterator<Item = Time> {
+        self.variations
+            .iter()
+            .flat_map(|variation| [variation.hours.from, variation.hours.to])
+            .map(Time::from)
+    }
+
     pub fn lanes_at(self, time: Time) -> f64 {
         self.factor_at(time, |variation| variation.lanes).0
     }
@@ -165,9 +177,7 @@ impl LinkRules<'_> {
         }
         let (mut time, mut left_ms) = (arrived, f64::from(free_flow_ms));
         loop {
-            let edges =
-                self.variations.iter().flat_map(|variation| [variation.hours.from, variation.hours.to]);
-            let since = edges.map(Time::from).filter(|&edge| edge < time).max().unwrap_or(0);
+            let since = self.changes().filter(|&edge| edge < time).max().unwrap_or(0);
             let speed =
                 self.factor_at(since, |variation| variation.speed).0.clamp(Variation::LEAST_SPEED, 1.0);
             let covered_ms = speed * (time - since) as f64;
